@@ -1,0 +1,105 @@
+// Package task is the boundary between Driftproof's logic and the Go runtime.
+//
+// Code that the simulator runs starts concurrent work, waits, and draws random
+// numbers only through a Runtime. It uses no go statement, channel, timer,
+// sync.WaitGroup or map iteration order, and holds no mutex across a call that
+// may block: the simulator runs all tasks as coroutines on one thread.
+package task
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// Runtime provides scheduling, monotonic time and randomness. It is safe for concurrent use.
+type Runtime interface {
+	// Now returns a time that is meaningful only for intervals and context deadlines.
+	Now() time.Time
+	// Sleep blocks for duration, or returns ctx.Err() once ctx is done.
+	Sleep(ctx context.Context, duration time.Duration) error
+	// WithTimeout is context.WithTimeout on this runtime's clock.
+	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
+	// Go runs function concurrently. It never runs it before returning control to the scheduler.
+	Go(function func())
+	// NewSignal returns a Signal that is not set.
+	NewSignal() Signal
+	// Uint64 returns a uniformly distributed random number.
+	Uint64() uint64
+}
+
+// Signal is a one-shot event with any number of waiters.
+type Signal interface {
+	// Set releases all present and future waiters. It is called at most once.
+	Set()
+	// Wait blocks until Set is called, or returns ctx.Err() once ctx is done.
+	Wait(ctx context.Context) error
+}
+
+// RandomDuration returns a duration in [0, limit). limit must be positive.
+func RandomDuration(runtime Runtime, limit time.Duration) time.Duration {
+	return time.Duration(runtime.Uint64() % uint64(limit))
+}
+
+// RunParallel calls function for each index in [0, count), at most concurrency
+// at a time, and returns when all calls have returned.
+func RunParallel(runtime Runtime, count, concurrency int, function func(index int)) {
+	var next atomic.Int64
+	drain := func() {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			function(index)
+		}
+	}
+	group := NewGroup(runtime)
+	for range min(count, concurrency) - 1 {
+		group.Go(drain)
+	}
+	drain()
+	group.Wait()
+}
+
+// System is the Runtime of a real process.
+type System struct{}
+
+// Now implements Runtime.
+func (System) Now() time.Time { return time.Now() }
+
+// Sleep implements Runtime.
+func (System) Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// WithTimeout implements Runtime.
+func (System) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
+// Go implements Runtime.
+func (System) Go(function func()) { go function() }
+
+// NewSignal implements Runtime.
+func (System) NewSignal() Signal { return make(channelSignal) }
+
+// Uint64 implements Runtime.
+func (System) Uint64() uint64 { return rand.Uint64() }
+
+type channelSignal chan struct{}
+
+func (s channelSignal) Set() { close(s) }
+
+func (s channelSignal) Wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

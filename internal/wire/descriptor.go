@@ -1,0 +1,41 @@
+// Package wire holds the messages that nodes and the Go client exchange, and that nodes store.
+package wire
+
+import "github.com/driftproof/driftproof/internal/keyspace"
+
+// ID returns the shard's ID.
+func (d *Descriptor) ID() keyspace.ShardID { return keyspace.ShardID(d.ShardId) }
+
+// Span returns the keys that the shard holds.
+func (d *Descriptor) Span() keyspace.Span { return keyspace.Span{Start: d.StartKey, End: d.EndKey} }
+
+// FindByNode returns the replica on node, or nil.
+func (d *Descriptor) FindByNode(node keyspace.NodeID) *Replica {
+	for _, replica := range d.GetReplicas() {
+		if replica.Node() == node {
+			return replica
+		}
+	}
+	return nil
+}
+
+// FindByID returns the replica with the given ID, or nil.
+func (d *Descriptor) FindByID(id keyspace.ReplicaID) *Replica {
+	for _, replica := range d.GetReplicas() {
+		if replica.ID() == id {
+			return replica
+		}
+	}
+	return nil
+}
+
+// HasRemoved reports whether id was once a member of the shard and no longer is. That is permanent.
+func (d *Descriptor) HasRemoved(id keyspace.ReplicaID) bool {
+	return uint64(id) < d.GetNextReplicaId() && d.FindByID(id) == nil
+}
+
+// ID returns the replica's Raft ID, or 0 for a nil replica.
+func (r *Replica) ID() keyspace.ReplicaID { return keyspace.ReplicaID(r.GetReplicaId()) }
+
+// Node returns the node that hosts the replica, or 0 for a nil replica.
+func (r *Replica) Node() keyspace.NodeID { return keyspace.NodeID(r.GetNodeId()) }
