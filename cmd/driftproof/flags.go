@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+)
+
+const (
+	endpointsVariable = "DRIFTPROOF_ENDPOINTS"
+	defaultEndpoint   = "127.0.0.1:7400"
+	defaultTimeout    = 5 * time.Second
+)
+
+// endpointsFlag is --endpoints.
+type endpointsFlag struct{ text string }
+
+func addEndpointsFlag(command *cobra.Command) *endpointsFlag {
+	flag := &endpointsFlag{}
+	command.Flags().StringVar(&flag.text, "endpoints", "",
+		"comma-separated gRPC addresses of any nodes (default $"+endpointsVariable+", else "+defaultEndpoint+")")
+	return flag
+}
+
+// resolveAddresses returns the addresses in the flag, else in the environment, else the default.
+func (f *endpointsFlag) resolveAddresses() ([]string, error) {
+	addresses := strings.Split(cmp.Or(f.text, os.Getenv(endpointsVariable), defaultEndpoint), ",")
+	for index, address := range addresses {
+		addresses[index] = strings.TrimSpace(address)
+		if _, port, err := net.SplitHostPort(addresses[index]); err != nil || port == "" || strings.Contains(address, "/") {
+			return nil, fmt.Errorf("endpoint %q in --endpoints or $%s is not HOST:PORT", address, endpointsVariable)
+		}
+	}
+	return addresses, nil
+}
+
+// outputFormat is the value of --output.
+type outputFormat string
+
+const (
+	outputTable outputFormat = "table"
+	outputJSON  outputFormat = "json"
+)
+
+func addOutputFlag(command *cobra.Command) *outputFormat {
+	format := outputTable
+	command.Flags().VarP(&format, "output", "o", "output format")
+	return &format
+}
+
+func (f *outputFormat) String() string { return string(*f) }
+func (f *outputFormat) Type() string   { return "table|json" }
+
+func (f *outputFormat) Set(text string) error {
+	format := outputFormat(text)
+	if format != outputTable && format != outputJSON {
+		return errors.New("expected table or json")
+	}
+	*f = format
+	return nil
+}
+
+// positiveDuration is the value of a duration flag that must be above zero.
+type positiveDuration time.Duration
+
+// addPositiveDurationFlag adds a duration flag that refuses zero and negative values.
+func addPositiveDurationFlag(command *cobra.Command, name string, defaultValue time.Duration, usage string) *time.Duration {
+	command.Flags().Var((*positiveDuration)(&defaultValue), name, usage)
+	return &defaultValue
+}
+
+func addTimeoutFlag(command *cobra.Command, defaultValue time.Duration) *time.Duration {
+	return addPositiveDurationFlag(command, "timeout", defaultValue, "deadline of each request")
+}
+
+func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+func (d *positiveDuration) Type() string   { return "duration" }
+
+func (d *positiveDuration) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		return errors.New("expected a positive duration such as 500ms, 5s or 1h")
+	}
+	*d = positiveDuration(duration)
+	return nil
+}
+
+// timestampValue is the value of a timestamp flag.
+type timestampValue hlc.Timestamp
+
+// addTimestampFlag adds a flag that takes a decimal timestamp, an RFC 3339 time, or a negative
+// duration from now such as -5m. The result is 0 if and only if the flag is absent.
+func addTimestampFlag(command *cobra.Command, name, usage string) *hlc.Timestamp {
+	timestamp := new(hlc.Timestamp)
+	command.Flags().Var((*timestampValue)(timestamp), name, usage+" (decimal, RFC 3339, or relative such as -5m)")
+	return timestamp
+}
+
+func (v *timestampValue) String() string { return hlc.Timestamp(*v).String() }
+func (v *timestampValue) Type() string   { return "timestamp" }
+
+func (v *timestampValue) Set(text string) error {
+	timestamp, err := parseTimestamp(text, time.Now())
+	// Every layer reads 0 as "none". No shard issues 1, so it behaves as an explicit 0 should.
+	*v = timestampValue(max(timestamp, 1))
+	return err
+}
+
+func parseTimestamp(text string, now time.Time) (hlc.Timestamp, error) {
+	if !strings.HasPrefix(text, "-") {
+		return hlc.Parse(text)
+	}
+	offset, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("relative timestamp %.64q is not a negative duration such as -5m", text)
+	}
+	return hlc.FromTime(now.Add(offset)), nil
+}
