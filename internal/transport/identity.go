@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// protocolVersion covers the Peer service and the encoding of the frames and payloads that it carries.
+const protocolVersion = "1"
+
+const (
+	versionHeader  = "driftproof-protocol-version"
+	clusterHeader  = "driftproof-cluster-id"
+	senderHeader   = "driftproof-sender"
+	receiverHeader = "driftproof-receiver"
+)
+
+func formatNodeID(node keyspace.NodeID) string { return strconv.FormatUint(uint64(node), 10) }
+
+// attachIdentity returns a context whose RPCs only node `to` of this cluster accepts.
+func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) context.Context {
+	return metadata.AppendToOutgoingContext(ctx,
+		versionHeader, protocolVersion,
+		clusterHeader, t.config.ClusterID,
+		senderHeader, formatNodeID(t.config.Self),
+		receiverHeader, formatNodeID(to))
+}
+
+// checkIdentity returns the sender of an incoming RPC that is meant for this node. The receiver is
+// checked because a node that lost its disk returns at the same address under a new ID (S3).
+func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) {
+	getHeader := func(name string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",") }
+	for _, expected := range []struct{ description, header, value string }{
+		{"protocol version", versionHeader, protocolVersion},
+		{"cluster ID", clusterHeader, t.config.ClusterID},
+		{"node ID", receiverHeader, formatNodeID(t.config.Self)},
+	} {
+		if actual := getHeader(expected.header); actual != expected.value {
+			return 0, status.Errorf(codes.FailedPrecondition,
+				"the sender expects %s %.64q, but this node has %q", expected.description, actual, expected.value)
+		}
+	}
+	from, err := strconv.ParseUint(getHeader(senderHeader), 10, 64)
+	if err != nil || from == 0 {
+		return 0, status.Errorf(codes.FailedPrecondition, "sender %.64q is not a positive node ID", getHeader(senderHeader))
+	}
+	return keyspace.NodeID(from), nil
+}

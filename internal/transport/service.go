@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+var errNotServing = status.Error(codes.Unavailable, "this node is not serving its peers: it is starting or stopping")
+
+// Service is the receiving side. It is separate from Transport because a node listens before it has
+// an identity. The zero value is ready for use, and refuses every RPC until Attach.
+type Service struct {
+	wire.UnimplementedPeerServer
+	transport atomic.Pointer[Transport]
+}
+
+// Register adds the service to a server that was created with ServerOptions.
+func (s *Service) Register(server grpc.ServiceRegistrar) { wire.RegisterPeerServer(server, s) }
+
+// Attach passes the traffic of new RPCs to transport's Handler.
+func (s *Service) Attach(transport *Transport) { s.transport.Store(transport) }
+
+func (s *Service) accept(ctx context.Context) (*Transport, keyspace.NodeID, error) {
+	transport := s.transport.Load()
+	if transport == nil || transport.ctx.Err() != nil {
+		return nil, 0, errNotServing
+	}
+	from, err := transport.checkIdentity(ctx)
+	return transport, from, err
+}
+
+// StreamFrames implements wire.PeerServer.
+func (s *Service) StreamFrames(stream wire.Peer_StreamFramesServer) error {
+	transport, from, err := s.accept(stream.Context())
+	if err != nil {
+		return err
+	}
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
+	for {
+		batch, err := stream.Recv()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case transport.ctx.Err() != nil:
+			return errNotServing
+		}
+		for _, frame := range batch.Frames {
+			transport.config.Handler.HandleFrame(from, slices.Clip(frame))
+		}
+	}
+}
+
+// Call implements wire.PeerServer.
+func (s *Service) Call(ctx context.Context, request *wire.CallRequest) (*wire.CallResponse, error) {
+	transport, from, err := s.accept(ctx)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := transport.config.Handler.HandleCall(ctx, from, request.Payload)
+	if err != nil {
+		failure := wire.ErrorResponse(err)
+		return &wire.CallResponse{Code: failure.Code, Message: failure.Message}, nil
+	}
+	return &wire.CallResponse{Payload: payload}, nil
+}

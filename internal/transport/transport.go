@@ -1,0 +1,181 @@
+// Package transport carries opaque frames and calls between the nodes of one cluster, over gRPC.
+//
+// Each peer gets up to three TCP connections, dialed on first use: one for Send, one for SendUrgent
+// and one for Call, so that no class of traffic waits behind another. Frames are delivered at most
+// once. Frames of one class arrive in order, except that the last frames of a broken stream may
+// arrive after the first of its successor.
+package transport
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const defaultIdleTimeout = 30 * time.Second
+
+// Handler receives what peers send. Its methods are called concurrently.
+type Handler interface {
+	// HandleFrame must not block. It may keep frame.
+	HandleFrame(from keyspace.NodeID, frame []byte)
+	// HandleCall answers one Call. The caller receives an error as a *wire.Error.
+	HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error)
+}
+
+// Config configures a Transport.
+type Config struct {
+	Self      keyspace.NodeID
+	ClusterID string
+	// ResolveAddress returns a node's current address. It is called for each new stream and each call.
+	ResolveAddress func(keyspace.NodeID) (string, bool)
+	// DialOptions are applied after the transport's own, so they may replace the plaintext credentials.
+	DialOptions []grpc.DialOption
+	Handler     Handler
+	Logger      *slog.Logger
+	// IdleTimeout is how long an unused stream or connection is kept. Zero means 30 s.
+	IdleTimeout time.Duration
+}
+
+// Stats counts outgoing traffic since New.
+type Stats struct {
+	MessagesSent, FramesSent, FramesDropped uint64
+}
+
+// trafficClass selects one of a peer's connections.
+type trafficClass string
+
+const (
+	classNormal trafficClass = "normal"
+	classUrgent trafficClass = "urgent"
+	classCall   trafficClass = "call"
+)
+
+// Transport is one node's endpoint. It is safe for concurrent use.
+type Transport struct {
+	config      Config
+	connections *connectionPool
+	ctx         context.Context
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
+
+	messagesSent, framesSent, framesDropped atomic.Uint64
+
+	// mutex is held while enqueueing, so a sender that has left senders receives no more frames.
+	mutex sync.RWMutex
+	// senders has an entry exactly while that sender's goroutine accepts frames.
+	senders map[senderKey]*sender
+}
+
+type senderKey struct {
+	to       keyspace.NodeID
+	isUrgent bool
+}
+
+// New returns a Transport. It receives nothing until it is attached to a Service.
+func New(config Config) *Transport {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.IdleTimeout == 0 {
+		config.IdleTimeout = defaultIdleTimeout
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config:      config,
+		connections: newConnectionPool(append(makeDialOptions(), config.DialOptions...), config.IdleTimeout),
+		ctx:         ctx,
+		cancel:      cancel,
+		senders:     make(map[senderKey]*sender),
+	}
+}
+
+// Send queues frame for a peer and takes ownership of it. It never blocks. The frame is dropped if
+// the peer is unreachable or its queue is full.
+func (t *Transport) Send(to keyspace.NodeID, frame []byte) { t.enqueue(senderKey{to, false}, frame) }
+
+// SendUrgent is Send on a queue and a connection of its own, for heartbeats.
+func (t *Transport) SendUrgent(to keyspace.NodeID, frame []byte) {
+	t.enqueue(senderKey{to, true}, frame)
+}
+
+func (t *Transport) enqueue(key senderKey, frame []byte) {
+	t.mutex.RLock()
+	if existing := t.senders[key]; existing != nil {
+		existing.enqueue(frame)
+		t.mutex.RUnlock()
+		return
+	}
+	t.mutex.RUnlock()
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		t.framesDropped.Add(1)
+		return
+	}
+	if t.senders[key] == nil {
+		t.senders[key] = newSender(t, key)
+		t.running.Go(t.senders[key].run)
+	}
+	t.senders[key].enqueue(frame)
+}
+
+// removeIfEmpty removes the sender and returns true, unless it has queued frames.
+func (t *Transport) removeIfEmpty(s *sender) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !s.isEmpty() {
+		return false
+	}
+	delete(t.senders, s.key)
+	return true
+}
+
+// Call passes payload to the peer's Handler.HandleCall and returns its result. It does not retry.
+func (t *Transport) Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error) {
+	connection, err := t.acquireConnection(to, classCall)
+	if err != nil {
+		return nil, err
+	}
+	defer t.connections.release(connection)
+	response, err := wire.NewPeerClient(connection).Call(t.attachIdentity(ctx, to), &wire.CallRequest{Payload: payload})
+	if err != nil {
+		return nil, fmt.Errorf("call node %d at %s: %w", to, connection.key.address, err)
+	}
+	if response.Code != wire.Code_CODE_OK {
+		return nil, &wire.Error{Code: response.Code, Message: response.Message}
+	}
+	return response.Payload, nil
+}
+
+func (t *Transport) acquireConnection(to keyspace.NodeID, class trafficClass) (*connection, error) {
+	address, ok := t.config.ResolveAddress(to)
+	if !ok {
+		return nil, fmt.Errorf("no address is known for node %d", to)
+	}
+	return t.connections.acquire(connectionKey{address, class})
+}
+
+// Stats returns the current counters.
+func (t *Transport) Stats() Stats {
+	return Stats{MessagesSent: t.messagesSent.Load(), FramesSent: t.framesSent.Load(), FramesDropped: t.framesDropped.Load()}
+}
+
+// Close drops queued frames, fails pending calls and refuses further incoming traffic. It does not
+// wait for Handler calls in progress; stopping the gRPC server does.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	clear(t.senders)
+	t.mutex.Unlock()
+	t.running.Wait()
+	t.connections.close()
+}
