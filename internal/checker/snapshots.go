@@ -1,0 +1,70 @@
+package checker
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// snapshotIndex is read-only once every record has been added.
+type snapshotIndex struct {
+	byTimestamp map[hlc.Timestamp][]*history.Record
+	// releases holds the earliest invocation of a delete, by snapshot ID.
+	releases map[uint64]history.Time
+	// freshClusterSnapshots cover all tenants and named no timestamp.
+	freshClusterSnapshots []*history.Record
+}
+
+func newSnapshotIndex() *snapshotIndex {
+	return &snapshotIndex{byTimestamp: map[hlc.Timestamp][]*history.Record{}, releases: map[uint64]history.Time{}}
+}
+
+func (s *snapshotIndex) add(r *history.Record) {
+	switch {
+	case r.Kind == history.KindDeleteSnapshot:
+		if released, isFound := s.releases[r.SnapshotID]; !isFound || r.Invoked < released {
+			s.releases[r.SnapshotID] = r.Invoked
+		}
+	case r.Kind == history.KindCreateSnapshot && r.IsServed():
+		s.byTimestamp[r.Timestamp] = append(s.byTimestamp[r.Timestamp], r)
+		if r.Tenant == keyspace.CatalogTenant && r.At == 0 {
+			s.freshClusterSnapshots = append(s.freshClusterSnapshots, r)
+		}
+	}
+}
+
+// findHolder returns a snapshot that certainly held timestamp at until r returned, or nil.
+// The snapshot may be younger than r: its creation shows that the safe point had not passed it.
+func (s *snapshotIndex) findHolder(r *history.Record, at hlc.Timestamp, options *Options) *history.Record {
+	for _, snapshot := range s.byTimestamp[at] {
+		end := snapshot.Invoked.Add(snapshot.TTL - options.computeClockBound())
+		if released, isFound := s.releases[snapshot.SnapshotID]; isFound {
+			end = min(end, released)
+		}
+		if (snapshot.Tenant == keyspace.CatalogTenant || snapshot.Tenant == r.Tenant) && options.precedes(r.Returned, end) {
+			return snapshot
+		}
+	}
+	return nil
+}
+
+// checkClusterSnapshots checks that each fresh cluster snapshot covers the completed writes of all tenants (T9).
+func (s *snapshotIndex) checkClusterSnapshots(tenants []*tenant, options *Options, found *results) {
+	if len(s.freshClusterSnapshots) == 0 {
+		return
+	}
+	var events []event
+	for _, t := range tenants {
+		events = append(events, t.completions...)
+	}
+	completions := newTimeline(events)
+	for _, r := range s.freshClusterSnapshots {
+		checkIssuedTimestamp(r, r.Timestamp, r.Returned, options, found)
+		if newest := completions.findHighestBefore(r.Invoked, options); found.check(CurrentReads, newest.timestamp <= r.Timestamp) {
+			found.violate(CurrentReads, fmt.Sprintf("a cluster snapshot got timestamp %d after version %d was acknowledged or read",
+				r.Timestamp, newest.timestamp), newest.record, r)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package history
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// slabRecords is the number of records in one allocation.
+const slabRecords = 4096
+
+// Load reads and merges history files. It keeps every record that it can read, and lists each
+// unreadable, truncated, repeated or missing file in Defects.
+func Load(paths ...string) *History {
+	parts := make([]History, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		group.Go(func() error {
+			if err := parts[i].readFile(path); err != nil {
+				parts[i].Defects = []error{fmt.Errorf("history %q: %w", path, err)}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Errors are in Defects.
+
+	type process struct {
+		runID string
+		index int
+	}
+	merged := &History{}
+	isLoaded := map[process]bool{}
+	for i, part := range parts {
+		merged.Defects = append(merged.Defects, part.Defects...)
+		for _, header := range part.Headers {
+			id := process{header.RunID, header.ProcessIndex}
+			if isLoaded[id] {
+				merged.Defects = append(merged.Defects, fmt.Errorf("history %q repeats process %d of run %q", paths[i], id.index, id.runID))
+				continue
+			}
+			isLoaded[id] = true
+			merged.Headers = append(merged.Headers, header)
+			merged.Records = append(merged.Records, part.Records...)
+		}
+	}
+	isReported := map[string]bool{}
+	for _, header := range merged.Headers {
+		for index := 0; index < header.ProcessCount && !isReported[header.RunID]; index++ {
+			if !isLoaded[process{header.RunID, index}] {
+				isReported[header.RunID] = true
+				merged.Defects = append(merged.Defects,
+					fmt.Errorf("run %q had %d processes, but no file is from process %d", header.RunID, header.ProcessCount, index))
+			}
+		}
+	}
+	return merged
+}
+
+func (h *History) readFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	blocks := blockReader{input: bufio.NewReader(file)}
+	header, err := blocks.readHeader()
+	if err != nil {
+		return err
+	}
+	h.Headers = []Header{header}
+
+	decoder := codec{origin: header.Origin, base: header.Origin.Timestamp(), isDecoding: true, interned: map[string]string{}}
+	pending := map[CallID]*Record{}
+	var slab []Record
+	for {
+		if decoder.data, err = blocks.readBlock(); err != nil {
+			return fmt.Errorf("after %d records: %w", len(h.Records), err)
+		}
+		if len(decoder.data) == 0 {
+			return blocks.expectEnd()
+		}
+		for len(decoder.data) > 0 {
+			var id CallID
+			record := Record{Process: uint16(header.ProcessIndex)}
+			codeInteger(&decoder, &id)
+			decoder.codeRecord(&record)
+			if decoder.isMalformed || !record.Kind.IsValid() {
+				return fmt.Errorf("record %d is malformed", len(h.Records))
+			}
+			if begun := pending[id]; begun != nil {
+				*begun = record
+				delete(pending, id)
+				continue
+			}
+			if len(slab) == 0 {
+				slab = make([]Record, slabRecords)
+			}
+			slab[0] = record
+			h.Records = append(h.Records, &slab[0])
+			if id != 0 {
+				pending[id] = &slab[0]
+			}
+			slab = slab[1:]
+		}
+	}
+}
+
+type blockReader struct {
+	input  *bufio.Reader
+	buffer []byte
+}
+
+func (b *blockReader) readHeader() (Header, error) {
+	var header Header
+	prefix := make([]byte, len(magic)+1)
+	if err := b.readFull(prefix); err != nil {
+		return header, err
+	}
+	if string(prefix[:len(magic)]) != magic {
+		return header, fmt.Errorf("file does not start with %q", magic)
+	}
+	if version := prefix[len(magic)]; version != formatVersion {
+		return header, fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	}
+	payload, err := b.readBlock()
+	if err != nil {
+		return header, err
+	}
+	if err := json.Unmarshal(payload, &header); err != nil {
+		return header, fmt.Errorf("decode header: %w", err)
+	}
+	return header, nil
+}
+
+// readBlock returns a payload that is valid until the next call.
+func (b *blockReader) readBlock() ([]byte, error) {
+	var prefix [blockHeaderBytes]byte
+	if err := b.readFull(prefix[:]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint32(prefix[:])
+	if length > maxBlockBytes {
+		return nil, fmt.Errorf("block length %d exceeds the limit of %d bytes", length, maxBlockBytes)
+	}
+	b.buffer = slices.Grow(b.buffer[:0], int(length))[:length]
+	if err := b.readFull(b.buffer); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(b.buffer, checksumTable) != binary.LittleEndian.Uint32(prefix[4:]) {
+		return nil, errors.New("block checksum mismatch")
+	}
+	return b.buffer, nil
+}
+
+func (b *blockReader) readFull(buffer []byte) error {
+	_, err := io.ReadFull(b.input, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("file is truncated: it has no end marker")
+	}
+	return err
+}
+
+func (b *blockReader) expectEnd() error {
+	if _, err := b.input.ReadByte(); !errors.Is(err, io.EOF) {
+		return errors.Join(errors.New("file continues after its end marker"), err)
+	}
+	return nil
+}
