@@ -1,0 +1,125 @@
+package datadir
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A record file is: magic, format version, payload, and a CRC-32C of all that precedes it.
+const (
+	fileMagic     = "DRIFTPRF"
+	formatVersion = 1
+	headerBytes   = len(fileMagic) + 4
+	checksumBytes = 4
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// writeRecord replaces the file at path atomically and durably.
+func writeRecord(fileSystem vfs.FS, path string, payload []byte) error {
+	content := append(binary.BigEndian.AppendUint32([]byte(fileMagic), formatVersion), payload...)
+	content = binary.BigEndian.AppendUint32(content, crc32.Checksum(content, checksumTable))
+
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(content); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", temporaryPath, err)
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// readRecord returns the payload of the file at path. The error matches fs.ErrNotExist if there is no file.
+func readRecord(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if len(content) < headerBytes+checksumBytes || !bytes.HasPrefix(content, []byte(fileMagic)) {
+		return nil, fmt.Errorf("%s is corrupt: its %d bytes do not start with a Driftproof header", path, len(content))
+	}
+	body := content[:len(content)-checksumBytes]
+	stored, computed := binary.BigEndian.Uint32(content[len(body):]), crc32.Checksum(body, checksumTable)
+	if stored != computed {
+		return nil, fmt.Errorf("%s is corrupt: stored checksum %08x, computed checksum %08x", path, stored, computed)
+	}
+	if version := binary.BigEndian.Uint32(body[len(fileMagic):]); version != formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this binary supports only version %d", path, version, formatVersion)
+	}
+	return body[headerBytes:], nil
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		return fmt.Errorf("sync directory %s: %w", path, err)
+	}
+	return nil
+}
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	if exists, err := checkExists(fileSystem, path); exists || err != nil {
+		return err
+	}
+	parent := fileSystem.PathDir(path)
+	if parent != path {
+		if err := createDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+// moveDirectory durably renames source to its sibling target. It can be repeated after a crash.
+func moveDirectory(fileSystem vfs.FS, source, target string) error {
+	if exists, err := checkExists(fileSystem, source); !exists || err != nil {
+		return err
+	}
+	isMoved, err := checkExists(fileSystem, target)
+	if err != nil {
+		return err
+	}
+	if isMoved {
+		err = fileSystem.RemoveAll(source)
+	} else {
+		err = fileSystem.Rename(source, target)
+	}
+	if err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(target))
+}
+
+func checkExists(fileSystem vfs.FS, path string) (bool, error) {
+	_, err := fileSystem.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
