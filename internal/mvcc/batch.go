@@ -1,0 +1,160 @@
+package mvcc
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Version is a key's value, or its deletion, from Timestamp on.
+type Version struct {
+	Timestamp hlc.Timestamp
+	Deleted   bool
+	Value     []byte
+}
+
+// RetryRecord is the result of a write, kept for its later attempts (T11).
+type RetryRecord struct {
+	Timestamp       hlc.Timestamp
+	ConditionFailed bool
+}
+
+// Batch holds writes of any number of shards. It is for one goroutine. Its methods copy their
+// arguments, and leave errors for Commit to report.
+type Batch struct {
+	engine *Engine
+	// writes is nil until the first write.
+	writes  *pebble.Batch
+	garbage garbageBuilder
+	purged  []keyspace.Span
+	// dataBytes counts the keys and values of versions.
+	dataBytes uint64
+	key       []byte
+	err       error
+}
+
+var batchPool = sync.Pool{New: func() any { return new(Batch) }}
+
+// NewBatch returns an empty batch.
+func (e *Engine) NewBatch() *Batch {
+	b := batchPool.Get().(*Batch)
+	b.engine = e
+	return b
+}
+
+func (b *Batch) getWrites() *pebble.Batch {
+	if b.writes == nil {
+		b.writes = b.engine.db.NewBatch()
+	}
+	return b.writes
+}
+
+func (b *Batch) recordError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+func (b *Batch) set(key, value []byte) { b.recordError(b.getWrites().Set(key, value, nil)) }
+
+func (b *Batch) deleteRanges(ranges ...keyRange) {
+	for _, keys := range ranges {
+		b.recordError(b.getWrites().DeleteRange(keys.start, keys.end, nil))
+	}
+}
+
+// PutVersion adds a version of key. Its timestamp must be above those of the key's other versions.
+func (b *Batch) PutVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key []byte, version Version, request keyspace.RequestID) {
+	entry := suffix{timestamp: version.Timestamp, kind: kindValue, request: request}
+	if version.Deleted {
+		entry.kind, version.Value = kindDeleted, nil
+	}
+	b.putEntry(shard, appendPrefix(b.key[:0], tagVersion, tenant, key), entry, version.Value)
+}
+
+// PutRetryRecord stores the result of request on key, until a sweep at or above record.Timestamp.
+func (b *Batch) PutRetryRecord(shard keyspace.ShardID, tenant keyspace.TenantID, key []byte, request keyspace.RequestID, record RetryRecord) {
+	entry := suffix{timestamp: record.Timestamp, kind: kindRetryApplied}
+	if record.ConditionFailed {
+		entry.kind = kindRetryRejected
+	}
+	b.putEntry(shard, appendRetryPrefix(b.key[:0], tenant, key, request), entry, nil)
+}
+
+func (b *Batch) putEntry(shard keyspace.ShardID, prefix []byte, entry suffix, value []byte) {
+	b.garbage.add(shard, prefix, entry.timestamp)
+	b.key = entry.appendTo(prefix)
+	b.dataBytes += uint64(len(b.key) + len(value))
+	b.set(b.key, value)
+}
+
+// PutState replaces the state of the shard that state describes.
+func (b *Batch) PutState(state *wire.ShardState) {
+	if state.GetShard() == nil {
+		b.recordError(errors.New("storage engine: the shard state has no descriptor"))
+		return
+	}
+	b.putMessage(makeStateKey(state), state)
+}
+
+// PutFence replaces shard's fence for fence.TenantId.
+func (b *Batch) PutFence(shard keyspace.ShardID, fence *wire.Fence) {
+	b.putMessage(makeFenceKey(shard, fence), fence)
+}
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (b *Batch) putMessage(key []byte, value message) {
+	operation := b.getWrites().SetDeferred(len(key), value.SizeVT())
+	copy(operation.Key, key)
+	_, err := value.MarshalToSizedBufferVT(operation.Value)
+	b.recordError(err)
+	b.recordError(operation.Finish())
+}
+
+// PurgeTenant removes tenant's versions and retry records within span (N4). The tenant must be fenced there.
+func (b *Batch) PurgeTenant(span keyspace.Span, tenant keyspace.TenantID) {
+	b.purgeSpan(keyspace.TenantSpan(tenant).Intersect(span))
+}
+
+func (b *Batch) purgeSpan(span keyspace.Span) {
+	if !span.IsEmpty() {
+		b.deleteRanges(makeDataRanges(span)...)
+		b.purged = append(b.purged, cloneSpan(span))
+	}
+}
+
+// Commit applies the batch atomically, without a sync. The batch must not be used afterwards.
+func (b *Batch) Commit() error {
+	defer b.release()
+	if b.writes == nil {
+		return b.err
+	}
+	for _, span := range b.purged {
+		b.recordError(b.engine.recordRemovedSpan(span))
+	}
+	b.garbage.writeRecords(b)
+	if b.err != nil {
+		return errors.Join(b.err, b.writes.Close())
+	}
+	if err := b.engine.commit(b.writes); err != nil {
+		return err
+	}
+	b.garbage.publishRecords()
+	b.engine.space.writtenBytes.Add(b.dataBytes)
+	return nil
+}
+
+func (b *Batch) release() {
+	b.garbage.reset()
+	*b = Batch{garbage: b.garbage, key: b.key}
+	batchPool.Put(b)
+}

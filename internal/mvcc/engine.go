@@ -1,0 +1,187 @@
+// Package mvcc stores the versioned data and the replicated state of all of a node's shards in one Pebble database.
+//
+// Pebble's write-ahead log is off, because the Raft log replays what a crash loses. A crash keeps a
+// prefix of the committed batches, and a shard's applied index is in the same batch as its data.
+//
+// The engine is safe for concurrent use, but the calls that change one shard (Batch.Commit,
+// Import.Install, DestroyShard) must not overlap each other, and Sweep.Commit must not overlap
+// Install or DestroyShard. The timestamps of one key's versions must rise. Reads are exact at or
+// above the highest watermark passed to PlanSweep; the caller refuses the others.
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// formatVersion identifies the layout of keys, values and snapshot chunks.
+const formatVersion byte = 1
+
+// Engine is a node's versioned storage.
+type Engine struct {
+	db            *pebble.DB
+	options       Options
+	pebbleOptions *pebble.Options
+
+	stagingDirectory string
+	stagedFileCount  atomic.Uint64
+
+	garbage garbageIndexes
+	space   spaceTracker
+
+	failOnce sync.Once
+	// failure is set before failed is closed.
+	failure error
+	failed  chan struct{}
+}
+
+// Open opens the engine in directory, and creates it if it does not exist.
+func Open(directory string, options Options) (*Engine, error) {
+	if options.MemoryBytes < 0 {
+		return nil, fmt.Errorf("storage engine: MemoryBytes is %d, and must not be negative", options.MemoryBytes)
+	}
+	e := &Engine{options: options.withDefaults(), failed: make(chan struct{})}
+	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
+	e.pebbleOptions = e.makePebbleOptions()
+	var err error
+	if e.db, err = pebble.Open(directory, e.pebbleOptions); err == nil {
+		if err = e.initialize(); err == nil {
+			return e, nil
+		}
+		err = errors.Join(err, e.db.Close())
+	}
+	return nil, fmt.Errorf("open the storage engine in %s: %w", directory, err)
+}
+
+func (e *Engine) initialize() error {
+	if err := e.checkFormat(); err != nil {
+		return err
+	}
+	if err := e.options.FS.RemoveAll(e.stagingDirectory); err != nil {
+		return err
+	}
+	if err := e.options.FS.MkdirAll(e.stagingDirectory, 0o755); err != nil {
+		return err
+	}
+	return e.loadGarbageIndexes(makeTagRange(tagGarbage))
+}
+
+// checkFormat refuses an unknown format, and records the format in a new database.
+func (e *Engine) checkFormat() error {
+	key := makeMetadataKey(tagFormat)
+	value, closer, err := e.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		// No later write can become durable without this one.
+		return e.db.Set(key, []byte{formatVersion}, pebble.NoSync)
+	}
+	if err != nil {
+		return err
+	}
+	if len(value) != 1 || value[0] != formatVersion {
+		err = fmt.Errorf("storage format version is %d, and this build supports only [%d]", value, formatVersion)
+	}
+	return errors.Join(err, closer.Close())
+}
+
+// Close flushes and closes the engine. All Readers and Exports must be closed, and no call may be in progress.
+func (e *Engine) Close() error { return errors.Join(e.Flush(), e.db.Close()) }
+
+// Flush makes every committed batch durable.
+func (e *Engine) Flush() error {
+	if err := e.getFailure(); err != nil {
+		return err
+	}
+	flushed, err := e.db.AsyncFlush()
+	if err != nil {
+		return e.fail(err)
+	}
+	// Pebble retries a failed flush without limit.
+	select {
+	case <-flushed:
+	case <-e.failed:
+	}
+	return e.getFailure()
+}
+
+// EstimateSize returns the approximate disk space of span's flushed data, garbage included.
+func (e *Engine) EstimateSize(span keyspace.Span) (uint64, error) {
+	if span.IsEmpty() {
+		return 0, nil
+	}
+	var totalBytes uint64
+	for _, keys := range makeDataRanges(span) {
+		size, err := e.db.EstimateDiskUsage(keys.start, keys.end)
+		if err != nil {
+			return 0, e.fail(err)
+		}
+		totalBytes += size
+	}
+	return totalBytes, nil
+}
+
+// Metrics returns Pebble's metrics.
+func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
+
+// fail returns nil for a nil err. Otherwise it reports the engine's first error to OnFatal, makes
+// all later commits and flushes fail, and returns err with context.
+func (e *Engine) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("storage engine: %w", err)
+	e.failOnce.Do(func() {
+		e.options.Logger.Error("storage engine failed", "error", err)
+		e.failure = err
+		e.options.OnFatal(err)
+		close(e.failed)
+	})
+	return err
+}
+
+func (e *Engine) getFailure() error {
+	select {
+	case <-e.failed:
+		return e.failure
+	default:
+		return nil
+	}
+}
+
+// commit applies batch atomically, without a sync, and releases it.
+func (e *Engine) commit(batch *pebble.Batch) error {
+	err := e.getFailure()
+	if err == nil {
+		err = e.fail(batch.Commit(pebble.NoSync))
+	}
+	return errors.Join(err, batch.Close())
+}
+
+// withIterator calls read with a new iterator. Any error is fatal, so that it never passes for absence.
+func (e *Engine) withIterator(options *pebble.IterOptions, read func(*pebble.Iterator) error) error {
+	iterator, err := e.db.NewIter(options)
+	if err != nil {
+		return e.fail(err)
+	}
+	return e.fail(errors.Join(read(iterator), iterator.Close()))
+}
+
+// visitRange calls visit for each entry in keys. The arguments are valid only during the call.
+func visitRange(iterator *pebble.Iterator, keys keyRange, visit func(key, value []byte) error) error {
+	iterator.SetBounds(keys.start, keys.end)
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if err := visit(iterator.Key(), value); err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}

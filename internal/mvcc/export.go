@@ -1,0 +1,84 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// Export streams one consistent view of a shard, for one goroutine at a time.
+type Export struct {
+	// Shard is read from the same view as the chunks.
+	Shard StoredShard
+
+	reader *Reader
+	// ranges are the keys not yet exported. If isStarted, the iterator is at the next entry of ranges[0].
+	ranges     []keyRange
+	isStarted  bool
+	chunkCount uint32
+}
+
+// NewExport pins the current view of shard. The caller must close the Export.
+func (e *Engine) NewExport(shard keyspace.ShardID) (*Export, error) {
+	reader := e.NewReader()
+	if reader.err != nil {
+		return nil, reader.err
+	}
+	shards, err := readShards(reader.iterator, makeShardRange(tagState, shard))
+	if err = e.fail(err); err == nil && len(shards) == 0 {
+		err = fmt.Errorf("export shard %d: it has no stored state", shard)
+	}
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return &Export{Shard: shards[0], reader: reader, ranges: makeSnapshotRanges(shards[0].State.Shard)}, nil
+}
+
+// Next returns a new chunk of about 1 MiB, or io.EOF after the last one. There is at least one chunk.
+func (x *Export) Next() ([]byte, error) {
+	if err := x.reader.getError(); err != nil {
+		return nil, err
+	}
+	if len(x.ranges) == 0 {
+		return nil, io.EOF
+	}
+	chunk := make([]byte, chunkHeaderBytes)
+	if x.chunkCount > 0 {
+		chunk = make([]byte, chunkHeaderBytes, targetChunkBytes+targetChunkBytes/16)
+	}
+	for len(x.ranges) > 0 && len(chunk) < targetChunkBytes {
+		var err error
+		if chunk, err = x.appendEntry(x.reader.iterator, chunk); err != nil {
+			return nil, x.reader.engine.fail(err)
+		}
+	}
+	x.chunkCount++
+	return sealChunk(chunk, chunkHeader{index: x.chunkCount - 1, isLast: len(x.ranges) == 0}), nil
+}
+
+// appendEntry appends the next entry of the current range to chunk, or finishes that range.
+func (x *Export) appendEntry(iterator *pebble.Iterator, chunk []byte) ([]byte, error) {
+	if !x.isStarted {
+		x.isStarted = true
+		iterator.SetBounds(x.ranges[0].start, x.ranges[0].end)
+		iterator.First()
+	}
+	if !iterator.Valid() {
+		x.ranges, x.isStarted = x.ranges[1:], false
+		return chunk, iterator.Error()
+	}
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	chunk = appendField(appendField(chunk, iterator.Key()), value)
+	iterator.Next()
+	return chunk, nil
+}
+
+// Close releases the view.
+func (x *Export) Close() error { return x.reader.Close() }

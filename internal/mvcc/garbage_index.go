@@ -1,0 +1,186 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// A shard's garbage index is a queue of the writes that no sweep has examined, numbered in apply
+// order. One Pebble key holds a record of consecutive writes:
+//
+//	key    'g' shard, sequence number of the first write
+//	value  highest timestamp, then for each write its length-prefixed seek key
+const (
+	recordHeaderBytes = 8
+	// maxRecordBytes ends a record, so that a large batch is swept in several steps.
+	maxRecordBytes = 8 << 10
+)
+
+// garbageIndex holds the bounds of one shard's queue, so that a sweep never iterates over the
+// Pebble tombstones of consumed records. head <= tail <= reserved.
+type garbageIndex struct {
+	// The committed records that remain are those in [head, tail).
+	head, tail atomic.Uint64
+	// reserved also counts the writes of a batch that is being committed.
+	reserved atomic.Uint64
+}
+
+// garbageIndexes maps shards to their queues. Replacing a shard's data replaces its garbageIndex,
+// which invalidates the sweeps planned before (G4).
+type garbageIndexes struct {
+	mutex   sync.Mutex
+	byShard map[keyspace.ShardID]*garbageIndex
+}
+
+func (g *garbageIndexes) getOrCreate(shard keyspace.ShardID) *garbageIndex {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	index := g.byShard[shard]
+	if index == nil {
+		if g.byShard == nil {
+			g.byShard = map[keyspace.ShardID]*garbageIndex{}
+		}
+		index = new(garbageIndex)
+		g.byShard[shard] = index
+	}
+	return index
+}
+
+// find returns nil if shard has no queue.
+func (g *garbageIndexes) find(shard keyspace.ShardID) *garbageIndex {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.byShard[shard]
+}
+
+func (g *garbageIndexes) remove(shard keyspace.ShardID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.byShard, shard)
+}
+
+// EstimateBacklog returns the number of shard's versions and retry records that no sweep has examined.
+func (e *Engine) EstimateBacklog(shard keyspace.ShardID) (writeCount uint64) {
+	index := e.garbage.find(shard)
+	if index == nil {
+		return 0
+	}
+	head := index.head.Load()
+	return max(index.tail.Load(), head) - head
+}
+
+func makeRecordKey(shard keyspace.ShardID, sequence uint64) []byte {
+	return makeMetadataKey(tagGarbage, uint64(shard), sequence)
+}
+
+// loadGarbageIndexes reads the bounds of the queues in keys, with two seeks for each shard.
+func (e *Engine) loadGarbageIndexes(keys keyRange) error {
+	return e.withIterator(keys.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+		for start := keys.start; iterator.SeekGE(start); {
+			shard, head := keyspace.ShardID(decodeMetadataField(iterator.Key(), 0)), decodeMetadataField(iterator.Key(), 1)
+			start = makeShardRange(tagGarbage, shard).end
+			if !iterator.SeekLT(start) {
+				break
+			}
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			_, seekKeys, err := decodeRecord(value, nil)
+			if err != nil {
+				return err
+			}
+			tail := decodeMetadataField(iterator.Key(), 1) + uint64(len(seekKeys))
+			index := e.garbage.getOrCreate(shard)
+			index.reserved.Store(tail)
+			index.head.Store(head)
+			index.tail.Store(tail)
+		}
+		return iterator.Error()
+	})
+}
+
+// decodeRecord returns a record's highest timestamp, and appends its seek keys, which alias value, to seekKeys.
+func decodeRecord(value []byte, seekKeys [][]byte) (hlc.Timestamp, [][]byte, error) {
+	if len(value) <= recordHeaderBytes {
+		return 0, nil, fmt.Errorf("garbage index record has %d bytes, expected more than %d", len(value), recordHeaderBytes)
+	}
+	highest := hlc.Timestamp(binary.BigEndian.Uint64(value))
+	for rest := value[recordHeaderBytes:]; len(rest) > 0; {
+		key, remainder, isComplete := cutField(rest)
+		prefix := getPrefix(key)
+		// A timestamp above highest would let a sweep pass the watermark.
+		if !isComplete || len(key)-len(prefix) != seekSuffixBytes || !isValidPrefix(prefix) ||
+			hlc.Timestamp(^binary.BigEndian.Uint64(key[len(prefix):])) > highest {
+			return 0, nil, fmt.Errorf("garbage index record has a malformed entry at offset %d", len(value)-len(rest))
+		}
+		seekKeys, rest = append(seekKeys, key), remainder
+	}
+	return highest, seekKeys, nil
+}
+
+// garbageBuilder collects the index records of one Batch.
+type garbageBuilder struct {
+	records []pendingRecord
+	// values holds the records' values, in order.
+	values []byte
+}
+
+type pendingRecord struct {
+	shard      keyspace.ShardID
+	start, end int
+	writeCount uint64
+	// index and tail are set by writeRecords.
+	index *garbageIndex
+	tail  uint64
+}
+
+func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hlc.Timestamp) {
+	last := len(g.records) - 1
+	if last < 0 || g.records[last].shard != shard || len(g.values)-g.records[last].start >= maxRecordBytes {
+		g.records = append(g.records, pendingRecord{shard: shard, start: len(g.values)})
+		g.values = binary.BigEndian.AppendUint64(g.values, 0)
+		last++
+	}
+	record := &g.records[last]
+	g.values = binary.AppendUvarint(g.values, uint64(len(prefix)+seekSuffixBytes))
+	g.values = appendSeekSuffix(append(g.values, prefix...), timestamp)
+	header := g.values[record.start:]
+	binary.BigEndian.PutUint64(header, max(binary.BigEndian.Uint64(header), uint64(timestamp)))
+	record.end = len(g.values)
+	record.writeCount++
+}
+
+// writeRecords numbers the records and adds them to batch.
+func (g *garbageBuilder) writeRecords(batch *Batch) {
+	for i := range g.records {
+		record := &g.records[i]
+		record.index = batch.engine.garbage.getOrCreate(record.shard)
+		record.tail = record.index.reserved.Add(record.writeCount)
+		batch.set(makeRecordKey(record.shard, record.tail-record.writeCount), g.values[record.start:record.end])
+	}
+}
+
+// publishRecords offers the committed records to sweeps.
+func (g *garbageBuilder) publishRecords() {
+	for _, record := range g.records {
+		record.index.tail.Store(record.tail)
+	}
+}
+
+func (g *garbageBuilder) reset() {
+	clear(g.records)
+	g.records, g.values = g.records[:0], g.values[:0]
+}
+
+func cloneSpan(span keyspace.Span) keyspace.Span {
+	return keyspace.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+}

@@ -1,0 +1,205 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Import stages the chunks of an Export and installs them, for one goroutine at a time. It ends with
+// Install or Abort. After an error, every later step fails. Invalid chunks never harm the engine.
+type Import struct {
+	engine *Engine
+	shard  *wire.Descriptor
+	tables tableStager
+	// ranges[0] is being staged, and lastKey is the last key staged.
+	ranges     []keyRange
+	lastKey    []byte
+	chunkCount uint32
+	phase      importPhase
+}
+
+type importPhase string
+
+const (
+	phaseReceiving importPhase = "waiting for chunks"
+	phaseReceived  importPhase = "waiting for Finish"
+	phaseStaged    importPhase = "waiting for Install"
+	phaseClosed    importPhase = "closed"
+)
+
+// NewImport starts to stage a replacement of shard.
+func (e *Engine) NewImport(shard StoredShard) (*Import, error) {
+	descriptor := shard.State.GetShard().CloneVT()
+	if descriptor == nil {
+		return nil, errors.New("import: the shard state has no descriptor")
+	}
+	i := &Import{engine: e, shard: descriptor, tables: tableStager{engine: e}, phase: phaseReceiving}
+	err := i.runStep(phaseReceiving, func() error {
+		if err := validateSpan(descriptor.Span()); err != nil {
+			return err
+		}
+		if err := i.stageMetadata(shard); err != nil {
+			return err
+		}
+		i.ranges = makeSnapshotRanges(descriptor)
+		return i.tables.startRange(i.ranges[0])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return i, nil
+}
+
+// runStep calls step if the import is in the expected phase, and aborts the import on any error.
+func (i *Import) runStep(expected importPhase, step func() error) error {
+	var err error
+	if i.phase != expected {
+		err = fmt.Errorf("the import is %s, expected it to be %s", i.phase, expected)
+	} else if err = step(); err == nil {
+		return nil
+	}
+	i.Abort()
+	return fmt.Errorf("import shard %d: %w", i.shard.ID(), err)
+}
+
+func (i *Import) stageMetadata(shard StoredShard) error {
+	if err := i.tables.startRange(makeShardRange(tagFence, i.shard.ID())); err != nil {
+		return err
+	}
+	fences := slices.SortedFunc(slices.Values(shard.Fences), func(a, b *wire.Fence) int {
+		return cmp.Compare(a.GetTenantId(), b.GetTenantId())
+	})
+	for _, fence := range fences {
+		if err := i.stageMessage(makeFenceKey(i.shard.ID(), fence), fence); err != nil {
+			return err
+		}
+	}
+	if err := i.tables.startRange(makeShardRange(tagState, i.shard.ID())); err != nil {
+		return err
+	}
+	return i.stageMessage(makeStateKey(shard.State), shard.State)
+}
+
+func (i *Import) stageMessage(key []byte, value message) error {
+	encoded := make([]byte, value.SizeVT())
+	if _, err := value.MarshalToSizedBufferVT(encoded); err != nil {
+		return err
+	}
+	return i.tables.add(key, encoded)
+}
+
+// Write stages the next chunk. It does not keep chunk.
+func (i *Import) Write(chunk []byte) error {
+	return i.runStep(phaseReceiving, func() error {
+		header, entries, err := openChunk(chunk)
+		if err != nil {
+			return err
+		}
+		if header.index != i.chunkCount {
+			return fmt.Errorf("chunk index is %d, expected %d", header.index, i.chunkCount)
+		}
+		for len(entries) > 0 {
+			key, afterKey, _ := cutField(entries)
+			value, rest, isComplete := cutField(afterKey)
+			if !isComplete {
+				return fmt.Errorf("chunk %d ends with an incomplete entry of %d bytes", header.index, len(entries))
+			}
+			if err := i.stageEntry(key, value); err != nil {
+				return err
+			}
+			entries = rest
+		}
+		i.chunkCount++
+		if header.isLast {
+			i.phase = phaseReceived
+		}
+		return nil
+	})
+}
+
+func (i *Import) stageEntry(key, value []byte) error {
+	if bytes.Compare(key, i.lastKey) <= 0 {
+		return fmt.Errorf("key %.64q is not above the previous key %.64q", key, i.lastKey)
+	}
+	i.lastKey = append(i.lastKey[:0], key...)
+	rangeIndex := slices.IndexFunc(i.ranges, func(keys keyRange) bool { return keys.contains(key) })
+	if rangeIndex < 0 {
+		return fmt.Errorf("key %.64q is outside the shard", key)
+	}
+	if err := i.validateEntry(key, value); err != nil {
+		return err
+	}
+	if err := i.skipRanges(rangeIndex); err != nil {
+		return err
+	}
+	return i.tables.add(key, value)
+}
+
+func (i *Import) validateEntry(key, value []byte) error {
+	if key[0] != tagGarbage {
+		return validateEntryKey(key)
+	}
+	if len(key) != len(makeRecordKey(0, 0)) || splitKey(key) != len(key) {
+		return fmt.Errorf("garbage index key %.64q is malformed", key)
+	}
+	_, _, err := decodeRecord(value, nil)
+	return err
+}
+
+// skipRanges starts each of the next count ranges, so that even one without entries is cleared.
+func (i *Import) skipRanges(count int) error {
+	for range count {
+		i.ranges = i.ranges[1:]
+		if err := i.tables.startRange(i.ranges[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish checks that the last chunk has arrived and syncs the staged files. Nothing is visible yet.
+func (i *Import) Finish() error {
+	return i.runStep(phaseReceived, func() error {
+		if err := i.skipRanges(len(i.ranges) - 1); err != nil {
+			return err
+		}
+		i.phase = phaseStaged
+		return i.tables.finishRange()
+	})
+}
+
+// Install atomically and durably replaces the data in the shard's span, and its state, fences and garbage index.
+//
+// The staged tables clear the old data with range deletions. An excise would cover only one of the
+// five ranges, and would take effect for a new Reader before the ingested keys do.
+func (i *Import) Install() error {
+	return i.runStep(phaseStaged, func() error {
+		e := i.engine
+		// An ingestion that overlaps a memtable blocks all commits during the flush. One that does not
+		// would be durable without the batches before it.
+		if err := e.Flush(); err != nil {
+			return err
+		}
+		if err := e.recordRemovedSpan(i.shard.Span()); err != nil {
+			return err
+		}
+		e.garbage.remove(i.shard.ID())
+		if err := e.db.Ingest(context.Background(), i.tables.paths); err != nil {
+			return e.fail(err)
+		}
+		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
+		return e.loadGarbageIndexes(makeShardRange(tagGarbage, i.shard.ID()))
+	})
+}
+
+// Abort removes the staged files. It does nothing after Install or another Abort.
+func (i *Import) Abort() {
+	i.phase = phaseClosed
+	i.tables.removeFiles()
+}

@@ -1,0 +1,117 @@
+package mvcc
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DefaultMemoryBytes is the default of Options.MemoryBytes.
+const DefaultMemoryBytes = 512 << 20
+
+// Options configures an Engine. The zero value is valid.
+type Options struct {
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// MemoryBytes is shared by the memtables and the block cache.
+	MemoryBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
+	// node (S6), and must neither block nor call the Engine.
+	OnFatal func(error)
+	// ManualFlush turns off background flushes and compactions, so that the durable state depends only
+	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
+	// simulator: without compactions, reads slow down with every flush (journal/storage-tuning.md).
+	ManualFlush bool
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.OnFatal == nil {
+		o.OnFatal = func(error) {}
+	}
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	return o
+}
+
+// makePebbleOptions returns the settings that journal/storage-tuning.md measures.
+func (e *Engine) makePebbleOptions() *pebble.Options {
+	memtableBytes := min(max(e.options.MemoryBytes/8, 1<<20), 128<<20)
+	options := &pebble.Options{
+		FS:                          e.options.FS,
+		Comparer:                    comparer,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   e.options.MemoryBytes,
+		MemTableSize:                uint64(memtableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		MaxOpenFiles:                10_000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
+		Logger:                      pebbleLogger{e},
+		EventListener: &pebble.EventListener{
+			FlushBegin:      func(pebble.FlushInfo) { e.space.unflushedBytes.Store(0) },
+			BackgroundError: func(err error) { _ = e.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
+		},
+	}
+	options.Levels[0] = pebble.LevelOptions{
+		FilterPolicy: bloom.FilterPolicy(10),
+		Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+	}
+	// An ingestion that is queued as a memtable returns before it is durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = e.getValueSeparationPolicy
+	if e.options.ManualFlush {
+		// Memtables start at 256 KiB and double, and Pebble flushes them at half of this size.
+		options.MemTableSize = 512 << 20
+		options.L0StopWritesThreshold = math.MaxInt32
+		options.DisableAutomaticCompactions = true
+		options.DisableTableStats = true
+		options.Experimental.FileCacheShards = 1
+	}
+	tune(options)
+	options.EnsureDefaults()
+	return options
+}
+
+var tune = func(*pebble.Options) {}
+
+// getValueSeparationPolicy keeps large values in blob files, which compactions of keys do not rewrite.
+func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: busyGarbageRatio}
+	if e.space.isIdle.Load() {
+		policy.TargetGarbageRatio = idleGarbageRatio
+	}
+	return policy
+}
+
+type pebbleLogger struct {
+	engine *Engine
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.engine.options.Logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.engine.options.Logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: after a failed manifest write, Pebble would delete files that the manifest may name.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(l.engine.fail(fmt.Errorf(format, arguments...)))
+}

@@ -1,0 +1,174 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// DefaultPageItems is the page size of Scan and History when limit is 0.
+	DefaultPageItems = 1000
+	// MaxPageItems caps the limit of Scan and History.
+	MaxPageItems = 10_000
+	// maxPageBytes ends a page after the item that reaches it.
+	maxPageBytes = 1 << 20
+)
+
+// Reader is a consistent view of the batches committed before NewReader, for one goroutine. It pins
+// memtables and files, so it should be short-lived. The bytes that it returns are copies.
+type Reader struct {
+	engine *Engine
+	// iterator is nil if and only if err is set.
+	iterator *pebble.Iterator
+	err      error
+	key      []byte
+	// keyStorage backs key while keys are short.
+	keyStorage [96]byte
+}
+
+// NewReader returns a view of the current state. The caller must close it.
+func (e *Engine) NewReader() *Reader {
+	iterator, err := e.db.NewIter(nil)
+	r := &Reader{engine: e, iterator: iterator, err: e.fail(err)}
+	r.key = r.keyStorage[:0]
+	return r
+}
+
+// Close releases the view.
+func (r *Reader) Close() error {
+	if r.err != nil {
+		return r.err
+	}
+	iterator := r.iterator
+	r.iterator, r.err = nil, pebble.ErrClosed
+	return r.engine.fail(iterator.Close())
+}
+
+// seek moves to the newest entry with prefix at or below at. prefix must be built in r.key.
+func (r *Reader) seek(prefix []byte, at hlc.Timestamp) bool {
+	r.key = appendSeekSuffix(prefix, at)
+	return r.err == nil && r.iterator.SeekPrefixGE(r.key)
+}
+
+func (r *Reader) seekVersion(tenant keyspace.TenantID, key []byte, at hlc.Timestamp) bool {
+	return r.seek(appendPrefix(r.key[:0], tagVersion, tenant, key), at)
+}
+
+// getError tells a failed seek or step from one that found nothing.
+func (r *Reader) getError() error {
+	if r.err != nil {
+		return r.err
+	}
+	return r.engine.fail(r.iterator.Error())
+}
+
+func (r *Reader) copyValue() ([]byte, error) {
+	value, err := r.iterator.ValueAndErr()
+	return bytes.Clone(value), r.engine.fail(err)
+}
+
+// Get returns key's newest version at or below at, and false if there is none or it is a tombstone.
+func (r *Reader) Get(tenant keyspace.TenantID, key []byte, at hlc.Timestamp) (Version, bool, error) {
+	if !r.seekVersion(tenant, key, at) {
+		return Version{}, false, r.getError()
+	}
+	entry := decodeSuffix(r.iterator.Key())
+	if entry.kind == kindDeleted {
+		return Version{}, false, nil
+	}
+	value, err := r.copyValue()
+	if err != nil {
+		return Version{}, false, err
+	}
+	return Version{Timestamp: entry.timestamp, Value: value}, true, nil
+}
+
+// GetTimestamp returns the timestamp of key's newest version, or 0 if there is none or it is a tombstone.
+func (r *Reader) GetTimestamp(tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
+	if !r.seekVersion(tenant, key, hlc.Max) {
+		return 0, r.getError()
+	}
+	if entry := decodeSuffix(r.iterator.Key()); entry.kind == kindValue {
+		return entry.timestamp, nil
+	}
+	return 0, nil
+}
+
+// FindRequest returns the newest retry record of request on key, whatever its timestamp. Without one,
+// it looks for a version that request wrote with a timestamp higher than above. The zero request is never found.
+func (r *Reader) FindRequest(tenant keyspace.TenantID, key []byte, request keyspace.RequestID, above hlc.Timestamp) (RetryRecord, bool, error) {
+	if request == (keyspace.RequestID{}) {
+		return RetryRecord{}, false, nil
+	}
+	if r.seek(appendRetryPrefix(r.key[:0], tenant, key, request), hlc.Max) {
+		entry := decodeSuffix(r.iterator.Key())
+		return RetryRecord{Timestamp: entry.timestamp, ConditionFailed: entry.kind == kindRetryRejected}, true, nil
+	}
+	if err := r.getError(); err != nil {
+		return RetryRecord{}, false, err
+	}
+	for isValid := r.seekVersion(tenant, key, hlc.Max); isValid; isValid = r.iterator.Next() {
+		entry := decodeSuffix(r.iterator.Key())
+		if entry.timestamp <= above {
+			break
+		}
+		if entry.request == request {
+			return RetryRecord{Timestamp: entry.timestamp}, true, nil
+		}
+	}
+	return RetryRecord{}, false, r.getError()
+}
+
+// History returns one page of key's versions in (watermark, at], newest first, followed by the newest
+// version at or below watermark unless that is a tombstone. The result does not depend on how far the
+// shard has swept (G5). Items have no Key. The next page is read just below the last item's timestamp.
+func (r *Reader) History(tenant keyspace.TenantID, key []byte, at, watermark hlc.Timestamp, limit int) (items []*wire.Item, hasMore bool, err error) {
+	result := newPage(limit)
+	for isValid := r.seekVersion(tenant, key, at); isValid; isValid = r.iterator.Next() {
+		entry := decodeSuffix(r.iterator.Key())
+		isOldest, isDeleted := entry.timestamp <= watermark, entry.kind == kindDeleted
+		if isOldest && isDeleted {
+			break
+		}
+		if result.isFull() {
+			return result.items, true, nil
+		}
+		item := &wire.Item{Timestamp: uint64(entry.timestamp), Deleted: isDeleted}
+		if !isDeleted {
+			if item.Value, err = r.copyValue(); err != nil {
+				return nil, false, err
+			}
+		}
+		result.add(item)
+		if isOldest {
+			break
+		}
+	}
+	if err := r.getError(); err != nil {
+		return nil, false, err
+	}
+	return result.items, false, nil
+}
+
+// page collects items up to a count and a size.
+type page struct {
+	items            []*wire.Item
+	limit, byteCount int
+}
+
+func newPage(limit int) page {
+	return page{limit: min(cmp.Or(max(limit, 0), DefaultPageItems), MaxPageItems)}
+}
+
+func (p *page) isFull() bool { return len(p.items) >= p.limit || p.byteCount >= maxPageBytes }
+
+func (p *page) add(item *wire.Item) {
+	p.items = append(p.items, item)
+	p.byteCount += len(item.Key) + len(item.Value)
+}

@@ -1,0 +1,140 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+const (
+	// The shares of the disk space that deleted data may hold on a busy and on an idle node.
+	busyGarbageRatio = 0.4
+	idleGarbageRatio = 0.1
+	// idleWriteBytes is the most that an idle node writes between two calls of ReclaimSpace.
+	idleWriteBytes = 64 << 10
+	// minReclaimBytes is the least garbage that justifies a flush or a compaction.
+	minReclaimBytes = 256 << 10
+)
+
+// spaceTracker estimates the deleted data that still occupies the disk.
+type spaceTracker struct {
+	// writtenBytes counts the data committed since the last ReclaimSpace.
+	writtenBytes atomic.Uint64
+	isIdle       atomic.Bool
+	// unflushedBytes counts the garbage deleted since the last flush began.
+	unflushedBytes atomic.Uint64
+
+	mutex sync.Mutex
+	// spans are disjoint and in key order. Their counts are upper bounds, since they ignore what
+	// Pebble's own compactions have dropped.
+	spans []garbageSpan
+}
+
+type garbageSpan struct {
+	span      keyspace.Span
+	byteCount uint64
+}
+
+// addGarbage merges span with the spans that it overlaps. It keeps span.
+func (t *spaceTracker) addGarbage(span keyspace.Span, byteCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unflushedBytes.Add(byteCount)
+	first, _ := slices.BinarySearchFunc(t.spans, span.Start, func(other garbageSpan, start keyspace.Key) int {
+		if len(other.span.End) > 0 && bytes.Compare(other.span.End, start) <= 0 {
+			return -1
+		}
+		return 1
+	})
+	last := first
+	for ; last < len(t.spans) && t.spans[last].span.Overlaps(span); last++ {
+		other := t.spans[last]
+		byteCount += other.byteCount
+		if bytes.Compare(other.span.Start, span.Start) < 0 {
+			span.Start = other.span.Start
+		}
+		if len(span.End) > 0 && (len(other.span.End) == 0 || bytes.Compare(other.span.End, span.End) > 0) {
+			span.End = other.span.End
+		}
+	}
+	t.spans = slices.Replace(t.spans, first, last, garbageSpan{span, byteCount})
+}
+
+// recordRemovedSpan counts the data in span as garbage. It keeps span.
+func (e *Engine) recordRemovedSpan(span keyspace.Span) error {
+	size, err := e.EstimateSize(span)
+	if size > 0 {
+		e.space.addGarbage(span, size)
+	}
+	return err
+}
+
+// ReclaimSpace returns the disk space of swept and purged data. One task calls it every few seconds.
+//
+// On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace only flushes
+// deletions that cover much of the disk space. On an idle node it also compacts the spans with garbage.
+func (e *Engine) ReclaimSpace(ctx context.Context) error {
+	isIdle := e.space.writtenBytes.Swap(0) <= idleWriteBytes
+	e.space.isIdle.Store(isIdle)
+	metrics := e.db.Metrics()
+	if isReclaimable(e.space.unflushedBytes.Load(), metrics.Table.Local.LiveSize+metrics.BlobFiles.LiveSize) {
+		if err := e.Flush(); err != nil {
+			return err
+		}
+	}
+	if !isIdle {
+		return nil
+	}
+	for _, garbage := range e.space.listSpans() {
+		if e.space.writtenBytes.Load() > idleWriteBytes {
+			break
+		}
+		if err := e.compactGarbage(ctx, garbage); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isReclaimable(garbageBytes, diskBytes uint64) bool {
+	return min(garbageBytes, diskBytes) >= minReclaimBytes && float64(garbageBytes) >= idleGarbageRatio*float64(diskBytes)
+}
+
+func (e *Engine) compactGarbage(ctx context.Context, garbage garbageSpan) error {
+	if garbage.byteCount < minReclaimBytes {
+		return nil
+	}
+	size, err := e.EstimateSize(garbage.span)
+	if err != nil || !isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
+		return err
+	}
+	// Unlike Compact, Flush returns when the disk has failed.
+	if err := e.Flush(); err != nil {
+		return err
+	}
+	e.space.removeSpan(garbage.span)
+	for _, keys := range makeDataRanges(garbage.span) {
+		if err := e.db.Compact(ctx, keys.start, keys.end, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *spaceTracker) listSpans() []garbageSpan {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.spans)
+}
+
+func (t *spaceTracker) removeSpan(span keyspace.Span) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.spans = slices.DeleteFunc(t.spans, func(other garbageSpan) bool {
+		return bytes.Equal(other.span.Start, span.Start) && bytes.Equal(other.span.End, span.End)
+	})
+}

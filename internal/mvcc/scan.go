@@ -1,0 +1,144 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxScanSteps ends a page at the next user key, however few items it has (G6).
+	maxScanSteps = 2 * MaxPageItems
+	// stepsBeforeSeek is how many versions of a key a scan steps over before it seeks.
+	stepsBeforeSeek = 4
+)
+
+// Scan returns one page of the values that span shows at timestamp at. span must lie within one
+// tenant. resumeUserKey is nil at the end of span. A page may be empty without being the last.
+func (r *Reader) Scan(span keyspace.Span, at hlc.Timestamp, limit int) (items []*wire.Item, resumeUserKey []byte, err error) {
+	result := newPage(limit)
+	resumePrefix, err := r.visitValues(span, at, maxScanSteps, result.isFull, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
+		buffer := appendUserKey(make([]byte, 0, len(prefix)-userKeyOffset+len(value)), prefix)
+		keyBytes := len(buffer)
+		buffer = append(buffer, value...)
+		result.add(&wire.Item{Key: buffer[:keyBytes:keyBytes], Value: buffer[keyBytes:], Timestamp: uint64(timestamp)})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if resumePrefix != nil {
+		resumeUserKey = appendUserKey(nil, resumePrefix)
+	}
+	return result.items, resumeUserKey, nil
+}
+
+// Checksum hashes the tenants, keys, timestamps and values that span shows at timestamp at.
+// The checksums of adjacent spans add up to that of their union.
+func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemCount uint64, err error) {
+	digest := xxhash.New()
+	var header []byte
+	_, err = r.visitValues(span, at, math.MaxInt, func() bool { return false }, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
+		header = binary.BigEndian.AppendUint64(append(header[:0], prefix...), uint64(timestamp))
+		digest.Reset()
+		_, _ = digest.Write(header) // A Digest never fails.
+		_, _ = digest.Write(value)
+		checksum += digest.Sum64()
+		itemCount++
+	})
+	return checksum, itemCount, err
+}
+
+// visitValues calls visit for each value that span shows at timestamp at, until isFull or maxSteps
+// stops it. It returns the prefix of the key at which it stopped, or nil at the end of span.
+func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, maxSteps int, isFull func() bool,
+	visit func(prefix []byte, timestamp hlc.Timestamp, value []byte),
+) (resumePrefix []byte, err error) {
+	if r.err != nil || span.IsEmpty() {
+		return nil, r.err
+	}
+	cursor, err := newVersionCursor(r.iterator, makeSpanRange(tagVersion, span))
+	if err != nil {
+		return nil, r.engine.fail(err)
+	}
+	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
+	var prefix, target []byte
+	for cursor.isPositioned() {
+		prefix = append(prefix[:0], getPrefix(cursor.key)...)
+		if cursor.stepCount > maxSteps {
+			return prefix, nil
+		}
+		target = appendSeekSuffix(append(target[:0], prefix...), at)
+		cursor.advanceTo(target)
+		// A swept version at or below at means that the key is absent, since all older ones are swept too.
+		if cursor.state == pebble.IterValid && bytes.HasPrefix(cursor.key, prefix) {
+			if entry := decodeSuffix(cursor.key); entry.kind == kindValue {
+				if isFull() {
+					return prefix, nil
+				}
+				value, err := cursor.iterator.ValueAndErr()
+				if err != nil {
+					return nil, err
+				}
+				visit(prefix, entry.timestamp, value)
+			}
+		}
+		target = appendPrefixEnd(target[:0], prefix)
+		cursor.advanceTo(target)
+	}
+	return nil, cursor.iterator.Error()
+}
+
+// versionCursor stops at every version, including the swept ones that no compaction has dropped yet.
+// A plain Pebble iterator would pass any number of those within one call. Pebble shows each of them to
+// SkipPoint, which lowers the limit of the call in progress, so that it pauses before the following key.
+type versionCursor struct {
+	iterator *pebble.Iterator
+	// state is IterValid at a stored version, and IterAtLimit at a swept one.
+	state     pebble.IterValidityState
+	key       []byte
+	limit     []byte
+	stepCount int
+}
+
+func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, error) {
+	c := &versionCursor{limit: make([]byte, 1)}
+	options := keys.makeIteratorOptions()
+	options.SkipPoint = func(key []byte) bool {
+		c.key = append(c.key[:0], key...)
+		c.limit[0] = 0
+		c.stepCount++
+		return false
+	}
+	var err error
+	if c.iterator, err = view.Clone(pebble.CloneOptions{IterOptions: options}); err != nil {
+		return nil, err
+	}
+	c.state = c.iterator.SeekGEWithLimit(keys.start, c.raiseLimit())
+	return c, nil
+}
+
+func (c *versionCursor) raiseLimit() []byte {
+	c.limit[0] = math.MaxUint8
+	return c.limit
+}
+
+func (c *versionCursor) isPositioned() bool { return c.state != pebble.IterExhausted }
+
+// advanceTo moves forward to the first version at or above target.
+func (c *versionCursor) advanceTo(target []byte) {
+	for attempt := 0; c.isPositioned() && bytes.Compare(c.key, target) < 0; attempt++ {
+		if attempt < stepsBeforeSeek {
+			c.state = c.iterator.NextWithLimit(c.raiseLimit())
+		} else {
+			c.state = c.iterator.SeekGEWithLimit(target, c.raiseLimit())
+		}
+	}
+}

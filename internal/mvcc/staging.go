@@ -1,0 +1,79 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxStagedTableBytes ends a staged table, which bounds the compaction that later rewrites it.
+const maxStagedTableBytes = 16 << 20
+
+// tableStager writes tables that replace the content of key ranges when they are ingested together.
+// Each table has a range deletion over its part of a range, which hides older keys but not its own.
+type tableStager struct {
+	engine *Engine
+	paths  []string
+	// writer, if not nil, holds tableBytes of the keys from keys.start on.
+	writer     *sstable.Writer
+	keys       keyRange
+	tableBytes int
+}
+
+// startRange finishes the current range, if any, and starts keys.
+func (s *tableStager) startRange(keys keyRange) error {
+	if err := s.finishRange(); err != nil {
+		return err
+	}
+	e := s.engine
+	path := e.options.FS.PathJoin(e.stagingDirectory, fmt.Sprintf("%d.sst", e.stagedFileCount.Add(1)))
+	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Periodic writeback keeps the final sync from delaying the syncs of the Raft log.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebbleOptions.BytesPerSync})
+	s.paths = append(s.paths, path)
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(0, e.db.TableFormat()))
+	s.keys, s.tableBytes = keys, 0
+	return nil
+}
+
+// add appends an entry of the current range, in key order.
+func (s *tableStager) add(key, value []byte) error {
+	if s.tableBytes >= maxStagedTableBytes {
+		remainder := keyRange{bytes.Clone(key), s.keys.end}
+		s.keys.end = remainder.start
+		if err := s.startRange(remainder); err != nil {
+			return err
+		}
+	}
+	s.tableBytes += len(key) + len(value)
+	return s.writer.Set(key, value)
+}
+
+// finishRange closes and syncs the current table.
+func (s *tableStager) finishRange() error {
+	if s.writer == nil {
+		return nil
+	}
+	writer := s.writer
+	s.writer = nil
+	return errors.Join(writer.DeleteRange(s.keys.start, s.keys.end), writer.Close())
+}
+
+// removeFiles only logs errors, since the next Open clears the staging directory.
+func (s *tableStager) removeFiles() {
+	err := s.finishRange()
+	for _, path := range s.paths {
+		err = errors.Join(err, s.engine.options.FS.Remove(path))
+	}
+	s.paths = nil
+	if err != nil {
+		s.engine.options.Logger.Warn("cannot discard the staged tables of an import", "error", err)
+	}
+}

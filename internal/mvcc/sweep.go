@@ -1,0 +1,178 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// maxSweepWrites ends a Sweep at the next record boundary. It bounds the time that Commit takes.
+const maxSweepWrites = 1024
+
+// Sweep is one atomic step of garbage collection. It ends with one call of Commit or Discard.
+//
+// Sweeps consume a shard's garbage index in order, which maintains this invariant: a key keeps at
+// most one of the versions whose records were consumed. If a Sweep consumes n writes of a key, the
+// garbage is therefore the next n versions below the newest of them. Stopping there avoids the Pebble
+// tombstones of earlier sweeps, and bounds the step for a key with any number of versions.
+//
+// Safety does not depend on that invariant. A version is deleted only below one that is at or below
+// the watermark, and a tombstone only together with all older versions (G3).
+type Sweep struct {
+	engine    *Engine
+	shard     keyspace.ShardID
+	span      keyspace.Span
+	deletions *pebble.Batch
+	// The sweep consumes the records of index in [head, newHead).
+	index         *garbageIndex
+	head, newHead uint64
+	versionCount  int
+	removedBytes  uint64
+}
+
+// PlanSweep reads the next bounded step of shard's sweep at watermark, and changes nothing. It
+// deletes only keys in span. It returns nil if no step is left at this watermark.
+func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp) (*Sweep, error) {
+	index := e.garbage.find(shard)
+	if index == nil {
+		return nil, nil
+	}
+	head, tail := index.head.Load(), index.tail.Load()
+	if head >= tail {
+		return nil, nil
+	}
+	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), deletions: e.db.NewBatch(), index: index, head: head, newHead: head}
+	records := keyRange{makeRecordKey(shard, head), makeRecordKey(shard, tail)}
+	err := e.withIterator(records.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+		seekKeys, err := s.consumeRecords(iterator, watermark)
+		if err != nil {
+			return err
+		}
+		iterator.SetBounds(nil, nil)
+		return s.planKeys(iterator, seekKeys)
+	})
+	if err != nil || s.newHead == head {
+		s.Discard()
+		return nil, err
+	}
+	return s, nil
+}
+
+// consumeRecords deletes the first records that are wholly at or below watermark, and returns their seek keys.
+func (s *Sweep) consumeRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) ([][]byte, error) {
+	var seekKeys [][]byte
+	for isValid := iterator.First(); isValid && len(seekKeys) < maxSweepWrites; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		highest, extended, err := decodeRecord(bytes.Clone(value), seekKeys)
+		if err != nil || highest > watermark {
+			return seekKeys, err
+		}
+		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(extended)-len(seekKeys))
+		seekKeys = extended
+		if err := s.deleteEntry(iterator); err != nil {
+			return nil, err
+		}
+	}
+	return seekKeys, iterator.Error()
+}
+
+func (s *Sweep) planKeys(iterator *pebble.Iterator, seekKeys [][]byte) error {
+	// Sorting groups the writes of each key, newest first.
+	slices.SortFunc(seekKeys, bytes.Compare)
+	ranges := makeDataRanges(s.span)
+	for len(seekKeys) > 0 {
+		newest, writeCount := seekKeys[0], 1
+		for writeCount < len(seekKeys) && bytes.Equal(getPrefix(seekKeys[writeCount]), getPrefix(newest)) {
+			writeCount++
+		}
+		seekKeys = seekKeys[writeCount:]
+		if !slices.ContainsFunc(ranges, func(keys keyRange) bool { return keys.contains(newest) }) {
+			continue
+		}
+		if err := s.planKey(iterator, newest, writeCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planKey deletes the garbage left by writeCount writes of one key, of which seekKey finds the newest.
+func (s *Sweep) planKey(iterator *pebble.Iterator, seekKey []byte, writeCount int) error {
+	if !iterator.SeekPrefixGE(seekKey) {
+		return iterator.Error()
+	}
+	if decodeSuffix(iterator.Key()).kind != kindValue {
+		if !iterator.SeekPrefixGE(getPrefix(seekKey)) {
+			return iterator.Error()
+		}
+		if bytes.Compare(iterator.Key(), seekKey) >= 0 {
+			return s.deleteRemainingEntries(iterator)
+		}
+		// The key was written again. The sweep of that write removes this tombstone, which until
+		// then ends seeks before they reach the Pebble tombstones of older versions.
+		if !iterator.SeekPrefixGE(seekKey) {
+			return iterator.Error()
+		}
+	}
+	for ; writeCount > 0 && iterator.Next(); writeCount-- {
+		if err := s.deleteEntry(iterator); err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}
+
+// deleteRemainingEntries deletes the current entry and all older ones of its key.
+func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
+	for ; iterator.Valid(); iterator.Next() {
+		if err := s.deleteEntry(iterator); err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}
+
+// deleteEntry deletes the current entry without fetching its value.
+func (s *Sweep) deleteEntry(iterator *pebble.Iterator) error {
+	key, value := iterator.Key(), iterator.LazyValue()
+	if key[0] == tagVersion {
+		s.versionCount++
+	}
+	s.removedBytes += uint64(len(key) + value.Len())
+	return s.deletions.DeleteSized(key, uint32(value.Len()), nil)
+}
+
+// Commit applies the step, without a sync. It does nothing if an import, a removal or another sweep
+// has changed the shard since PlanSweep (G4).
+func (s *Sweep) Commit() (versionsRemoved int, err error) {
+	if s.deletions == nil {
+		return 0, errors.New("storage engine: Commit was called on a finished sweep")
+	}
+	if s.engine.garbage.find(s.shard) != s.index || !s.index.head.CompareAndSwap(s.head, s.newHead) {
+		s.Discard()
+		return 0, nil
+	}
+	deletions := s.deletions
+	s.deletions = nil
+	if err := s.engine.commit(deletions); err != nil {
+		return 0, err
+	}
+	s.engine.space.addGarbage(s.span, s.removedBytes)
+	return s.versionCount, nil
+}
+
+// Discard drops the step. It does nothing after Commit.
+func (s *Sweep) Discard() {
+	if s.deletions != nil {
+		_ = s.deletions.Close() // Close fails only on a closed batch.
+		s.deletions = nil
+	}
+}
