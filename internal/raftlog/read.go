@@ -74,14 +74,13 @@ func (g *Group) planRead(low, high, maxSize uint64) ([]*raftpb.Entry, []fileRead
 
 func (l *Log) planFileReads(firstIndex uint64, slots []slot) ([]fileRead, error) {
 	l.mutex.Lock()
-	segments, err := l.segments, l.err
 	defer l.mutex.Unlock()
-	if len(segments) == 0 {
-		return nil, err // The log is closed.
+	if len(l.segments) == 0 {
+		return nil, ErrClosed
 	}
 	var reads []fileRead
 	for offset, next := range slots {
-		source := segments[findSegment(segments, next.position)]
+		source := l.segments[findSegment(l.segments, next.position)]
 		if offset == 0 || source != reads[len(reads)-1].segment || !isNear(slots[offset-1], next) {
 			source.referenceCount.Add(1)
 			reads = append(reads, fileRead{segment: source, firstIndex: firstIndex + uint64(offset)})

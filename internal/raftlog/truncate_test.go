@@ -1,0 +1,126 @@
+package raftlog
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func allowOnlyFirstGroup(id GroupID) uint64 {
+	if id == firstGroup {
+		return allowAll(id)
+	}
+	return 0
+}
+
+func TestTruncateObeysKeepBytesAndLimit(t *testing.T) {
+	log := openLog(t, vfs.NewMem())
+	group := log.OpenGroup(firstGroup)
+	entries := syncEntries(t, group, 33, 3000) // Eight in each segment.
+	require.False(t, truncateLog(t, log, allowAll, 4*testSegmentBytes))
+	requireContents(t, entries, group)
+	require.False(t, truncateLog(t, log, allowAll, 3*testSegmentBytes))
+	requireContents(t, entries[8:], group)
+	require.True(t, truncateLog(t, log, func(GroupID) uint64 { return 20 }, 0))
+	requireContents(t, entries[16:], group)
+}
+
+func TestTruncateCarriesStateForward(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := openLog(t, fs)
+	idle, state := log.OpenGroup(secondGroup), HardState{Term: 5, Vote: 2, Commit: 40}
+	idle.Reset(40, 4, state)
+	log.SetMetadata([]byte("metadata"))
+	needed := syncEntries(t, idle, 2, 100)
+	for range 3 {
+		syncEntries(t, log.OpenGroup(firstGroup), 16, 3000)
+		require.False(t, truncateLog(t, log, allowOnlyFirstGroup, 0))
+	}
+	for _, log := range []*Log{log, openLog(t, simulatePowerLoss(fs))} {
+		idle := log.OpenGroup(secondGroup)
+		idle.Release(42)
+		requireContents(t, needed, idle)
+		require.Equal(t, state, idle.HardState())
+		term, err := idle.Term(40)
+		require.NoError(t, err)
+		require.EqualValues(t, 4, term)
+		require.Equal(t, "metadata", string(log.Metadata()))
+	}
+}
+
+// The first copy is not adjacent to any retained entry until the conflicting append that follows it.
+func TestCopiedEntriesSurviveAGapInReplay(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := openLog(t, fs)
+	group, busy := log.OpenGroup(secondGroup), log.OpenGroup(firstGroup)
+	var entries []*raftpb.Entry
+	for range 3 {
+		entries = append(entries, syncEntries(t, group, 1, 10)...)
+		syncEntries(t, busy, 7, 10)
+	}
+	truncateLog(t, log, allowOnlyFirstGroup, testSegmentBytes)
+	entries = []*raftpb.Entry{entries[0], makeEntry(2, 2, 10)}
+	group.Append(nil, entries[1:])
+	syncLog(t, log)
+	truncateLog(t, log, allowOnlyFirstGroup, testSegmentBytes)
+	require.EqualValues(t, 3, log.segments[0].number)
+	requireContents(t, entries, openLog(t, simulatePowerLoss(fs)).OpenGroup(secondGroup))
+}
+
+func TestUncommittedEntryDoesNotGrowTheLogWithoutBound(t *testing.T) {
+	const entryBytes = testSegmentBytes / 2
+	log := openLog(t, vfs.NewMem())
+	needed := syncEntries(t, log.OpenGroup(secondGroup), 1, entryBytes)
+	for range 50 {
+		syncEntries(t, log.OpenGroup(firstGroup), 8, 10)
+		truncateLog(t, log, allowOnlyFirstGroup, 0)
+		require.LessOrEqual(t, log.Size(), int64(relocationRatio*entryBytes+4*testSegmentBytes))
+	}
+	requireContents(t, needed, log.OpenGroup(secondGroup))
+}
+
+func TestSparesAreReusedAndThenDeleted(t *testing.T) {
+	directorySyncCount := 0
+	log := openLog(t, observeOperations(func(kind errorfs.OpKind) {
+		if kind == errorfs.OpOpenDir {
+			directorySyncCount++
+		}
+	}))
+	group := log.OpenGroup(firstGroup)
+	syncEntries(t, group, 8*20+1, 10)
+	truncateLog(t, log, allowAll, 0)
+	require.EqualValues(t, (1+maxSpareCount)*testSegmentBytes, log.Size())
+
+	directorySyncCount = 0
+	syncEntries(t, group, 8*4, 10)
+	require.Zero(t, directorySyncCount)
+	require.EqualValues(t, (1+maxSpareCount)*testSegmentBytes, log.Size())
+
+	for range idleTruncateCount + maxSpareCount {
+		truncateLog(t, log, allowAll, 0)
+	}
+	require.EqualValues(t, 2*testSegmentBytes, log.Size())
+}
+
+func TestFileIsNotRecycledUnderARead(t *testing.T) {
+	var beforeRead func()
+	log := openLog(t, observeOperations(func(kind errorfs.OpKind) {
+		if action := beforeRead; kind == errorfs.OpFileReadAt && action != nil {
+			beforeRead = nil
+			action()
+		}
+	}))
+	group := log.OpenGroup(firstGroup)
+	entries := syncEntries(t, group, 9, 10)
+	group.Release(9)
+	beforeRead = func() {
+		truncateLog(t, log, allowAll, 0)
+		syncEntries(t, group, 16, 10)
+	}
+	requireContents(t, entries, group)
+	firstIndex, _ := group.FirstIndex()
+	require.EqualValues(t, 9, firstIndex)
+}
