@@ -1269,9 +1269,10 @@ func (x *JoinRequest) GetNode() *Node {
 // DirectoryVersion is a position in one controller's sequence of directory changes.
 type DirectoryVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Raft term in which the controller leads the catalog.
-	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The controller's CatalogRoot.epoch.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	NodeSequence  uint64 `protobuf:"varint,2,opt,name=node_sequence,json=nodeSequence,proto3" json:"node_sequence,omitempty"`
+	RouteSequence uint64 `protobuf:"varint,3,opt,name=route_sequence,json=routeSequence,proto3" json:"route_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,16 +1307,23 @@ func (*DirectoryVersion) Descriptor() ([]byte, []int) {
 	return file_internal_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *DirectoryVersion) GetTerm() uint64 {
+func (x *DirectoryVersion) GetEpoch() uint64 {
 	if x != nil {
-		return x.Term
+		return x.Epoch
 	}
 	return 0
 }
 
-func (x *DirectoryVersion) GetSequence() uint64 {
+func (x *DirectoryVersion) GetNodeSequence() uint64 {
 	if x != nil {
-		return x.Sequence
+		return x.NodeSequence
+	}
+	return 0
+}
+
+func (x *DirectoryVersion) GetRouteSequence() uint64 {
+	if x != nil {
+		return x.RouteSequence
 	}
 	return 0
 }
@@ -1490,8 +1498,9 @@ func (x *Hold) GetTimestamp() uint64 {
 type SafePoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change.
-	Version       uint64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Timestamp     uint64  `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Version   uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// At most one per tenant, each below timestamp, in tenant_id order. Tenant 0 holds only the catalog.
 	Holds         []*Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1552,7 +1561,7 @@ type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the node already has this version or a later one.
 	SafePoint *SafePoint `protobuf:"bytes,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	// The changes since NodeReport.directory_version.
+	// One page of the changes since NodeReport.directory_version, or unset if there are none.
 	Directory        *Directory        `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	DirectoryVersion *DirectoryVersion `protobuf:"bytes,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Newer descriptors for NodeReport.leaderless.
@@ -1699,6 +1708,490 @@ func (x *BootstrapPlan) GetShards() []*Descriptor {
 	return nil
 }
 
+// CatalogRoot is rewritten by every catalog transaction, on condition that it has not changed since the transaction read it.
+type CatalogRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The whole BootstrapPlan has been stored.
+	Seeded bool `protobuf:"varint,3,opt,name=seeded,proto3" json:"seeded,omitempty"`
+	// Rises when a controller takes over. Only the controller with this epoch commits.
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The Raft term in which that controller leads the catalog.
+	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The time for which the cluster has certainly been running. It never rises faster than real time.
+	RunningNs int64 `protobuf:"varint,6,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"`
+	// That controller's monotonic clock at running_ns.
+	MonotonicNs int64 `protobuf:"varint,7,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
+	// running_ns at the last advance of the safe point.
+	AdvancedAtNs   int64  `protobuf:"varint,8,opt,name=advanced_at_ns,json=advancedAtNs,proto3" json:"advanced_at_ns,omitempty"`
+	LastTenantId   uint64 `protobuf:"varint,9,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
+	LastNodeId     uint64 `protobuf:"varint,10,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
+	LastSnapshotId uint64 `protobuf:"varint,11,opt,name=last_snapshot_id,json=lastSnapshotId,proto3" json:"last_snapshot_id,omitempty"`
+	SnapshotCount  uint64 `protobuf:"varint,12,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CatalogRoot) Reset() {
+	*x = CatalogRoot{}
+	mi := &file_internal_wire_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogRoot) ProtoMessage() {}
+
+func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogRoot.ProtoReflect.Descriptor instead.
+func (*CatalogRoot) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CatalogRoot) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *CatalogRoot) GetSeeded() bool {
+	if x != nil {
+		return x.Seeded
+	}
+	return false
+}
+
+func (x *CatalogRoot) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetRunningNs() int64 {
+	if x != nil {
+		return x.RunningNs
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetMonotonicNs() int64 {
+	if x != nil {
+		return x.MonotonicNs
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetAdvancedAtNs() int64 {
+	if x != nil {
+		return x.AdvancedAtNs
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetLastTenantId() uint64 {
+	if x != nil {
+		return x.LastTenantId
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetLastNodeId() uint64 {
+	if x != nil {
+		return x.LastNodeId
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetLastSnapshotId() uint64 {
+	if x != nil {
+		return x.LastSnapshotId
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetSnapshotCount() uint64 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+// DeletionRecord exists from the start of a tenant's deletion until every shard has been told deleted_at.
+type DeletionRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TenantId  uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The name is free. The timestamp of this version of the record is deleted_at.
+	Committed     bool `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionRecord) Reset() {
+	*x = DeletionRecord{}
+	mi := &file_internal_wire_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionRecord) ProtoMessage() {}
+
+func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
+func (*DeletionRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DeletionRecord) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *DeletionRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeletionRecord) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *DeletionRecord) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+// ResultRecord answers the repeats of one request. The timestamp of its version is the commit's.
+type ResultRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset for a create that found the name taken.
+	Tenant        *Tenant   `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Snapshot      *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultRecord) Reset() {
+	*x = ResultRecord{}
+	mi := &file_internal_wire_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultRecord) ProtoMessage() {}
+
+func (x *ResultRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
+func (*ResultRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ResultRecord) GetTenant() *Tenant {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *ResultRecord) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type SnapshotRecord struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// For a tenant's snapshot: the tenant that had the name at snapshot.timestamp, or 0 if none did.
+	HeldTenantId uint64 `protobuf:"varint,2,opt,name=held_tenant_id,json=heldTenantId,proto3" json:"held_tenant_id,omitempty"`
+	// The CatalogRoot.running_ns at which the TTL has elapsed.
+	ExpiresRunningNs int64 `protobuf:"varint,3,opt,name=expires_running_ns,json=expiresRunningNs,proto3" json:"expires_running_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SnapshotRecord) Reset() {
+	*x = SnapshotRecord{}
+	mi := &file_internal_wire_control_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRecord) ProtoMessage() {}
+
+func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
+func (*SnapshotRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SnapshotRecord) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *SnapshotRecord) GetHeldTenantId() uint64 {
+	if x != nil {
+		return x.HeldTenantId
+	}
+	return 0
+}
+
+func (x *SnapshotRecord) GetExpiresRunningNs() int64 {
+	if x != nil {
+		return x.ExpiresRunningNs
+	}
+	return 0
+}
+
+// RetentionSamples are in running_ns order. Their timestamps do not decrease.
+type RetentionSamples struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Samples       []*RetentionSamples_Sample `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionSamples) Reset() {
+	*x = RetentionSamples{}
+	mi := &file_internal_wire_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionSamples) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionSamples) ProtoMessage() {}
+
+func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionSamples.ProtoReflect.Descriptor instead.
+func (*RetentionSamples) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+type NodeRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Retired bool                   `protobuf:"varint,2,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The node that this one retired when it joined, or 0.
+	ReplacedNodeId uint64 `protobuf:"varint,3,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NodeRecord) Reset() {
+	*x = NodeRecord{}
+	mi := &file_internal_wire_control_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRecord) ProtoMessage() {}
+
+func (x *NodeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
+func (*NodeRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *NodeRecord) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *NodeRecord) GetReplacedNodeId() uint64 {
+	if x != nil {
+		return x.ReplacedNodeId
+	}
+	return 0
+}
+
+type RetentionSamples_Sample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No shard issues a timestamp below this one after running_ns.
+	Timestamp     uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	RunningNs     int64  `protobuf:"varint,2,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionSamples_Sample) Reset() {
+	*x = RetentionSamples_Sample{}
+	mi := &file_internal_wire_control_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionSamples_Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionSamples_Sample) ProtoMessage() {}
+
+func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionSamples_Sample.ProtoReflect.Descriptor instead.
+func (*RetentionSamples_Sample) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27, 0}
+}
+
+func (x *RetentionSamples_Sample) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RetentionSamples_Sample) GetRunningNs() int64 {
+	if x != nil {
+		return x.RunningNs
+	}
+	return 0
+}
+
 var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
@@ -1796,10 +2289,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x06 \x01(\x06R\tsafePoint\"?\n" +
 	"\vJoinRequest\x120\n" +
-	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"B\n" +
-	"\x10DirectoryVersion\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd3\x03\n" +
+	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"t\n" +
+	"\x10DirectoryVersion\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
+	"\rnode_sequence\x18\x02 \x01(\x04R\fnodeSequence\x12%\n" +
+	"\x0eroute_sequence\x18\x03 \x01(\x04R\rrouteSequence\"\xd3\x03\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -1833,7 +2327,48 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12:\n" +
-	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shardsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\"\x96\x03\n" +
+	"\vCatalogRoot\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x16\n" +
+	"\x06seeded\x18\x03 \x01(\bR\x06seeded\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"running_ns\x18\x06 \x01(\x03R\trunningNs\x12!\n" +
+	"\fmonotonic_ns\x18\a \x01(\x03R\vmonotonicNs\x12$\n" +
+	"\x0eadvanced_at_ns\x18\b \x01(\x03R\fadvancedAtNs\x12$\n" +
+	"\x0elast_tenant_id\x18\t \x01(\x04R\flastTenantId\x12 \n" +
+	"\flast_node_id\x18\n" +
+	" \x01(\x04R\n" +
+	"lastNodeId\x12(\n" +
+	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12%\n" +
+	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\"~\n" +
+	"\x0eDeletionRecord\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1c\n" +
+	"\tcommitted\x18\x04 \x01(\bR\tcommitted\"\x84\x01\n" +
+	"\fResultRecord\x126\n" +
+	"\x06tenant\x18\x01 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x12<\n" +
+	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\"\xa2\x01\n" +
+	"\x0eSnapshotRecord\x12<\n" +
+	"\bsnapshot\x18\x01 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\x12$\n" +
+	"\x0eheld_tenant_id\x18\x02 \x01(\x04R\fheldTenantId\x12,\n" +
+	"\x12expires_running_ns\x18\x03 \x01(\x03R\x10expiresRunningNs\"\xa4\x01\n" +
+	"\x10RetentionSamples\x12I\n" +
+	"\asamples\x18\x01 \x03(\v2/.driftproof.internal.v1.RetentionSamples.SampleR\asamples\x1aE\n" +
+	"\x06Sample\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x1d\n" +
+	"\n" +
+	"running_ns\x18\x02 \x01(\x03R\trunningNs\"\x82\x01\n" +
+	"\n" +
+	"NodeRecord\x120\n" +
+	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x18\n" +
+	"\aretired\x18\x02 \x01(\bR\aretired\x12(\n" +
+	"\x10replaced_node_id\x18\x03 \x01(\x04R\x0ereplacedNodeIdB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_control_proto_rawDescOnce sync.Once
@@ -1847,35 +2382,42 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_wire_control_proto_rawDescData
 }
 
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_wire_control_proto_goTypes = []any{
-	(*ControlRequest)(nil),        // 0: driftproof.internal.v1.ControlRequest
-	(*ControlResponse)(nil),       // 1: driftproof.internal.v1.ControlResponse
-	(*Tenant)(nil),                // 2: driftproof.internal.v1.Tenant
-	(*CreateTenantRequest)(nil),   // 3: driftproof.internal.v1.CreateTenantRequest
-	(*DeleteTenantRequest)(nil),   // 4: driftproof.internal.v1.DeleteTenantRequest
-	(*ResolveTenantRequest)(nil),  // 5: driftproof.internal.v1.ResolveTenantRequest
-	(*ListTenantsRequest)(nil),    // 6: driftproof.internal.v1.ListTenantsRequest
-	(*Snapshot)(nil),              // 7: driftproof.internal.v1.Snapshot
-	(*CreateSnapshotRequest)(nil), // 8: driftproof.internal.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil), // 9: driftproof.internal.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),  // 10: driftproof.internal.v1.ListSnapshotsRequest
-	(*GetSafePointRequest)(nil),   // 11: driftproof.internal.v1.GetSafePointRequest
-	(*GetStatusRequest)(nil),      // 12: driftproof.internal.v1.GetStatusRequest
-	(*ListShardsRequest)(nil),     // 13: driftproof.internal.v1.ListShardsRequest
-	(*NodeStatus)(nil),            // 14: driftproof.internal.v1.NodeStatus
-	(*ClusterStatus)(nil),         // 15: driftproof.internal.v1.ClusterStatus
-	(*JoinRequest)(nil),           // 16: driftproof.internal.v1.JoinRequest
-	(*DirectoryVersion)(nil),      // 17: driftproof.internal.v1.DirectoryVersion
-	(*NodeReport)(nil),            // 18: driftproof.internal.v1.NodeReport
-	(*Hold)(nil),                  // 19: driftproof.internal.v1.Hold
-	(*SafePoint)(nil),             // 20: driftproof.internal.v1.SafePoint
-	(*ReportResponse)(nil),        // 21: driftproof.internal.v1.ReportResponse
-	(*BootstrapPlan)(nil),         // 22: driftproof.internal.v1.BootstrapPlan
-	(*Directory)(nil),             // 23: driftproof.internal.v1.Directory
-	(*Node)(nil),                  // 24: driftproof.internal.v1.Node
-	(*Route)(nil),                 // 25: driftproof.internal.v1.Route
-	(*Descriptor)(nil),            // 26: driftproof.internal.v1.Descriptor
+	(*ControlRequest)(nil),          // 0: driftproof.internal.v1.ControlRequest
+	(*ControlResponse)(nil),         // 1: driftproof.internal.v1.ControlResponse
+	(*Tenant)(nil),                  // 2: driftproof.internal.v1.Tenant
+	(*CreateTenantRequest)(nil),     // 3: driftproof.internal.v1.CreateTenantRequest
+	(*DeleteTenantRequest)(nil),     // 4: driftproof.internal.v1.DeleteTenantRequest
+	(*ResolveTenantRequest)(nil),    // 5: driftproof.internal.v1.ResolveTenantRequest
+	(*ListTenantsRequest)(nil),      // 6: driftproof.internal.v1.ListTenantsRequest
+	(*Snapshot)(nil),                // 7: driftproof.internal.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),   // 8: driftproof.internal.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),   // 9: driftproof.internal.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),    // 10: driftproof.internal.v1.ListSnapshotsRequest
+	(*GetSafePointRequest)(nil),     // 11: driftproof.internal.v1.GetSafePointRequest
+	(*GetStatusRequest)(nil),        // 12: driftproof.internal.v1.GetStatusRequest
+	(*ListShardsRequest)(nil),       // 13: driftproof.internal.v1.ListShardsRequest
+	(*NodeStatus)(nil),              // 14: driftproof.internal.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 15: driftproof.internal.v1.ClusterStatus
+	(*JoinRequest)(nil),             // 16: driftproof.internal.v1.JoinRequest
+	(*DirectoryVersion)(nil),        // 17: driftproof.internal.v1.DirectoryVersion
+	(*NodeReport)(nil),              // 18: driftproof.internal.v1.NodeReport
+	(*Hold)(nil),                    // 19: driftproof.internal.v1.Hold
+	(*SafePoint)(nil),               // 20: driftproof.internal.v1.SafePoint
+	(*ReportResponse)(nil),          // 21: driftproof.internal.v1.ReportResponse
+	(*BootstrapPlan)(nil),           // 22: driftproof.internal.v1.BootstrapPlan
+	(*CatalogRoot)(nil),             // 23: driftproof.internal.v1.CatalogRoot
+	(*DeletionRecord)(nil),          // 24: driftproof.internal.v1.DeletionRecord
+	(*ResultRecord)(nil),            // 25: driftproof.internal.v1.ResultRecord
+	(*SnapshotRecord)(nil),          // 26: driftproof.internal.v1.SnapshotRecord
+	(*RetentionSamples)(nil),        // 27: driftproof.internal.v1.RetentionSamples
+	(*NodeRecord)(nil),              // 28: driftproof.internal.v1.NodeRecord
+	(*RetentionSamples_Sample)(nil), // 29: driftproof.internal.v1.RetentionSamples.Sample
+	(*Directory)(nil),               // 30: driftproof.internal.v1.Directory
+	(*Node)(nil),                    // 31: driftproof.internal.v1.Node
+	(*Route)(nil),                   // 32: driftproof.internal.v1.Route
+	(*Descriptor)(nil),              // 33: driftproof.internal.v1.Descriptor
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	3,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -1895,27 +2437,32 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	7,  // 14: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
 	7,  // 15: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
 	15, // 16: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	23, // 17: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	30, // 17: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
 	21, // 18: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	24, // 19: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	31, // 19: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
 	14, // 20: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	24, // 21: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	24, // 22: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	25, // 23: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.Route
-	26, // 24: driftproof.internal.v1.NodeReport.leaderless:type_name -> driftproof.internal.v1.Descriptor
+	31, // 21: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	31, // 22: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	32, // 23: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.Route
+	33, // 24: driftproof.internal.v1.NodeReport.leaderless:type_name -> driftproof.internal.v1.Descriptor
 	17, // 25: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
 	19, // 26: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
 	20, // 27: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	23, // 28: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	30, // 28: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
 	17, // 29: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	26, // 30: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	24, // 31: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	26, // 32: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	33, // 30: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	31, // 31: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	33, // 32: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	2,  // 33: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	7,  // 34: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	7,  // 35: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	29, // 36: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	31, // 37: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -1945,7 +2492,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,158 @@
+// Package catalog stores the cluster's metadata: tenants, snapshots, the safe point, nodes and
+// shard descriptors. The records are ordinary versioned keys of keyspace.CatalogTenant.
+//
+// Every change is a transaction that reads at one timestamp and commits on condition that the root
+// record is unchanged. All transactions rewrite the root, so they are serializable, scans included,
+// and a delayed attempt cannot apply after a later commit. One task commits the queued changes in
+// batches, so that the root causes no contention. The root also names the one controller that may
+// commit, which stops a deposed leader.
+//
+// The package obeys the determinism rules of package task.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// formatVersion identifies the layout in keys.go and the meaning of the records.
+const formatVersion = 1
+
+// ErrDeposed means that a later controller has taken over the catalog.
+var ErrDeposed = errors.New("another controller has taken over the catalog")
+
+// Config holds a Catalog's dependencies.
+type Config struct {
+	Router  *router.Router
+	Runtime task.Runtime
+	Clock   hlc.Clock
+	// Retention is how long an overwritten version stays readable.
+	Retention time.Duration
+	// GCInterval is the running time between advances of the safe point.
+	GCInterval time.Duration
+	// MaxClockSkew bounds the difference between the clocks of any two leaders.
+	MaxClockSkew time.Duration
+}
+
+// Catalog is one controller's handle, valid for one epoch. It is safe for concurrent use.
+// Methods that change the catalog need a running call of Run.
+type Catalog struct {
+	config    Config
+	clusterID string
+	epoch     uint64
+	queue     updateQueue
+	// newestCommit is the timestamp of a committed transaction. Later ones read and commit above it.
+	newestCommit atomic.Uint64
+}
+
+// Acquire takes over the catalog for the leader of term: once it returns, no earlier controller
+// commits. It stores plan if that has not been done completely. plan may be nil on a node that joined.
+func Acquire(ctx context.Context, config Config, term uint64, plan *wire.BootstrapPlan) (*Catalog, error) {
+	c := &Catalog{config: config}
+	t, err := c.beginTransaction(ctx)
+	if err != nil {
+		return nil, err
+	}
+	root := t.root
+	switch {
+	case root.Term > term:
+		return nil, fmt.Errorf("%w: its term is %d, and the local term is %d", ErrDeposed, root.Term, term)
+	case !root.Seeded && plan == nil:
+		return nil, errors.New("the catalog is not initialized, and this node has no bootstrap plan")
+	case !root.Seeded:
+		root.FormatVersion, root.ClusterId = formatVersion, plan.ClusterId
+	}
+	root.Epoch++
+	root.Term, root.MonotonicNs = term, int64(t.clock.Monotonic)
+	c.clusterID, c.epoch = root.ClusterId, root.Epoch
+	t.isDirty = true
+	if _, err := t.commit(); err != nil {
+		return nil, err
+	}
+	if !root.Seeded {
+		if err := c.storePlan(ctx, plan); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// ClusterID returns the ID that the catalog was initialized with.
+func (c *Catalog) ClusterID() string { return c.clusterID }
+
+// Epoch identifies this handle among all that have acquired the catalog.
+func (c *Catalog) Epoch() uint64 { return c.epoch }
+
+// storePlan takes several transactions for a large plan. Nothing else commits before the last,
+// which sets seeded, so a repeat overwrites the records with equal ones.
+func (c *Catalog) storePlan(ctx context.Context, plan *wire.BootstrapPlan) error {
+	for remaining, isSeeded := plan.Shards, false; !isSeeded; {
+		t, err := c.beginOwnedTransaction(ctx)
+		if err != nil {
+			return err
+		}
+		if isSeeded = len(remaining) == 0; isSeeded {
+			for _, node := range plan.Nodes {
+				t.putNode(&wire.NodeRecord{Node: node})
+				t.root.LastNodeId = max(t.root.LastNodeId, node.Id)
+			}
+			t.root.Seeded, t.isDirty = true, true
+		}
+		for ; len(remaining) > 0 && !t.isFull(); remaining = remaining[1:] {
+			t.put(makeIDKey(shardPrefix, remaining[0].ShardId), remaining[0])
+		}
+		if _, err := t.commit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readItem returns key's version at timestamp at, or nil, and the read timestamp. With at 0 it is a current read above after.
+func (c *Catalog) readItem(ctx context.Context, key string, at, after hlc.Timestamp) (*wire.Item, hlc.Timestamp, error) {
+	response := c.config.Router.Do(ctx, &wire.Request{
+		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(keyspace.CatalogTenant), Key: []byte(key),
+		At: uint64(at), After: uint64(after),
+	})
+	readAt := hlc.Timestamp(response.Timestamp)
+	switch response.Code {
+	case wire.Code_CODE_OK:
+		return &wire.Item{Value: response.Value, Timestamp: response.VersionTimestamp}, readAt, nil
+	case wire.Code_CODE_KEY_NOT_FOUND:
+		return nil, readAt, nil
+	default:
+		return nil, 0, response.Err()
+	}
+}
+
+// scanPage reads one page of the keys that have prefix, from start. It treats at and after as readItem does.
+func (c *Catalog) scanPage(ctx context.Context, prefix, start string, at, after hlc.Timestamp) (*wire.Response, error) {
+	response := c.config.Router.Do(ctx, &wire.Request{
+		Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant),
+		Key: []byte(start), EndKey: makePrefixEnd(prefix), At: uint64(at), After: uint64(after),
+	})
+	return response, response.Err()
+}
+
+// scanPrefix returns every item that has prefix, at timestamp at. With at 0 each page is a current
+// read, so that the scan may take longer than the retention.
+func (c *Catalog) scanPrefix(ctx context.Context, prefix string, at hlc.Timestamp) ([]*wire.Item, error) {
+	var items []*wire.Item
+	for start := prefix; start != ""; {
+		page, err := c.scanPage(ctx, prefix, start, at, 0)
+		if err != nil {
+			return nil, err
+		}
+		items, start = append(items, page.Items...), string(page.ResumeKey)
+	}
+	return items, nil
+}

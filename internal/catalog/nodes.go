@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxNodeFieldBytes = 512
+	// descriptorChunkSize keeps an update below fullTransactionBytes even with keys of the greatest length.
+	descriptorChunkSize = 100
+)
+
+// ValidateNode checks the fields that a node supplies about itself.
+func ValidateNode(node *wire.Node) error {
+	for _, field := range []struct {
+		name, value string
+		minBytes    int
+	}{
+		{"address", node.GetAddress(), 1},
+		{"disk_token", node.GetDiskToken(), 1},
+		{"http_address", node.GetHttpAddress(), 0},
+		{"zone", node.GetZone(), 0},
+	} {
+		if len(field.value) < field.minBytes || len(field.value) > maxNodeFieldBytes {
+			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the node's %s has %d bytes; it must have %d to %d",
+				field.name, len(field.value), field.minBytes, maxNodeFieldBytes)
+		}
+	}
+	return nil
+}
+
+// RegisterNode returns the record of node.DiskToken, updated if node.StartCount is higher and the
+// node is not retired. An unknown token gets a new ID, and retires the node that has its address (S3).
+func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
+	if err := ValidateNode(node); err != nil {
+		return nil, err
+	}
+	tokenKey, addressKey := tokenPrefix+node.DiskToken, addressPrefix+node.Address
+	var stored *wire.NodeRecord
+	_, err := c.submit(ctx, 0, func(t *transaction) error {
+		switch stored = t.getIndexedNode(tokenKey); {
+		case stored == nil && node.Id != 0:
+			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the disk token of node %d is unknown in cluster %q", node.Id, c.clusterID)
+		case stored == nil:
+			t.root.LastNodeId++
+			stored = &wire.NodeRecord{Node: &wire.Node{Id: t.root.LastNodeId}, ReplacedNodeId: t.retireNodeAt(node.Address)}
+		case stored.Retired || node.StartCount <= stored.Node.StartCount:
+			return nil
+		}
+		id := stored.Node.Id
+		stored.Node = node.CloneVT()
+		stored.Node.Id = id
+		t.putNode(stored)
+		return nil
+	}, tokenKey, addressKey)
+	if err != nil {
+		return nil, err
+	}
+	return stored, nil
+}
+
+// retireNodeAt retires the node that advertises address, and returns its ID, or 0 if there is none.
+func (t *transaction) retireNodeAt(address string) uint64 {
+	previous := t.getIndexedNode(addressPrefix + address)
+	if previous == nil || previous.Node.Address != address {
+		return 0
+	}
+	previous.Retired = true
+	t.putNode(previous)
+	return previous.Node.Id
+}
+
+// getIndexedNode follows a token or address key to the node's record.
+func (t *transaction) getIndexedNode(indexKey string) *wire.NodeRecord {
+	index, _ := getRecord[wire.Node](t, indexKey)
+	if index == nil {
+		return nil
+	}
+	stored, _ := getRecord[wire.NodeRecord](t, makeIDKey(nodePrefix, index.Id))
+	return stored
+}
+
+func (t *transaction) putNode(stored *wire.NodeRecord) {
+	node := stored.Node
+	t.put(makeIDKey(nodePrefix, node.Id), stored)
+	t.put(tokenPrefix+node.DiskToken, &wire.Node{Id: node.Id})
+	t.put(addressPrefix+node.Address, &wire.Node{Id: node.Id})
+}
+
+// ListNodes returns every node that has ever joined, in ID order.
+func (c *Catalog) ListNodes(ctx context.Context) ([]*wire.NodeRecord, error) {
+	items, err := c.scanPrefix(ctx, nodePrefix, 0)
+	if err != nil {
+		return nil, err
+	}
+	return decodeItems[wire.NodeRecord](items)
+}
+
+// ListDescriptors returns the stored descriptors, in ID order. A shard's own may be newer.
+func (c *Catalog) ListDescriptors(ctx context.Context) ([]*wire.Descriptor, error) {
+	items, err := c.scanPrefix(ctx, shardPrefix, 0)
+	if err != nil {
+		return nil, err
+	}
+	return decodeItems[wire.Descriptor](items)
+}
+
+// PutDescriptors stores each descriptor whose generation is higher than the stored one's.
+func (c *Catalog) PutDescriptors(ctx context.Context, descriptors []*wire.Descriptor) error {
+	for chunk := range slices.Chunk(descriptors, descriptorChunkSize) {
+		keys := make([]string, len(chunk))
+		for index, descriptor := range chunk {
+			keys[index] = makeIDKey(shardPrefix, descriptor.ShardId)
+		}
+		_, err := c.submit(ctx, 0, func(t *transaction) error {
+			for index, descriptor := range chunk {
+				if stored, _ := getRecord[wire.Descriptor](t, keys[index]); descriptor.Generation > stored.GetGeneration() {
+					t.put(keys[index], descriptor)
+				}
+			}
+			return nil
+		}, keys...)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package catalog
+
+// The safe point and its holds are one record, which is a permission: a node may apply any
+// committed version of it, however late. For that, the oldest permitted timestamp of each
+// tenant never decreases from one version to the next, because a snapshot is accepted only at
+// or above it, in a transaction that is serialized with every advance (G1).
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxSampleCount bounds the samples within one retention period.
+const maxSampleCount = 256
+
+// GetTenantSafePoint returns the oldest timestamp at which reads of tenant are certainly permitted. safePoint may be nil.
+func GetTenantSafePoint(safePoint *wire.SafePoint, tenant keyspace.TenantID) hlc.Timestamp {
+	index, isHeld := slices.BinarySearchFunc(safePoint.GetHolds(), uint64(tenant), func(hold *wire.Hold, id uint64) int {
+		return cmp.Compare(hold.TenantId, id)
+	})
+	if isHeld {
+		return hlc.Timestamp(safePoint.Holds[index].Timestamp)
+	}
+	return hlc.Timestamp(safePoint.GetTimestamp())
+}
+
+// ReadSafePoint returns the current safe point and the read timestamp, which is above after.
+func (c *Catalog) ReadSafePoint(ctx context.Context, after hlc.Timestamp) (*wire.SafePoint, hlc.Timestamp, error) {
+	item, readAt, err := c.readItem(ctx, safePointKey, 0, after)
+	if err != nil {
+		return nil, 0, err
+	}
+	safePoint, err := decodeItem[wire.SafePoint](cmp.Or(item, &wire.Item{}))
+	return safePoint, readAt, err
+}
+
+// AdvanceSafePoint commits the running time. Once in each GCInterval of running time it also expires
+// snapshots and advances the safe point. It returns the committed safe point, or nil before the first.
+// The caller calls it at least once a second.
+func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error) {
+	var safePoint *wire.SafePoint
+	_, err := c.submit(ctx, 0, func(t *transaction) error {
+		t.isDirty = true
+		safePoint, _ = getRecord[wire.SafePoint](t, safePointKey)
+		if safePoint != nil && time.Duration(t.root.RunningNs-t.root.AdvancedAtNs) < c.config.GCInterval {
+			return nil
+		}
+		t.root.AdvancedAtNs = t.root.RunningNs
+		next := computeSafePoint(safePoint, t.sampleRetention(), t.expireSnapshots())
+		if safePoint == nil || next.Timestamp != safePoint.Timestamp || !slices.EqualFunc(next.Holds, safePoint.Holds, isHoldEqual) {
+			safePoint = next
+			t.put(safePointKey, next)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return safePoint, nil
+}
+
+func isHoldEqual(a, b *wire.Hold) bool { return a.TenantId == b.TenantId && a.Timestamp == b.Timestamp }
+
+// getSlowestClock returns a timestamp that the clock of every leader has reached. The catalog's own
+// timestamps would not do: after a failover they are ahead of the clocks by up to a ceiling interval.
+func (t *transaction) getSlowestClock() hlc.Timestamp {
+	return min(t.clock.Timestamp(), t.readAt).Add(-t.catalog.config.MaxClockSkew)
+}
+
+// sampleRetention stores a sample, and returns the highest timestamp that is older than the retention
+// both by the clock and by the running time.
+func (t *transaction) sampleRetention() hlc.Timestamp {
+	stored, _ := getRecord[wire.RetentionSamples](t, samplesKey)
+	samples, retention := stored.GetSamples(), t.catalog.config.Retention
+	now, running := t.getSlowestClock(), t.root.RunningNs
+	// After a step backward, shards may issue timestamps below the earlier samples.
+	for _, sample := range samples {
+		sample.Timestamp = min(sample.Timestamp, uint64(now))
+	}
+	if len(samples) == 0 || running-samples[len(samples)-1].RunningNs >= int64(retention/maxSampleCount) {
+		samples = append(samples, &wire.RetentionSamples_Sample{Timestamp: uint64(now), RunningNs: running})
+	}
+	var expired hlc.Timestamp
+	for index, sample := range slices.Backward(samples) {
+		if running-sample.RunningNs >= int64(retention) {
+			expired, samples = hlc.Timestamp(sample.Timestamp), samples[index:]
+			break
+		}
+	}
+	t.put(samplesKey, &wire.RetentionSamples{Samples: samples})
+	return min(expired, now.Add(-retention))
+}
+
+// expireSnapshots deletes the expired snapshots and returns the others.
+func (t *transaction) expireSnapshots() []*wire.SnapshotRecord {
+	var remaining []*wire.SnapshotRecord
+	for _, stored := range scanRecords[wire.SnapshotRecord](t, snapshotPrefix) {
+		if t.hasExpired(stored) {
+			t.deleteSnapshot(stored.Snapshot.Id)
+		} else {
+			remaining = append(remaining, stored)
+		}
+	}
+	return remaining
+}
+
+// computeSafePoint returns the successor of previous, which may be nil, as close to target as snapshots allow.
+func computeSafePoint(previous *wire.SafePoint, target hlc.Timestamp, snapshots []*wire.SnapshotRecord) *wire.SafePoint {
+	next := &wire.SafePoint{Version: previous.GetVersion() + 1, Timestamp: max(previous.GetTimestamp(), uint64(target))}
+	for _, stored := range snapshots {
+		if stored.Snapshot.TenantId == 0 {
+			next.Timestamp = min(next.Timestamp, stored.Snapshot.Timestamp)
+		}
+	}
+	for _, stored := range snapshots {
+		if stored.Snapshot.Timestamp < next.Timestamp {
+			next.Holds = append(next.Holds, &wire.Hold{TenantId: stored.HeldTenantId, Timestamp: stored.Snapshot.Timestamp})
+		}
+	}
+	slices.SortFunc(next.Holds, func(a, b *wire.Hold) int {
+		return cmp.Or(cmp.Compare(a.TenantId, b.TenantId), cmp.Compare(a.Timestamp, b.Timestamp))
+	})
+	next.Holds = slices.CompactFunc(next.Holds, func(a, b *wire.Hold) bool { return a.TenantId == b.TenantId })
+	return next
+}

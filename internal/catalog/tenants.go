@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// CreateTenant gives name a new tenant ID. created_at is the timestamp of the transaction.
+func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) (*wire.Tenant, error) {
+	if err := wire.ValidateTenantName(name); err != nil {
+		return nil, err
+	}
+	nameKey, resultKey := namePrefix+name, makeResultKey(resultCreateTenant, origin.Request)
+	var result *wire.ResultRecord
+	var resultVersion hlc.Timestamp
+	committedAt, err := c.submit(ctx, origin.After, func(t *transaction) error {
+		if result, resultVersion = getRecord[wire.ResultRecord](t, resultKey); result != nil {
+			return nil
+		}
+		// A refusal is stored too: a delayed attempt must not create the tenant once the name is free.
+		result = &wire.ResultRecord{}
+		// A name that this transaction frees is still taken, so that created_at > the predecessor's deleted_at.
+		if t.getCommittedItem(nameKey) == nil && t.getItem(nameKey) == nil {
+			t.root.LastTenantId++
+			result.Tenant = &wire.Tenant{Id: t.root.LastTenantId, Name: name}
+			t.put(nameKey, result.Tenant)
+			t.put(makeIDKey(tenantPrefix, result.Tenant.Id), &wire.Tenant{Name: name})
+		}
+		t.put(resultKey, result)
+		return nil
+	}, nameKey, resultKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Tenant == nil:
+		return nil, wire.Errorf(wire.Code_CODE_TENANT_EXISTS, "tenant %q already exists", name)
+	}
+	result.Tenant.CreatedAt = uint64(cmp.Or(resultVersion, committedAt))
+	return result.Tenant, nil
+}
+
+// ResolveTenant returns the tenant that had name at timestamp at, or nil, and the read timestamp (N3).
+// With at 0 it is a current read above after.
+func (c *Catalog) ResolveTenant(ctx context.Context, name string, at, after hlc.Timestamp) (*wire.Tenant, hlc.Timestamp, error) {
+	if err := wire.ValidateTenantName(name); err != nil {
+		return nil, 0, err
+	}
+	item, readAt, err := c.readItem(ctx, namePrefix+name, at, after)
+	if item == nil {
+		return nil, readAt, err
+	}
+	tenant, err := decodeTenant(item)
+	return tenant, readAt, err
+}
+
+// TenantPage is part of the tenants at one timestamp, in name order.
+type TenantPage struct {
+	Tenants   []*wire.Tenant
+	Timestamp hlc.Timestamp
+	// ResumeName starts the next page. It is empty after the last.
+	ResumeName string
+}
+
+// ListTenants returns one page from startName. It treats at and after as ResolveTenant does.
+func (c *Catalog) ListTenants(ctx context.Context, startName string, at, after hlc.Timestamp) (TenantPage, error) {
+	response, err := c.scanPage(ctx, namePrefix, namePrefix+startName, at, after)
+	if err != nil {
+		return TenantPage{}, err
+	}
+	page := TenantPage{
+		Tenants:    make([]*wire.Tenant, len(response.Items)),
+		Timestamp:  hlc.Timestamp(response.Timestamp),
+		ResumeName: strings.TrimPrefix(string(response.ResumeKey), namePrefix),
+	}
+	for index, item := range response.Items {
+		if page.Tenants[index], err = decodeTenant(item); err != nil {
+			return TenantPage{}, err
+		}
+	}
+	return page, nil
+}
+
+func decodeTenant(item *wire.Item) (*wire.Tenant, error) {
+	tenant, err := decodeItem[wire.Tenant](item)
+	if err != nil {
+		return nil, err
+	}
+	tenant.CreatedAt = cmp.Or(tenant.CreatedAt, item.Timestamp)
+	return tenant, nil
+}
+
+func describeMissingTenant(id uint64) error {
+	return wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant has ID %d", id)
+}

@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// fullTransactionBytes is the size at which a transaction takes no further update.
+	// One update adds less than this, so a transaction stays well below 4 MiB.
+	fullTransactionBytes = 1 << 20
+	// stepOverheadBytes approximates the encoding of a step, apart from its key and value.
+	stepOverheadBytes   = 64
+	prefetchConcurrency = 64
+	// maxRunningStep is the most running time that one transaction adds. The controller commits at
+	// least once a second, so a longer interval was a pause or an outage.
+	maxRunningStep = 2 * time.Second
+)
+
+// transaction buffers writes over the catalog's state at readAt. It is for one task.
+// Reads see the buffered writes, with timestamp 0: the commit's is not known yet.
+type transaction struct {
+	ctx     context.Context
+	catalog *Catalog
+	readAt  hlc.Timestamp
+	// clock was read after the root, so intervals between committed readings never overlap.
+	clock hlc.Reading
+	root  *wire.CatalogRoot
+	// rootVersion is 0 if there is no root yet.
+	rootVersion uint64
+	// reads holds nil for an absent key.
+	reads map[string]*wire.Item
+	steps []*wire.TransactionStep
+	// stepsByKey indexes steps.
+	stepsByKey map[string]*wire.TransactionStep
+	byteCount  int
+	// isDirty is set by a write, and by an update that changes only the root.
+	isDirty bool
+	// err is the first failed read. After it, reads find nothing and commit fails.
+	err error
+}
+
+func (c *Catalog) beginTransaction(ctx context.Context) (*transaction, error) {
+	item, readAt, err := c.readItem(ctx, rootKey, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	root, err := decodeItem[wire.CatalogRoot](cmp.Or(item, &wire.Item{}))
+	if err != nil {
+		return nil, err
+	}
+	if item != nil && root.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("the catalog has format version %d; this binary supports version %d", root.FormatVersion, formatVersion)
+	}
+	return &transaction{
+		ctx: ctx, catalog: c, readAt: readAt, clock: c.config.Clock.Read(), root: root, rootVersion: item.GetTimestamp(),
+		reads: map[string]*wire.Item{}, stepsByKey: map[string]*wire.TransactionStep{},
+	}, nil
+}
+
+// beginOwnedTransaction checks the epoch, and adds the time since this epoch's last commit to the running time.
+func (c *Catalog) beginOwnedTransaction(ctx context.Context) (*transaction, error) {
+	t, err := c.beginTransaction(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.root.Epoch != c.epoch {
+		return nil, fmt.Errorf("%w: its epoch is %d, and the local epoch is %d", ErrDeposed, t.root.Epoch, c.epoch)
+	}
+	t.root.RunningNs += min(int64(t.clock.Monotonic)-t.root.MonotonicNs, int64(maxRunningStep))
+	t.root.MonotonicNs = int64(t.clock.Monotonic)
+	return t, nil
+}
+
+// prefetch reads keys in parallel.
+func (t *transaction) prefetch(keys []string) {
+	items, errs := make([]*wire.Item, len(keys)), make([]error, len(keys))
+	task.RunParallel(t.catalog.config.Runtime, len(keys), prefetchConcurrency, func(index int) {
+		items[index], _, errs[index] = t.catalog.readItem(t.ctx, keys[index], t.readAt, 0)
+	})
+	for index, key := range keys {
+		t.reads[key], t.err = items[index], cmp.Or(t.err, errs[index])
+	}
+}
+
+// getCommittedItem ignores the buffered writes.
+func (t *transaction) getCommittedItem(key string) *wire.Item {
+	if _, isRead := t.reads[key]; !isRead && t.err == nil {
+		t.reads[key], _, t.err = t.catalog.readItem(t.ctx, key, t.readAt, 0)
+	}
+	return t.reads[key]
+}
+
+func (t *transaction) getItem(key string) *wire.Item {
+	switch step := t.stepsByKey[key]; {
+	case step == nil:
+		return t.getCommittedItem(key)
+	case step.Operation == wire.Operation_OPERATION_DELETE:
+		return nil
+	default:
+		return &wire.Item{Value: step.Value}
+	}
+}
+
+// getRecord returns key's record and the timestamp of its version, or nil if the key is absent.
+func getRecord[T any, P recordPointer[T]](t *transaction, key string) (P, hlc.Timestamp) {
+	item := t.getItem(key)
+	decoded, err := decodeItem[T, P](item)
+	t.err = cmp.Or(t.err, err)
+	return decoded, hlc.Timestamp(item.GetTimestamp())
+}
+
+// scanRecords returns the records whose keys have prefix, those written by t last.
+func scanRecords[T any, P recordPointer[T]](t *transaction, prefix string) []P {
+	items, scanErr := t.catalog.scanPrefix(t.ctx, prefix, t.readAt)
+	items = slices.DeleteFunc(items, func(item *wire.Item) bool { return t.stepsByKey[string(item.Key)] != nil })
+	for _, step := range t.steps {
+		if step.Operation == wire.Operation_OPERATION_PUT && strings.HasPrefix(string(step.Key), prefix) {
+			items = append(items, &wire.Item{Value: step.Value})
+		}
+	}
+	decoded, err := decodeItems[T, P](items)
+	t.err = cmp.Or(t.err, scanErr, err)
+	return decoded
+}
+
+func (t *transaction) put(key string, value record) {
+	data, err := value.MarshalVT()
+	t.err = cmp.Or(t.err, err)
+	t.write(wire.Operation_OPERATION_PUT, key, data)
+}
+
+func (t *transaction) delete(key string) { t.write(wire.Operation_OPERATION_DELETE, key, nil) }
+
+func (t *transaction) write(operation wire.Operation, key string, value []byte) {
+	step := t.stepsByKey[key]
+	if step == nil {
+		step = &wire.TransactionStep{Key: []byte(key)}
+		t.steps, t.stepsByKey[key] = append(t.steps, step), step
+	}
+	step.Operation, step.Value = operation, value
+	t.byteCount += len(key) + len(value) + stepOverheadBytes
+	t.isDirty = true
+}
+
+func (t *transaction) isFull() bool { return t.byteCount >= fullTransactionBytes }
+
+// commit returns the timestamp of the writes, or readAt if there are none.
+func (t *transaction) commit() (hlc.Timestamp, error) {
+	if !t.isDirty {
+		return t.readAt, t.err
+	}
+	if t.put(rootKey, t.root); t.err != nil {
+		return 0, t.err
+	}
+	rootStep := t.stepsByKey[rootKey]
+	rootStep.Condition, rootStep.ExpectedTimestamp = wire.Condition_CONDITION_MATCH, t.rootVersion
+	if t.rootVersion == 0 {
+		rootStep.Condition = wire.Condition_CONDITION_ABSENT
+	}
+	response := t.catalog.config.Router.Do(t.ctx, &wire.Request{
+		Operation: wire.Operation_OPERATION_TRANSACTION, TenantId: uint64(keyspace.CatalogTenant), Key: rootStep.Key,
+		Steps: t.steps, After: uint64(t.readAt),
+	})
+	if err := response.Err(); err != nil {
+		return 0, err
+	}
+	t.catalog.newestCommit.Store(response.Timestamp)
+	return hlc.Timestamp(response.Timestamp), nil
+}
