@@ -69,6 +69,7 @@ var comparer = &pebble.Comparer{
 	AbbreviatedKey:       pebble.DefaultComparer.AbbreviatedKey,
 	Split:                splitKey,
 	Separator:            appendSeparator,
+	ImmediateSuccessor:   appendPrefixEnd,
 	Successor:            func(buffer, key []byte) []byte { return append(buffer, key...) },
 }
 
@@ -127,7 +128,7 @@ func appendSeekSuffix(prefix []byte, at hlc.Timestamp) []byte {
 	return append(binary.BigEndian.AppendUint64(prefix, ^uint64(at)), seekSuffixBytes)
 }
 
-// appendPrefixEnd appends a key above all versions with prefix, and at or below the next user key's prefix.
+// appendPrefixEnd appends a key above all entries with prefix, and below the next prefix of that tag.
 func appendPrefixEnd(buffer, prefix []byte) []byte {
 	return append(append(buffer, prefix[:len(prefix)-1]...), 1, 0)
 }
