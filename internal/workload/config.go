@@ -1,0 +1,80 @@
+// Package workload generates the parcel and kv workloads, checks each answer, and records a history.
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Config holds what every workload needs. Rate and Concurrency apply to this process alone.
+type Config struct {
+	// Seed determines every random choice, together with ProcessIndex.
+	Seed uint64
+	// Duration is measured, and follows Warmup.
+	Duration, Warmup time.Duration
+	// Rate is the mean number of Poisson arrivals a second. Zero selects a closed loop.
+	Rate float64
+	// Concurrency is the number of clients in a closed loop, and the most calls in flight in an open one.
+	Concurrency int
+	// LoadConcurrency is the number of calls in flight while loading and reading back.
+	LoadConcurrency int
+	Timeout         time.Duration
+	// 0 <= ProcessIndex < ProcessCount.
+	ProcessIndex, ProcessCount int
+	Limits                     Limits
+	// Progress receives one line a second. It may be nil.
+	Progress io.Writer
+	// OnStart, if not nil, is called between the load phase and the warm-up.
+	OnStart func()
+}
+
+func newDefaultConfig() Config {
+	return Config{Seed: rand.Uint64(), Warmup: 2 * time.Second, LoadConcurrency: 256, Timeout: 5 * time.Second, ProcessCount: 1}
+}
+
+const (
+	maxConcurrency  = 1 << 17
+	maxProcessCount = 1 << 12
+	maxDuration     = 365 * 24 * time.Hour
+	maxKeyCount     = 1_000_000_000
+	maxTenantCount  = 1_000_000
+)
+
+// checkRange names the parameter by its flag. It refuses NaN.
+func checkRange[T cmp.Ordered](flag string, value, lowest, highest T) error {
+	if value >= lowest && value <= highest {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, outside the range %v to %v", flag, value, lowest, highest)
+}
+
+func checkFraction(flag string, value float64) error { return checkRange(flag, value, 0, 1) }
+
+func (c *Config) validate() error {
+	return errors.Join(
+		checkRange("duration", c.Duration, time.Millisecond, maxDuration),
+		checkRange("warmup", c.Warmup, 0, maxDuration),
+		checkRange("rate", c.Rate, 0, 1e8),
+		checkRange("concurrency", c.Concurrency, 1, maxConcurrency),
+		checkRange("load-concurrency", c.LoadConcurrency, 1, maxConcurrency),
+		checkRange("timeout", c.Timeout, time.Millisecond, time.Hour),
+		checkRange("process-count", c.ProcessCount, 1, maxProcessCount),
+		checkRange("process-index", c.ProcessIndex, 0, max(c.ProcessCount-1, 0)),
+		checkFraction("limit-success-rate", c.Limits.SuccessRate),
+		checkRange("limit-latency", min(c.Limits.WriteP99, c.Limits.CurrentReadP99, c.Limits.PastReadP99, c.Limits.P999), 0, math.MaxInt64),
+	)
+}
+
+// isOwner reports whether this process loads and reads back the item with this index.
+func (c *Config) isOwner(index int) bool { return index%c.ProcessCount == c.ProcessIndex }
+
+func (c *Config) logf(format string, arguments ...any) {
+	if c.Progress != nil {
+		_, _ = fmt.Fprintf(c.Progress, format+"\n", arguments...)
+	}
+}

@@ -1,0 +1,164 @@
+package workload
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Limits decide whether a rate counts. A zero field sets no limit.
+type Limits struct {
+	// SuccessRate is a fraction of 1.
+	SuccessRate                           float64
+	WriteP99, CurrentReadP99, PastReadP99 time.Duration
+	// P999 applies to each class.
+	P999 time.Duration
+}
+
+// ClassSummary holds the latencies of one class of operations, in milliseconds.
+type ClassSummary struct {
+	Count        uint64  `json:"count"`
+	P50          float64 `json:"p50_ms"`
+	P99          float64 `json:"p99_ms"`
+	P999         float64 `json:"p999_ms"`
+	WorstNode    string  `json:"worst_node,omitempty"`
+	WorstNodeP99 float64 `json:"worst_node_p99_ms,omitempty"`
+}
+
+// Summary describes the measured part of one process's run.
+type Summary struct {
+	Workload string  `json:"workload"`
+	Seed     uint64  `json:"seed,string"`
+	Seconds  float64 `json:"seconds"`
+	// OfferedRate is 0 in a closed loop.
+	OfferedRate    float64 `json:"offered_rate"`
+	OperationCount uint64  `json:"operation_count"`
+	// Throughput counts successful operations only.
+	Throughput  float64 `json:"operations_per_second"`
+	SuccessRate float64 `json:"success_rate"`
+	// Classes has the keys write, current_read and read_at_timestamp, for the classes that ran.
+	Classes map[string]ClassSummary `json:"classes"`
+	Errors  map[string]uint64       `json:"errors"`
+	// BackgroundErrors are those of the warm-up, billing, churn and audit calls.
+	BackgroundErrors         map[string]uint64 `json:"background_errors"`
+	BillingBytesPerOperation float64           `json:"billing_bytes_per_operation,omitempty"`
+	TenantRecreationCount    uint64            `json:"tenant_recreation_count,omitempty"`
+	WrongAnswerCount         uint64            `json:"wrong_answer_count"`
+	WrongAnswers             []string          `json:"wrong_answers,omitempty"`
+	AreLimitsMet             bool              `json:"limits_met"`
+	MissedLimits             []string          `json:"missed_limits,omitempty"`
+}
+
+// minNodeSamples is the least number of samples that gives a node a p99.
+const minNodeSamples = 100
+
+func toMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// summarize is called after every worker has returned.
+func (s *stats) summarize(workload string, config *Config, elapsed time.Duration) *Summary {
+	summary := &Summary{
+		Workload: workload, Seed: config.Seed, Seconds: elapsed.Seconds(), OfferedRate: config.Rate,
+		OperationCount: s.droppedCount, Classes: map[string]ClassSummary{},
+		Errors: s.errors, BackgroundErrors: s.backgroundErrors, WrongAnswerCount: s.wrongAnswerCount, WrongAnswers: s.wrongAnswers,
+	}
+	limits := config.Limits
+	for class, p99Limit := range [classCount]time.Duration{limits.WriteP99, limits.CurrentReadP99, limits.PastReadP99} {
+		result := s.summarizeClass(class)
+		if result.Count == 0 {
+			continue
+		}
+		summary.Classes[classNames[class]] = result
+		summary.OperationCount += result.Count
+		summary.checkLatency(classNames[class]+" p99", result.P99, p99Limit)
+		summary.checkLatency(classNames[class]+" p99.9", result.P999, limits.P999)
+	}
+	if successCount := float64(summary.OperationCount - s.failureCount); successCount > 0 {
+		summary.Throughput, summary.SuccessRate = successCount/elapsed.Seconds(), successCount/float64(summary.OperationCount)
+	}
+	if summary.SuccessRate < limits.SuccessRate || summary.SuccessRate == 0 {
+		summary.MissedLimits = append(summary.MissedLimits, fmt.Sprintf("success rate %.4f%% < %g%%", 100*summary.SuccessRate, 100*limits.SuccessRate))
+	}
+	if summary.WrongAnswerCount > 0 {
+		summary.MissedLimits = append(summary.MissedLimits, fmt.Sprintf("%d wrong answers", summary.WrongAnswerCount))
+	}
+	summary.AreLimitsMet = len(summary.MissedLimits) == 0
+	return summary
+}
+
+func (s *stats) summarizeClass(class int) ClassSummary {
+	latencies := &s.latencies[class]
+	result := ClassSummary{
+		Count: latencies.countSamples(),
+		P50:   toMilliseconds(latencies.computeQuantile(0.5)),
+		P99:   toMilliseconds(latencies.computeQuantile(0.99)),
+		P999:  toMilliseconds(latencies.computeQuantile(0.999)),
+	}
+	for address, value := range s.nodeLatencies.Range {
+		node := &value.(*[classCount]histogram)[class]
+		if p99 := toMilliseconds(node.computeQuantile(0.99)); p99 > result.WorstNodeP99 && node.countSamples() >= minNodeSamples {
+			result.WorstNode, result.WorstNodeP99 = address.(string), p99
+		}
+	}
+	return result
+}
+
+func (s *Summary) checkLatency(name string, milliseconds float64, limit time.Duration) {
+	if limit > 0 && milliseconds > toMilliseconds(limit) {
+		s.MissedLimits = append(s.MissedLimits, fmt.Sprintf("%s %.1f ms > %s", name, milliseconds, limit))
+	}
+}
+
+// String formats the summary as a table.
+func (s *Summary) String() string {
+	var text strings.Builder
+	loop := "closed loop"
+	if s.OfferedRate > 0 {
+		loop = fmt.Sprintf("open loop at %.0f/s", s.OfferedRate)
+	}
+	fmt.Fprintf(&text, "%s, seed %d, %s, %.1f s\n", s.Workload, s.Seed, loop, s.Seconds)
+	fmt.Fprintf(&text, "throughput: %.0f operations/s, %.4f%% of %d succeeded\n\n", s.Throughput, 100*s.SuccessRate, s.OperationCount)
+	fmt.Fprintf(&text, "%-17s %10s %9s %9s %9s  %s\n", "CLASS", "COUNT", "P50 MS", "P99 MS", "P99.9 MS", "WORST NODE P99 MS")
+	for _, name := range classNames {
+		if class, isFound := s.Classes[name]; isFound {
+			worstNode := "-"
+			if class.WorstNode != "" {
+				worstNode = fmt.Sprintf("%.2f (%s)", class.WorstNodeP99, class.WorstNode)
+			}
+			fmt.Fprintf(&text, "%-17s %10d %9.2f %9.2f %9.2f  %s\n", name, class.Count, class.P50, class.P99, class.P999, worstNode)
+		}
+	}
+	fmt.Fprintf(&text, "\nerrors: %s\nbackground errors: %s\n", formatCounts(s.Errors), formatCounts(s.BackgroundErrors))
+	if s.BillingBytesPerOperation > 0 || s.TenantRecreationCount > 0 {
+		fmt.Fprintf(&text, "billing: %.0f bytes per operation; tenants re-created: %d\n", s.BillingBytesPerOperation, s.TenantRecreationCount)
+	}
+	for _, message := range s.WrongAnswers {
+		fmt.Fprintf(&text, "WRONG ANSWER: %s\n", message)
+	}
+	if s.AreLimitsMet {
+		text.WriteString("limits: met\n")
+	} else {
+		fmt.Fprintf(&text, "limits: missed (%s)\n", strings.Join(s.MissedLimits, "; "))
+	}
+	return text.String()
+}
+
+func formatCounts(counts map[string]uint64) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s=%d", name, counts[name]))
+	}
+	return strings.Join(parts, " ")
+}
+
+// Err returns an error if an online check refuted an answer.
+func (s *Summary) Err() error {
+	if s.WrongAnswerCount > 0 {
+		return fmt.Errorf("%d answers were wrong; the first: %s", s.WrongAnswerCount, s.WrongAnswers[0])
+	}
+	return nil
+}
