@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newLocalCommand(),
 		newVersionCommand(),
 	)
 	return root

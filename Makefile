@@ -1,0 +1,42 @@
+# Tools are installed at these versions into bin/tools on first use.
+GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.13.2
+GRPCURL := github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.3
+GENERATORS := \
+	github.com/bufbuild/buf/cmd/buf@v1.72.0 \
+	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+	google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2 \
+	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+
+TOOLS := $(CURDIR)/bin/tools
+export PATH := $(TOOLS):$(PATH)
+
+# The directory of every Go module in the repository.
+MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './.*'))
+
+.PHONY: build test test-race lint generate install-tools clean
+
+build:
+	go build -o bin/driftproof ./cmd/driftproof
+
+test:
+	go test ./...
+
+# GOFLAGS also reaches the node binary that the end-to-end tests build.
+test-race:
+	GOFLAGS=-race go test -timeout 30m ./...
+
+lint: install-tools
+	set -e; for module in $(MODULES); do \
+		(cd $$module && go vet ./... && "$(TOOLS)/golangci-lint" run --allow-parallel-runners ./...); \
+	done
+
+install-tools:
+	GOBIN="$(TOOLS)" go install $(GOLANGCI_LINT)
+	GOBIN="$(TOOLS)" go install $(GRPCURL)
+
+generate:
+	set -e; for generator in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$generator; done
+	"$(TOOLS)/buf" generate
+
+clean:
+	rm -rf bin
