@@ -28,7 +28,7 @@ func (t *tenant) checkObservation(k *key, o observation) {
 
 func (t *tenant) noteVersionRead(k *key, o observation, w *write) {
 	if t.options.precedes(o.completed, w.Invoked) {
-		t.results.violate(ExactReads, fmt.Sprintf("key %q showed %s before its write was invoked", k.name, o.describe()), o.record, w.Record)
+		t.results.violate(ExactReads, fmt.Sprintf("key %q was read at timestamp %d before the write of its %s was invoked", k.name, o.at, describeVersion(w)), o.record, w.Record)
 		return
 	}
 	w.completed = min(w.completed, o.completed)
@@ -43,7 +43,7 @@ func (t *tenant) checkAbsence(k *key, o observation, expected *write) {
 	case o.record.Kind == history.KindHistory && expected.appliedAt > t.computeHighestWatermark(o.completed):
 		t.reportWrongVersion(k, o, expected) // Even a tombstone must be listed above the watermark.
 	case !expected.isPut():
-		// The read could also reflect an older tombstone, so it does not show that this one was applied.
+		t.noteVersionRead(k, o, expected)
 	case len(k.unknownDeletes) == 0:
 		t.reportWrongVersion(k, o, expected)
 	case expected.absence == nil:
