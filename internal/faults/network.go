@@ -134,7 +134,7 @@ func (i *Injector) DialOptions(selfAddress string) []grpc.DialOption {
 			started.cancel(nil)
 			return nil, err
 		}
-		return &clientStream{ClientStream: stream, delayed: newDelayedStream(started, stream)}, nil
+		return &clientStream{stream, newDelayedStream(started, stream), !description.ServerStreams}, nil
 	}
 	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary), grpc.WithChainStreamInterceptor(interceptStream)}
 }
@@ -187,14 +187,15 @@ func (i *Injector) serveStream(service any, stream grpc.ServerStream, _ *grpc.St
 
 type clientStream struct {
 	grpc.ClientStream
-	delayed *delayedStream
+	delayed           *delayedStream
+	hasSingleResponse bool
 }
 
 func (s *clientStream) SendMsg(message any) error { return s.delayed.send(message) }
 
 func (s *clientStream) RecvMsg(message any) error {
 	err := s.delayed.receive(message)
-	if err != nil {
+	if err != nil || s.hasSingleResponse {
 		s.delayed.cancel(err)
 	}
 	return err

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"fmt"
+	"math/bits"
+	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -48,13 +50,12 @@ func marshalGenerated(message generatedMessage) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(data)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	data := pool.Get(size)
+	data := marshalBuffers.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
-		pool.Put(data)
+		marshalBuffers.Put(data)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(data, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(data, &marshalBuffers)}, nil
 }
 
 // Unmarshal replaces value with the message in data, which gRPC reuses after the call.
@@ -68,3 +69,23 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	return fmt.Errorf("cannot unmarshal into %T: not a protobuf message", value)
 }
+
+var marshalBuffers bufferPool
+
+// bufferPool holds buffers of capacity 1<<i at index i, and does not zero them. gRPC's default pool
+// zeroes 1 MiB for any message above 32 KiB (journal/peer-transport.md).
+type bufferPool [bits.UintSize]sync.Pool
+
+// Get implements mem.BufferPool. The caller must overwrite all size bytes.
+func (p *bufferPool) Get(size int) *[]byte {
+	exponent := bits.Len(uint(size - 1))
+	buffer, ok := p[exponent].Get().(*[]byte)
+	if !ok {
+		buffer = new(make([]byte, 1<<exponent))
+	}
+	*buffer = (*buffer)[:size]
+	return buffer
+}
+
+// Put implements mem.BufferPool.
+func (p *bufferPool) Put(buffer *[]byte) { p[bits.Len(uint(cap(*buffer)))-1].Put(buffer) }
