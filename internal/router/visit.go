@@ -88,8 +88,13 @@ func (r *Router) SplitByShard(span keyspace.Span) []keyspace.Span {
 // ReadFreshTimestamp returns a timestamp above after, and at or above every write in a non-empty
 // span that was acknowledged before the call, whatever the clocks (T9).
 func (r *Router) ReadFreshTimestamp(ctx context.Context, span keyspace.Span, after hlc.Timestamp) (hlc.Timestamp, error) {
+	return r.ReadTimestamp(ctx, span, after, false)
+}
+
+// ReadTimestamp is ReadFreshTimestamp, with the choice of a quorum round trip in place of a lease.
+func (r *Router) ReadTimestamp(ctx context.Context, span keyspace.Span, after hlc.Timestamp, requireQuorum bool) (hlc.Timestamp, error) {
 	fresh := after
-	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(after)}
+	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(after), RequireQuorum: requireQuorum}
 	err := r.VisitShards(ctx, span, request, func(response *wire.Response) {
 		fresh = max(fresh, hlc.Timestamp(response.Timestamp))
 	})

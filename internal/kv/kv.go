@@ -1,0 +1,95 @@
+// Package kv implements the public data model on top of the router: sessions,
+// tenant names (N3), paged scans, batches and snapshots.
+//
+// The Go client keeps one Session and opens tenants pinned to their IDs. The
+// HTTP and gRPC servers make a Session for each request and address tenants by
+// name. Every error is a *wire.Error. The package obeys the determinism rules of package task.
+package kv
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// DB is the state that all sessions of one process share. It is safe for concurrent use.
+type DB struct {
+	router  *router.Router
+	runtime task.Runtime
+	names   nameCache
+}
+
+// New returns a DB that sends its requests through router.
+func New(router *router.Router, runtime task.Runtime) *DB {
+	return &DB{router: router, runtime: runtime}
+}
+
+// Session orders operations: each write and current read gets a timestamp above
+// every timestamp that the session has seen. It is safe for concurrent use.
+type Session struct {
+	db        *DB
+	timestamp atomic.Uint64
+}
+
+// NewSession returns a session that has seen after, which may be 0.
+func (db *DB) NewSession(after hlc.Timestamp) *Session {
+	session := &Session{db: db}
+	session.timestamp.Store(uint64(after))
+	return session
+}
+
+// Timestamp returns the highest timestamp that the session has seen.
+func (s *Session) Timestamp() hlc.Timestamp { return hlc.Timestamp(s.timestamp.Load()) }
+
+// Observe raises the session's timestamp to at least timestamp.
+func (s *Session) Observe(timestamp hlc.Timestamp) {
+	for {
+		seen := s.timestamp.Load()
+		if seen >= uint64(timestamp) || s.timestamp.CompareAndSwap(seen, uint64(timestamp)) {
+			return
+		}
+	}
+}
+
+// callController sends request above the session's timestamp, and observes the response's.
+func (s *Session) callController(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+	request.After = uint64(s.Timestamp())
+	response, err := s.db.router.Control(ctx, request)
+	s.Observe(hlc.Timestamp(response.GetTimestamp()))
+	return response, err
+}
+
+// Status returns the controller's view of the cluster.
+func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
+	response, err := s.db.router.Control(ctx, &wire.ControlRequest{
+		Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}},
+	})
+	return response.GetStatus(), err
+}
+
+// OptionalTimestamp distinguishes an explicit timestamp, even 0, from none. The zero value is none.
+type OptionalTimestamp struct {
+	Value hlc.Timestamp
+	IsSet bool
+}
+
+// Explicit returns timestamp as an OptionalTimestamp that is set.
+func Explicit(timestamp hlc.Timestamp) OptionalTimestamp {
+	return OptionalTimestamp{Value: timestamp, IsSet: true}
+}
+
+// encode returns the wire form, in which 0 means none. An explicit 0 becomes 1: both precede every write and tenant.
+func (o OptionalTimestamp) encode() hlc.Timestamp {
+	if !o.IsSet {
+		return 0
+	}
+	return max(o.Value, 1)
+}
+
+func invalidArgumentf(format string, arguments ...any) error {
+	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}

@@ -1,0 +1,212 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxBoundBytes admits the successor of the longest key as a scan bound.
+	maxBoundBytes = keyspace.MaxKeyBytes + 1
+	// maxRequestsPerPage bounds how many empty shards or runs of tombstones one page skips.
+	maxRequestsPerPage = 8
+)
+
+// ScanQuery selects the keys that have Prefix and lie in [Start, End). An empty field does not restrict.
+type ScanQuery struct {
+	Prefix, Start, End []byte
+	// Limit is the most items in a page. 0 is the default.
+	Limit int
+	// PageToken is empty for the first page. Later pages repeat Prefix, Start and End.
+	PageToken string
+}
+
+// HistoryQuery selects a page of one key's versions.
+type HistoryQuery struct {
+	Key []byte
+	// Limit and PageToken are as in ScanQuery.
+	Limit     int
+	PageToken string
+}
+
+// Item is one version of a key.
+type Item struct {
+	Key, Value []byte
+	// Timestamp is that of the write.
+	Timestamp hlc.Timestamp
+	// IsDeleted marks a tombstone, which only a history shows.
+	IsDeleted bool
+}
+
+// Page may be short, or even empty, without being the last.
+type Page struct {
+	// Timestamp is the one read at. It is the same for all pages of a query.
+	Timestamp hlc.Timestamp
+	Items     []Item
+	// NextPageToken is empty on the last page.
+	NextPageToken string
+}
+
+func decodePage(response *wire.Response) Page {
+	page := Page{Timestamp: hlc.Timestamp(response.Timestamp), Items: make([]Item, len(response.Items))}
+	for index, item := range response.Items {
+		page.Items[index] = Item{
+			Key: slices.Clip(item.Key), Value: slices.Clip(item.Value),
+			Timestamp: hlc.Timestamp(item.Timestamp), IsDeleted: item.Deleted,
+		}
+	}
+	return page
+}
+
+func encodeLimit(limit int) (uint32, error) {
+	if limit < 0 {
+		return 0, invalidArgumentf("limit is %d, expected a positive number or 0 for the default", limit)
+	}
+	return uint32(min(limit, math.MaxInt32)), nil
+}
+
+// keyRange is the user keys in [start, end). An empty end is the end of the tenant.
+type keyRange struct{ start, end []byte }
+
+func (r keyRange) isEmpty() bool { return len(r.end) > 0 && bytes.Compare(r.start, r.end) >= 0 }
+
+func (q *ScanQuery) computeRange() (keyRange, error) {
+	if length := max(len(q.Prefix), len(q.Start), len(q.End)); length > maxBoundBytes {
+		return keyRange{}, wire.Errorf(wire.Code_CODE_TOO_LARGE, "prefix, start or end has %d bytes; the limit is %d", length, maxBoundBytes)
+	}
+	keys := keyRange{start: q.Start, end: q.End}
+	if bytes.Compare(q.Prefix, keys.start) > 0 {
+		keys.start = q.Prefix
+	}
+	if end := computePrefixEnd(q.Prefix); len(end) > 0 && (len(keys.end) == 0 || bytes.Compare(end, keys.end) < 0) {
+		keys.end = end
+	}
+	return keys, nil
+}
+
+// computePrefixEnd returns the lowest key above all keys with prefix, or nil if there is none.
+func computePrefixEnd(prefix []byte) []byte {
+	for index := len(prefix) - 1; index >= 0; index-- {
+		if prefix[index] != math.MaxUint8 {
+			return append(slices.Clone(prefix[:index]), prefix[index]+1)
+		}
+	}
+	return nil
+}
+
+// ScanPage returns one page of live keys in bytewise order. Without options.At, the first
+// page takes a timestamp that includes every write acknowledged before the call (T9).
+func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOptions) (Page, error) {
+	keys, err := query.computeRange()
+	if err != nil {
+		return Page{}, err
+	}
+	limit, err := encodeLimit(query.Limit)
+	if err != nil {
+		return Page{}, err
+	}
+	digest := digestQuery("scan", t.name, query.Prefix, query.Start, query.End)
+	if query.PageToken != "" {
+		var token pageToken
+		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
+			return Page{}, err
+		}
+		if bytes.Compare(token.position, keys.start) < 0 || len(token.position) > maxBoundBytes {
+			return Page{}, errTokenMismatch
+		}
+		keys.start, options.At = token.position, Explicit(token.timestamp)
+	}
+	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
+	defer cancel()
+	response, tenant := t.read(ctx, keys.start, options, func(ctx context.Context, view readView) *wire.Response {
+		return t.scanRange(ctx, view, keys, limit)
+	})
+	if err := response.Err(); err != nil {
+		return Page{}, err
+	}
+	page := decodePage(response)
+	if len(response.ResumeKey) > 0 {
+		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: response.ResumeKey}.encode(digest)
+	}
+	return page, nil
+}
+
+func (t *Tenant) scanRange(ctx context.Context, view readView, keys keyRange, limit uint32) *wire.Response {
+	if keys.isEmpty() {
+		return t.probeKey(ctx, view, keys.start)
+	}
+	router := t.session.db.router
+	scanShard := func(ctx context.Context, view readView, start []byte) *wire.Response {
+		request := view.newRequest(wire.Operation_OPERATION_SCAN, start)
+		request.EndKey, request.Limit = keys.end, limit
+		return router.Do(ctx, request)
+	}
+	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
+	if view.at == 0 && len(router.SplitByShard(span)) == 1 {
+		// One shard's current read is fresh only if that shard still holds the whole span: it may have split.
+		response := scanShard(ctx, view, keys.start)
+		if !isFenced(response) && (len(response.ResumeKey) == 0 || routeReaches(response.Route, span.End)) {
+			return response
+		}
+	}
+	return t.readAtFreshTimestamp(ctx, view, []keyspace.Span{span}, func(ctx context.Context, view readView) *wire.Response {
+		response := scanShard(ctx, view, keys.start)
+		for count := 1; count < maxRequestsPerPage && len(response.Items) == 0 && len(response.ResumeKey) > 0; count++ {
+			response = scanShard(ctx, view, response.ResumeKey)
+		}
+		return response
+	})
+}
+
+// routeReaches reports whether route's shard extends at least to end.
+func routeReaches(route *wire.Route, end keyspace.Key) bool {
+	shard := route.GetShard()
+	return shard != nil && (len(shard.EndKey) == 0 || (len(end) > 0 && bytes.Compare(shard.EndKey, end) >= 0))
+}
+
+// History returns one page of a key's retained versions, newest first, tombstones included.
+func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ReadOptions) (Page, error) {
+	if err := wire.ValidateKeyValue(query.Key, nil); err != nil {
+		return Page{}, err
+	}
+	limit, err := encodeLimit(query.Limit)
+	if err != nil {
+		return Page{}, err
+	}
+	digest := digestQuery("history", t.name, query.Key)
+	var token pageToken
+	if query.PageToken != "" {
+		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
+			return Page{}, err
+		}
+		if len(token.position) != 8 {
+			return Page{}, errTokenMismatch
+		}
+		options.At = Explicit(hlc.Timestamp(binary.BigEndian.Uint64(token.position)))
+	}
+	response, tenant := t.read(ctx, query.Key, options, func(ctx context.Context, view readView) *wire.Response {
+		request := view.newRequest(wire.Operation_OPERATION_HISTORY, query.Key)
+		request.Limit = limit
+		return t.session.db.router.Do(ctx, request)
+	})
+	if err := response.Err(); err != nil {
+		return Page{}, err
+	}
+	page := decodePage(response)
+	page.Timestamp = max(page.Timestamp, token.timestamp)
+	for index := range page.Items {
+		page.Items[index].Key = query.Key
+	}
+	if count := len(page.Items); response.HasMore && count > 0 {
+		position := binary.BigEndian.AppendUint64(nil, uint64(page.Items[count-1].Timestamp-1))
+		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: position}.encode(digest)
+	}
+	return page, nil
+}

@@ -1,0 +1,100 @@
+package kv
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// allTenants is the tenant ID of a snapshot of the whole cluster.
+const allTenants keyspace.TenantID = 0
+
+// Snapshot keeps reads at Timestamp permitted until ExpiresAt.
+type Snapshot struct {
+	ID uint64
+	// TenantID is 0 for a snapshot of the whole cluster.
+	TenantID  keyspace.TenantID
+	Timestamp hlc.Timestamp
+	ExpiresAt hlc.Timestamp
+}
+
+func decodeSnapshot(snapshot *wire.Snapshot) Snapshot {
+	return Snapshot{
+		ID:        snapshot.GetId(),
+		TenantID:  keyspace.TenantID(snapshot.GetTenantId()),
+		Timestamp: hlc.Timestamp(snapshot.GetTimestamp()),
+		ExpiresAt: hlc.Timestamp(snapshot.GetExpiresAt()),
+	}
+}
+
+// CreateSnapshot holds all tenants at timestamp at, or at a fresh one (T9), for ttl.
+func (s *Session) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
+	return s.createSnapshot(ctx, allTenants, ttl, at)
+}
+
+// DeleteSnapshot releases a snapshot of the whole cluster.
+func (s *Session) DeleteSnapshot(ctx context.Context, id uint64) error {
+	return s.deleteSnapshot(ctx, allTenants, id)
+}
+
+// ListSnapshots returns the snapshots of the cluster and of every tenant.
+func (s *Session) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
+	return s.listSnapshots(ctx, allTenants)
+}
+
+// CreateSnapshot holds the tenant at timestamp at, or at a fresh one (T9), for ttl.
+func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
+	tenant, err := t.resolveID(ctx)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return t.session.createSnapshot(ctx, tenant, ttl, at)
+}
+
+// DeleteSnapshot releases one of the tenant's snapshots.
+func (t *Tenant) DeleteSnapshot(ctx context.Context, id uint64) error {
+	tenant, err := t.resolveID(ctx)
+	if err != nil {
+		return err
+	}
+	return t.session.deleteSnapshot(ctx, tenant, id)
+}
+
+// ListSnapshots returns the tenant's snapshots.
+func (t *Tenant) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
+	tenant, err := t.resolveID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return t.session.listSnapshots(ctx, tenant)
+}
+
+func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
+	if ttl <= 0 {
+		return Snapshot{}, invalidArgumentf("ttl is %v, expected a positive duration", ttl)
+	}
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{
+		CreateSnapshot: &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.encode())},
+	}})
+	return decodeSnapshot(response.GetSnapshot()), err
+}
+
+func (s *Session) deleteSnapshot(ctx context.Context, tenant keyspace.TenantID, id uint64) error {
+	_, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_DeleteSnapshot{
+		DeleteSnapshot: &wire.DeleteSnapshotRequest{Id: id, TenantId: uint64(tenant)},
+	}})
+	return err
+}
+
+func (s *Session) listSnapshots(ctx context.Context, tenant keyspace.TenantID) (snapshots []Snapshot, err error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListSnapshots{
+		ListSnapshots: &wire.ListSnapshotsRequest{TenantId: uint64(tenant)},
+	}})
+	for _, snapshot := range response.GetSnapshots() {
+		snapshots = append(snapshots, decodeSnapshot(snapshot))
+	}
+	return snapshots, err
+}

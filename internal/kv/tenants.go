@@ -1,0 +1,160 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// TenantInfo describes one incarnation of a tenant. The zero value is no tenant.
+type TenantInfo struct {
+	ID        keyspace.TenantID
+	Name      string
+	CreatedAt hlc.Timestamp
+	// IsDeleting is set if a deletion had begun, and not committed, when the catalog was read.
+	IsDeleting bool
+}
+
+func decodeTenant(tenant *wire.Tenant) TenantInfo {
+	return TenantInfo{
+		ID:         keyspace.TenantID(tenant.GetId()),
+		Name:       tenant.GetName(),
+		CreatedAt:  hlc.Timestamp(tenant.GetCreatedAt()),
+		IsDeleting: tenant.GetDeleting(),
+	}
+}
+
+// Tenant addresses a tenant's data within a session. It is immutable and safe for concurrent use.
+type Tenant struct {
+	session *Session
+	name    string
+	// pinnedID is the only tenant that the handle may reach, or 0 for whichever has the name.
+	pinnedID keyspace.TenantID
+	// info is the pinned tenant if the catalog has confirmed its name, else zero.
+	info TenantInfo
+}
+
+// Tenant returns a handle for name without any I/O. If id is not 0, operations fail
+// with CODE_TENANT_NOT_FOUND rather than reach another tenant of that name.
+func (s *Session) Tenant(name string, id keyspace.TenantID) *Tenant {
+	return &Tenant{session: s, name: name, pinnedID: id}
+}
+
+// PinTenant returns a handle for a tenant that the catalog has returned. It uses no name cache.
+func (s *Session) PinTenant(info TenantInfo) *Tenant {
+	return &Tenant{session: s, name: info.Name, pinnedID: info.ID, info: info}
+}
+
+// CreateTenant creates a tenant with a new ID, or fails with CODE_TENANT_EXISTS.
+func (s *Session) CreateTenant(ctx context.Context, name string) (TenantInfo, error) {
+	if err := wire.ValidateTenantName(name); err != nil {
+		return TenantInfo{}, err
+	}
+	response, err := s.callController(ctx, &wire.ControlRequest{
+		Operation: &wire.ControlRequest_CreateTenant{CreateTenant: &wire.CreateTenantRequest{Name: name}},
+	})
+	if err != nil {
+		return TenantInfo{}, err
+	}
+	info := decodeTenant(response.Tenant)
+	s.db.names.insert(info)
+	return info, nil
+}
+
+// GetTenant returns the tenant that has name now, by a current catalog read.
+func (s *Session) GetTenant(ctx context.Context, name string) (TenantInfo, error) {
+	info, timestamp, err := s.Tenant(name, 0).resolveName(ctx, 0, s.Timestamp())
+	s.Observe(timestamp)
+	return info, err
+}
+
+// ListTenants returns all tenants at one timestamp, in name order.
+func (s *Session) ListTenants(ctx context.Context) ([]TenantInfo, error) {
+	var tenants []TenantInfo
+	for page := (&wire.ListTenantsRequest{}); ; {
+		response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListTenants{ListTenants: page}})
+		if err != nil {
+			return nil, err
+		}
+		for _, tenant := range response.Tenants {
+			tenants = append(tenants, decodeTenant(tenant))
+		}
+		if response.ResumeName == "" {
+			return tenants, nil
+		}
+		page = &wire.ListTenantsRequest{StartName: response.ResumeName, At: response.Timestamp}
+	}
+}
+
+// DeleteTenant deletes the tenant with this name and id (N1), and returns its deleted_at.
+func (s *Session) DeleteTenant(ctx context.Context, name string, id keyspace.TenantID) (hlc.Timestamp, error) {
+	if err := wire.ValidateTenantName(name); err != nil {
+		return 0, err
+	}
+	if id == 0 {
+		return 0, invalidArgumentf("deleting tenant %q requires its id, which is at least 1", name)
+	}
+	response, err := s.callController(ctx, &wire.ControlRequest{
+		Operation: &wire.ControlRequest_DeleteTenant{DeleteTenant: &wire.DeleteTenantRequest{Id: uint64(id), Name: name}},
+	})
+	if err != nil {
+		return 0, err
+	}
+	s.db.names.remove(name, id)
+	return hlc.Timestamp(response.Timestamp), nil
+}
+
+// findKnown returns a tenant that has or had the name and matches the pin, or zero. It performs no I/O.
+func (t *Tenant) findKnown() TenantInfo {
+	if t.info.ID != 0 {
+		return t.info
+	}
+	if info := t.session.db.names.find(t.name); t.matchesPin(info.ID) {
+		return info
+	}
+	return TenantInfo{}
+}
+
+func (t *Tenant) matchesPin(id keyspace.TenantID) bool { return t.pinnedID == 0 || t.pinnedID == id }
+
+// resolveName reads the catalog at timestamp at or, if that is 0, by a current read above after.
+// It also returns the timestamp of that read, even if no tenant matches.
+func (t *Tenant) resolveName(ctx context.Context, at, after hlc.Timestamp) (TenantInfo, hlc.Timestamp, error) {
+	if err := wire.ValidateTenantName(t.name); err != nil {
+		return TenantInfo{}, 0, err
+	}
+	db := t.session.db
+	cachedID := db.names.find(t.name).ID
+	response, err := db.router.Control(ctx, &wire.ControlRequest{
+		After:     uint64(after),
+		Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: t.name, At: uint64(at)}},
+	})
+	if err != nil {
+		return TenantInfo{}, 0, err
+	}
+	info, timestamp := decodeTenant(response.Tenant), hlc.Timestamp(response.Timestamp)
+	if info.ID == 0 {
+		if at == 0 {
+			db.names.remove(t.name, cachedID)
+		}
+		return TenantInfo{}, timestamp, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
+			"no tenant is named %q at timestamp %d", t.name, timestamp)
+	}
+	db.names.insert(info)
+	if !t.matchesPin(info.ID) {
+		return TenantInfo{}, timestamp, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
+			"tenant %q does not have ID %d at timestamp %d", t.name, t.pinnedID, timestamp)
+	}
+	return info, timestamp, nil
+}
+
+// resolveID returns the tenant for a request that meets no fence, and so cannot trust the name cache.
+func (t *Tenant) resolveID(ctx context.Context) (keyspace.TenantID, error) {
+	if t.info.ID != 0 {
+		return t.info.ID, nil
+	}
+	info, _, err := t.resolveName(ctx, 0, t.session.Timestamp())
+	return info.ID, err
+}
