@@ -29,6 +29,10 @@ func createDirectory(fs vfs.FS, path string) error {
 		if err := createDirectory(fs, parent); err != nil {
 			return err
 		}
+	} else {
+		// A killed process may have created parent without syncing it. This can fail
+		// on a directory that is unreadable or read-only, where it created nothing.
+		_ = syncDirectory(fs, fs.PathDir(parent))
 	}
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err

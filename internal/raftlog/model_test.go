@@ -15,6 +15,8 @@ import (
 	"pgregory.net/rapid"
 )
 
+const modelSegmentBytes = 4 * blockBytes
+
 var modelGroupIDs = []GroupID{firstGroup, secondGroup, {Shard: 2, Replica: 300}}
 
 // modelGroup is a group that is never truncated. Its slices are immutable.
@@ -113,7 +115,7 @@ func (m *modelMachine) mutate() {
 }
 
 func (m *modelMachine) drawEntries(previousIndex, term uint64) (entries []*raftpb.Entry) {
-	sizes := rapid.SampledFrom([]int{0, 1, 10, 30, 100, sectorPayloadBytes, 3000, 9000, testSegmentBytes})
+	sizes := rapid.SampledFrom([]int{0, 1, 10, 30, 100, sectorPayloadBytes, 3000, 6000, modelSegmentBytes})
 	for offset, size := range rapid.SliceOfN(sizes, 1, 3).Draw(m.t, "sizes") {
 		entries = append(entries, makeEntry(previousIndex+1+uint64(offset), term, size))
 	}
@@ -132,7 +134,7 @@ func (m *modelMachine) write() (err error) {
 	}
 	if rapid.Bool().Draw(m.t, "truncate") {
 		limit := func(id GroupID) uint64 { return m.current.groups[id].state.Commit }
-		_, err = m.log.Truncate(limit, rapid.Int64Range(0, 3).Draw(m.t, "kept segments")*testSegmentBytes)
+		_, err = m.log.Truncate(limit, rapid.Int64Range(0, 3).Draw(m.t, "kept segments")*modelSegmentBytes)
 	}
 	return err
 }
@@ -140,7 +142,10 @@ func (m *modelMachine) write() (err error) {
 // crash ends the process in the middle of a write, and perhaps during recovery too.
 func (m *modelMachine) crash() {
 	m.remainingOperations = rapid.IntRange(0, 40).Draw(m.t, "operations before the crash")
-	for attempt := 0; attempt < 3 && m.write() == nil; attempt++ {
+	for range 3 {
+		if m.write() != nil {
+			break
+		}
 	}
 	m.remainingOperations = 0
 	require.Error(m.t, m.log.Close())
@@ -159,7 +164,9 @@ func (m *modelMachine) restart() {
 		if rapid.Bool().Draw(m.t, "crash in Open") {
 			m.remainingOperations = rapid.IntRange(0, 50).Draw(m.t, "operations before the crash")
 		}
-		log, err := Open(testDirectory, makeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.interceptOperation))))
+		options := makeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(m.interceptOperation)))
+		options.SegmentBytes = modelSegmentBytes
+		log, err := Open(testDirectory, options)
 		if err == nil {
 			m.log, m.remainingOperations = log, -1
 			break

@@ -159,6 +159,23 @@ func TestOpenMakesThePageCacheDurable(t *testing.T) {
 	requireContents(t, entries, openLog(t, simulatePowerLoss(fs)).OpenGroup(firstGroup))
 }
 
+func TestPowerLossAfterAnInterruptedFirstOpen(t *testing.T) {
+	for allowedCount := range 30 {
+		fs, operationCount := vfs.NewCrashableMem(), 0
+		interrupted, err := Open(testDirectory, makeOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if operationCount++; operationCount > allowedCount {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))))
+		if err == nil {
+			_ = interrupted.Close()
+		}
+		entries := syncEntries(t, openLog(t, fs).OpenGroup(firstGroup), 1, 10)
+		requireContents(t, entries, openLog(t, simulatePowerLoss(fs)).OpenGroup(firstGroup))
+	}
+}
+
 func failOperations(kinds ...errorfs.OpKind) errorfs.Injector {
 	return errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if slices.Contains(kinds, operation.Kind) {
