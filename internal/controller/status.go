@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// firstReportsTimeout is how long after its start a controller still expects the first report of a live node.
+const firstReportsTimeout = maxReportInterval * 3 / 2
+
+// isListed is false for a retired node that holds no replica.
+func (c *cluster) isListed(entry *nodeEntry) bool {
+	return !entry.isRetired || c.replicaCounts[keyspace.NodeID(entry.node.Id)] > 0
+}
+
+// isAwaitingReports reports whether a status would show a node as not live only because this controller is new.
+func (c *cluster) isAwaitingReports(now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return now.Sub(c.startedAt) < firstReportsTimeout &&
+		slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool { return !entry.isRetired && entry.report == nil })
+}
+
+// getStatus counts a shard as unavailable, and a replica as missing, unless a recent report shows otherwise.
+func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
+	leaderCounts := map[uint64]uint64{}
+	for _, shard := range c.shards {
+		if c.isServing(shard, now) {
+			leaderCounts[shard.route.LeaderNodeId]++
+		} else {
+			status.UnavailableShardCount++
+		}
+		if c.isUnderReplicated(shard.route.Shard, now) {
+			status.UnderReplicatedShardCount++
+		}
+	}
+	for _, entry := range c.nodes {
+		if c.isListed(entry) {
+			status.Nodes = append(status.Nodes, &wire.NodeStatus{
+				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired,
+				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(),
+				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
+			})
+		}
+	}
+	return status
+}
+
+// isUnderReplicated counts the live voters that the shard will keep.
+func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) bool {
+	liveCount := 0
+	for _, replica := range descriptor.Replicas {
+		isVoter := replica.Role == wire.Role_ROLE_VOTER || replica.Role == wire.Role_ROLE_INCOMING
+		if isVoter && c.nodesByID[replica.Node()].isLive(now) {
+			liveCount++
+		}
+	}
+	return liveCount < getReplicationFactor(descriptor.ID(), c.nodeCount)
+}
+
+// getDirectory returns the nodes, and in key order the route of the catalog or of every shard.
+func (c *cluster) getDirectory(includesDataShards bool) *wire.Directory {
+	c.mutex.Lock()
+	directory := &wire.Directory{ClusterId: c.id}
+	for _, entry := range c.nodes {
+		if c.isListed(entry) {
+			directory.Nodes = append(directory.Nodes, entry.node)
+		}
+	}
+	shards := c.shards
+	if !includesDataShards {
+		shards = shards[:1]
+	}
+	for _, shard := range shards {
+		directory.Routes = append(directory.Routes, shard.route)
+	}
+	c.mutex.Unlock()
+	slices.SortFunc(directory.Routes, func(a, b *wire.Route) int { return bytes.Compare(a.Shard.StartKey, b.Shard.StartKey) })
+	return directory
+}
