@@ -39,3 +39,30 @@ func (r *Replica) ID() keyspace.ReplicaID { return keyspace.ReplicaID(r.GetRepli
 
 // Node returns the node that hosts the replica, or 0 for a nil replica.
 func (r *Replica) Node() keyspace.NodeID { return keyspace.NodeID(r.GetNodeId()) }
+
+// IsVoter reports whether the replica votes in either half of its configuration.
+func (r *Replica) IsVoter() bool {
+	return r != nil && r.Role != Role_ROLE_LEARNER && r.Role != Role_ROLE_DEPARTING
+}
+
+// HasQuorum reports whether the nodes that satisfy predicate hold a majority
+// of the voters, in both halves of a joint configuration.
+func (d *Descriptor) HasQuorum(predicate func(keyspace.NodeID) bool) bool {
+	var incomingMargin, outgoingMargin int
+	for _, replica := range d.Replicas {
+		if !replica.IsVoter() {
+			continue
+		}
+		vote := -1
+		if predicate(replica.Node()) {
+			vote = 1
+		}
+		if replica.Role != Role_ROLE_OUTGOING {
+			incomingMargin += vote
+		}
+		if replica.Role != Role_ROLE_INCOMING {
+			outgoingMargin += vote
+		}
+	}
+	return incomingMargin > 0 && outgoingMargin > 0
+}

@@ -33,6 +33,8 @@ const (
 	Role_ROLE_INCOMING Role = 2
 	// A voter only in the old half of a joint configuration.
 	Role_ROLE_OUTGOING Role = 3
+	// A former voter, kept as a learner until a later entry removes it.
+	Role_ROLE_DEPARTING Role = 4
 )
 
 // Enum value maps for Role.
@@ -42,12 +44,14 @@ var (
 		1: "ROLE_LEARNER",
 		2: "ROLE_INCOMING",
 		3: "ROLE_OUTGOING",
+		4: "ROLE_DEPARTING",
 	}
 	Role_value = map[string]int32{
-		"ROLE_VOTER":    0,
-		"ROLE_LEARNER":  1,
-		"ROLE_INCOMING": 2,
-		"ROLE_OUTGOING": 3,
+		"ROLE_VOTER":     0,
+		"ROLE_LEARNER":   1,
+		"ROLE_INCOMING":  2,
+		"ROLE_OUTGOING":  3,
+		"ROLE_DEPARTING": 4,
 	}
 )
 
@@ -709,13 +713,14 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12I\n" +
-	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor*N\n" +
+	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
-	"\rROLE_OUTGOING\x10\x03*[\n" +
+	"\rROLE_OUTGOING\x10\x03\x12\x12\n" +
+	"\x0eROLE_DEPARTING\x10\x04*[\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x1a\n" +
