@@ -1,0 +1,117 @@
+package catalog_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/catalog"
+	"github.com/driftproof/driftproof/internal/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestInterruptedSeedingResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 10_000)
+		f.cluster.Intercept(func(_ context.Context, _ string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			if request.Operation == wire.Operation_OPERATION_TRANSACTION && f.cluster.CountTransactions() == 2 {
+				return nil, catalogtest.ErrLost
+			}
+			return execute(), nil
+		})
+		_, err := f.acquire(1)
+		requireCode(f, wire.Code_CODE_OUTCOME_UNKNOWN, err)
+		f.cluster.Intercept(nil)
+		f.takeOver()
+
+		descriptors, err := f.catalog.ListDescriptors(f.ctx)
+		require.NoError(f, err)
+		require.Len(f, descriptors, len(f.plan.Shards))
+		nodes, err := f.catalog.ListNodes(f.ctx)
+		require.NoError(f, err)
+		require.Len(f, nodes, 3)
+	})
+}
+
+func TestPlanDoesNotOverwriteNewerDescriptors(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		newer := f.plan.Shards[1].CloneVT()
+		newer.Generation = 5
+		require.NoError(f, f.catalog.PutDescriptors(f.ctx, []*wire.Descriptor{newer}))
+		require.NoError(f, f.catalog.PutDescriptors(f.ctx, f.plan.Shards))
+		f.takeOver()
+		descriptors, err := f.catalog.ListDescriptors(f.ctx)
+		require.NoError(f, err)
+		require.EqualValues(f, 5, descriptors[1].Generation)
+	})
+}
+
+func TestDeposedControllerCannotCommit(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		deposed := f.catalog
+		f.takeOver()
+		_, err := deposed.CreateTenant(f.ctx, f.newOrigin(), "acme")
+		require.ErrorContains(f, err, catalog.ErrDeposed.Error())
+		require.Nil(f, f.resolveTenant("acme", 0))
+		_, err = f.acquire(f.term - 1)
+		require.ErrorIs(f, err, catalog.ErrDeposed)
+	})
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		value, err := (&wire.CatalogRoot{FormatVersion: 99}).MarshalVT()
+		require.NoError(f, err)
+		require.NoError(f, f.cluster.NewRouter().Do(f.ctx, &wire.Request{
+			Operation: wire.Operation_OPERATION_TRANSACTION, TenantId: uint64(keyspace.CatalogTenant),
+			Steps: []*wire.TransactionStep{{Operation: wire.Operation_OPERATION_PUT, Key: []byte("root"), Value: value}},
+		}).Err())
+		_, err = f.acquire(f.term + 1)
+		require.ErrorContains(f, err, "format version 99")
+	})
+}
+
+func TestRegisterNode(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		register := func(node *wire.Node) *wire.NodeRecord {
+			stored, err := f.catalog.RegisterNode(f.ctx, node)
+			require.NoError(f, err)
+			return stored
+		}
+		wiped := &wire.Node{Address: "node-2", DiskToken: "wiped", StartCount: 1}
+		for range 2 {
+			stored := register(wiped)
+			require.EqualValues(f, 4, stored.Node.Id)
+			require.EqualValues(f, 2, stored.ReplacedNodeId)
+		}
+		require.True(f, register(&wire.Node{Address: "node-2", DiskToken: "token-2", StartCount: 9}).Retired)
+		require.False(f, register(wiped).Retired, "the old token must not retire its successor")
+
+		require.Equal(f, "moved", register(&wire.Node{Address: "moved", DiskToken: "token-1", StartCount: 2}).Node.Address)
+		require.Equal(f, "moved", register(f.plan.Nodes[0]).Node.Address, "a lower start count must not win")
+		require.Zero(f, register(&wire.Node{Address: "node-1", DiskToken: "new"}).ReplacedNodeId, "the address was vacated")
+
+		_, err := f.catalog.RegisterNode(f.ctx, &wire.Node{Id: 3, Address: "node-3", DiskToken: "foreign"})
+		requireCode(f, wire.Code_CODE_INVALID_ARGUMENT, err)
+	})
+}
+
+func TestResultsExpireOnlyAfterTheirLifetime(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		origin := f.newOrigin()
+		create := func() error {
+			require.NoError(f, f.catalog.ExpireResults(f.ctx))
+			_, err := f.catalog.CreateTenant(f.ctx, origin, "acme")
+			return err
+		}
+		require.NoError(f, create())
+		f.advanceFor(9 * time.Minute)
+		require.NoError(f, create())
+		f.advanceFor(2 * time.Minute)
+		requireCode(f, wire.Code_CODE_TENANT_EXISTS, create())
+	})
+}
