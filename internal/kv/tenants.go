@@ -70,6 +70,12 @@ func (s *Session) GetTenant(ctx context.Context, name string) (TenantInfo, error
 	return info, err
 }
 
+// GetTenantAt returns the tenant that had name at timestamp.
+func (s *Session) GetTenantAt(ctx context.Context, name string, timestamp hlc.Timestamp) (TenantInfo, error) {
+	info, _, err := s.Tenant(name, 0).resolveName(ctx, Explicit(timestamp).encode(), 0)
+	return info, err
+}
+
 // ListTenants returns all tenants at one timestamp, in name order.
 func (s *Session) ListTenants(ctx context.Context) ([]TenantInfo, error) {
 	var tenants []TenantInfo

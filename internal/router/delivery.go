@@ -109,7 +109,7 @@ func (d *delivery) canAttempt(ctx context.Context) bool {
 		d.now = d.router.runtime.Now()
 	}
 	d.isStarted = true
-	return d.now.Before(d.deadline) && ctx.Err() == nil
+	return d.now.Before(d.deadline) && ctx.Err() == nil && !errors.Is(d.callError, ErrClosed)
 }
 
 // attempt sends the request to node once. The response is nil after a transport error that permits a retry.
@@ -198,7 +198,7 @@ func (d *delivery) describeFailure(ctx context.Context) *wire.Response {
 		cause = fmt.Sprintf("shard %d has no leader", d.request.ShardId)
 	}
 	ending := "timed out"
-	if errors.Is(ctx.Err(), context.Canceled) {
+	if errors.Is(ctx.Err(), context.Canceled) || errors.Is(d.callError, ErrClosed) {
 		ending = "was canceled"
 	}
 	return wire.Refusef(code, "request %s after %v: %s", ending, d.now.Sub(d.startedAt).Round(time.Millisecond), cause)

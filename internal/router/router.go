@@ -21,6 +21,9 @@ const DefaultTimeout = 5 * time.Second
 // ErrNotSent marks a Caller error after which the node has certainly not received the request.
 var ErrNotSent = errors.New("request was not sent")
 
+// ErrClosed marks a Caller error that no retry can cure.
+var ErrClosed = errors.New("the client is closed")
+
 // Caller exchanges one request for one response. It is safe for concurrent use.
 type Caller interface {
 	// Call returns when ctx is done and, because ctx may have no deadline, shortly after
@@ -136,6 +139,9 @@ func (r *Router) Refresh(ctx context.Context) error {
 			if cause = refresh.err; cause == nil {
 				return nil
 			}
+		}
+		if errors.Is(cause, ErrClosed) {
+			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "%v", ErrClosed)
 		}
 		if err := r.runtime.Sleep(ctx, minRefreshInterval); err != nil {
 			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "fetching the directory: %v: %v", err, cause)

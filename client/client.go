@@ -1,0 +1,121 @@
+// Package client is the Go client of Driftproof, a sharded, replicated key-value
+// store with versioned values.
+//
+// Make one [Client] for each process and share it. It sends each call straight
+// to the leader of the key's shard, batches concurrent calls, and retries through
+// leader changes until the context's deadline (5 seconds if there is none).
+//
+// # Timestamps
+//
+// Every write and every read has a [Timestamp]. A client is one session: its writes
+// and current reads get timestamps above every timestamp that it has seen. To order
+// two clients, pass one's [Client.SessionTimestamp] to the other's [Client.Observe].
+//
+// # Errors
+//
+// Match errors with [errors.Is]. A write takes effect at most once, however often the client
+// sends it. After [ErrOutcomeUnknown] it may have been applied; after any other error it was not.
+//
+// # Buffers
+//
+// The client keeps no reference to a key or value after a call returns. The caller owns the bytes in a result.
+package client
+
+import (
+	"context"
+	"net"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Timestamp is a hybrid logical time: a uint64 with Unix milliseconds in the upper 46 bits and
+// a counter in the lower 18. Compare timestamps as integers. Its Time method gives the physical part.
+type Timestamp = hlc.Timestamp
+
+// TenantID is a uint64 that identifies one incarnation of a tenant. It is never reused.
+type TenantID = keyspace.TenantID
+
+// Limits on arguments. Beyond them a call fails with [ErrTooLarge].
+const (
+	// MaxKeyBytes is 4 KiB. A key has at least one byte.
+	MaxKeyBytes = keyspace.MaxKeyBytes
+	// MaxValueBytes is 4 MiB.
+	MaxValueBytes = keyspace.MaxValueBytes
+	// MaxBatchLength is 1,000: the most keys of a MultiGet or writes of a WriteBatch.
+	MaxBatchLength = kv.MaxBatchLength
+	// MaxBatchBytes is 32 MiB: the most value bytes that a MultiGet returns.
+	MaxBatchBytes = kv.MaxBatchBytes
+)
+
+// TimestampFromTime returns the lowest timestamp in t's millisecond.
+func TimestampFromTime(t time.Time) Timestamp { return hlc.FromTime(t) }
+
+// ParseTimestamp accepts a decimal timestamp or an RFC 3339 time.
+func ParseTimestamp(text string) (Timestamp, error) { return hlc.Parse(text) }
+
+// Client is a connection to one cluster and one session. It is safe for concurrent use.
+type Client struct {
+	pool    *batchconn.Pool
+	session *kv.Session
+}
+
+// ConnectOption configures [Connect].
+type ConnectOption func(*batchconn.Config)
+
+// WithDialOptions adds gRPC options to every connection. The default transport is plaintext.
+func WithDialOptions(options ...grpc.DialOption) ConnectOption {
+	return func(config *batchconn.Config) { config.DialOptions = append(config.DialOptions, options...) }
+}
+
+// Connect returns once a node has answered. endpoints are the gRPC addresses (host:port) of
+// some of the cluster's nodes; the client discovers the rest. ctx bounds only this call.
+func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) (*Client, error) {
+	if len(endpoints) == 0 {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "endpoints is empty, expected at least one host:port")
+	}
+	for _, endpoint := range endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
+			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "endpoint %.128q is not of the form host:port", endpoint)
+		}
+	}
+	var config batchconn.Config
+	for _, option := range options {
+		option(&config)
+	}
+	pool := batchconn.NewPool(config)
+	shardRouter := router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints})
+	if err := shardRouter.Refresh(ctx); err != nil {
+		pool.Close()
+		return nil, wrapError(ctx, err)
+	}
+	return &Client{pool: pool, session: kv.New(shardRouter, task.System{}).NewSession(0)}, nil
+}
+
+// Close ends the connections. Outstanding and later calls fail.
+func (c *Client) Close() { c.pool.Close() }
+
+// SessionTimestamp returns the highest timestamp that the client has seen.
+func (c *Client) SessionTimestamp() Timestamp { return c.session.Timestamp() }
+
+// Observe makes later writes and current reads get timestamps above timestamp, which should come from
+// the same cluster: one far in the future makes them wait, or fail with [ErrFutureTimestamp].
+func (c *Client) Observe(timestamp Timestamp) { c.session.Observe(timestamp) }
+
+// convertSlice applies convert to each element.
+func convertSlice[From, To any](elements []From, convert func(From) To) []To {
+	converted := make([]To, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
+}

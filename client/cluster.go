@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Status is the controller's view of the cluster.
+type Status struct {
+	ClusterID string
+	// Nodes is in ID order.
+	Nodes []NodeStatus
+	// ShardCount excludes the catalog. The next two counts include it.
+	ShardCount                int
+	UnavailableShardCount     int
+	UnderReplicatedShardCount int
+	// SafePoint is the cluster's: reads at or above it are permitted.
+	SafePoint Timestamp
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	ID                   uint64
+	Address, HTTPAddress string
+	Zone                 string
+	IsLive               bool
+	// ClockOffset is measured against the median of the node's peers.
+	ClockOffset               time.Duration
+	IsClockHealthy            bool
+	ReplicaCount, LeaderCount int
+	// IsRetired is set once another data directory has taken over the address.
+	IsRetired bool
+}
+
+// Status returns the state of the nodes and shards.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	status, err := c.session.Status(ctx)
+	if err != nil {
+		return Status{}, wrapError(ctx, err)
+	}
+	return Status{
+		ClusterID:                 status.GetClusterId(),
+		Nodes:                     convertSlice(status.GetNodes(), convertNodeStatus),
+		ShardCount:                int(status.GetShardCount()),
+		UnavailableShardCount:     int(status.GetUnavailableShardCount()),
+		UnderReplicatedShardCount: int(status.GetUnderReplicatedShardCount()),
+		SafePoint:                 Timestamp(status.GetSafePoint()),
+	}, nil
+}
+
+func convertNodeStatus(status *wire.NodeStatus) NodeStatus {
+	node := status.GetNode()
+	return NodeStatus{
+		ID: node.GetId(), Address: node.GetAddress(), HTTPAddress: node.GetHttpAddress(), Zone: node.GetZone(),
+		IsLive:         status.Live,
+		ClockOffset:    time.Duration(status.ClockOffsetMs) * time.Millisecond,
+		IsClockHealthy: status.ClockHealthy,
+		ReplicaCount:   int(status.ReplicaCount),
+		LeaderCount:    int(status.LeaderCount),
+		IsRetired:      status.Retired,
+	}
+}
+
+// Location is the shard that holds a key. Nodes are given by their gRPC addresses.
+type Location struct {
+	ShardID  uint64
+	Leader   string
+	Replicas []string
+}
+
+// Locate returns the location of key as its shard's leader reports it. The key need not exist.
+func (t *Tenant) Locate(ctx context.Context, key []byte) (Location, error) {
+	location, err := t.handle.Locate(ctx, key)
+	return Location{ShardID: uint64(location.ShardID), Leader: location.Leader, Replicas: location.Replicas}, wrapError(ctx, err)
+}

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+// Result is one key as a read saw it.
+type Result struct {
+	// Value is nil and Version is 0 unless Found is set.
+	Value []byte
+	Found bool
+	// Version is the timestamp of the write that stored Value. Pass it to [IfMatch].
+	Version Timestamp
+	// Timestamp is the timestamp that the key was read at.
+	Timestamp Timestamp
+}
+
+// Put stores value under key and returns the write's timestamp once a majority of replicas have it on disk.
+// With [ErrConditionFailed] it returns the timestamp at which the condition was evaluated.
+func (t *Tenant) Put(ctx context.Context, key, value []byte, options ...WriteOption) (Timestamp, error) {
+	timestamp, err := t.handle.Write(ctx, applyWriteOptions(kv.Write{Key: key, Value: value}, options))
+	return timestamp, wrapError(ctx, err)
+}
+
+// Delete is [Tenant.Put] for a tombstone. Deleting an absent key succeeds.
+func (t *Tenant) Delete(ctx context.Context, key []byte, options ...WriteOption) (Timestamp, error) {
+	timestamp, err := t.handle.Write(ctx, applyWriteOptions(kv.Write{Key: key, IsDelete: true}, options))
+	return timestamp, wrapError(ctx, err)
+}
+
+// Get reads key. For an absent key the error is [ErrKeyNotFound], and the result still has its Timestamp.
+func (t *Tenant) Get(ctx context.Context, key []byte, options ...ReadOption) (Result, error) {
+	result, err := t.handle.Get(ctx, key, mergeReadOptions(options))
+	return Result(result), wrapError(ctx, err)
+}
+
+// MultiGet reads keys at one timestamp, and returns one result for each, in order. An absent key is not an error.
+func (t *Tenant) MultiGet(ctx context.Context, keys [][]byte, options ...ReadOption) ([]Result, error) {
+	results, err := t.handle.MultiGet(ctx, keys, mergeReadOptions(options))
+	return convertSlice(results, func(result kv.Result) Result { return Result(result) }), wrapError(ctx, err)
+}
+
+// Write is one put or delete of a batch.
+type Write struct {
+	Key, Value []byte
+	// IsDelete requires an empty Value.
+	IsDelete bool
+	Options  []WriteOption
+}
+
+// WriteResult is what [Tenant.Put] or [Tenant.Delete] would have returned for one write of a batch.
+type WriteResult struct {
+	Timestamp Timestamp
+	Err       error
+}
+
+// WriteBatch applies writes in parallel and returns one result for each, in order. It is not atomic.
+// Writes to the same key are applied in the given order, and those after an unknown outcome
+// are not sent. If WriteBatch itself returns an error, no write was applied.
+func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
+	results, err := t.handle.WriteBatch(ctx, convertSlice(writes, func(write Write) kv.Write {
+		return applyWriteOptions(kv.Write{Key: write.Key, Value: write.Value, IsDelete: write.IsDelete}, write.Options)
+	}))
+	return convertSlice(results, func(result kv.WriteResult) WriteResult {
+		return WriteResult{Timestamp: result.Timestamp, Err: wrapError(ctx, result.Err)}
+	}), wrapError(ctx, err)
+}

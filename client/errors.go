@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Each error of this package matches one of these with [errors.Is]. Its text names the cause.
+// After a cancellation it also matches [context.Canceled]. A timeout is reported by its cause,
+// shortly before the context's deadline, and does not match [context.DeadlineExceeded].
+var (
+	// ErrInvalidArgument means that the call is malformed.
+	ErrInvalidArgument = newSentinel(wire.Code_CODE_INVALID_ARGUMENT, "invalid argument")
+	// ErrFutureTimestamp means that the read or session timestamp is too far ahead of the leader's clock.
+	ErrFutureTimestamp = newSentinel(wire.Code_CODE_FUTURE_TIMESTAMP, "timestamp is in the future")
+	// ErrTooLarge means that a key, value or batch exceeds its limit.
+	ErrTooLarge = newSentinel(wire.Code_CODE_TOO_LARGE, "size limit exceeded")
+	// ErrUnauthenticated means that the credentials are missing or invalid.
+	ErrUnauthenticated = newSentinel(wire.Code_CODE_UNAUTHENTICATED, "not authenticated")
+	// ErrPermissionDenied means that the credentials do not allow the call.
+	ErrPermissionDenied = newSentinel(wire.Code_CODE_PERMISSION_DENIED, "permission denied")
+	// ErrKeyNotFound means that the key has no value at the read timestamp.
+	ErrKeyNotFound = newSentinel(wire.Code_CODE_KEY_NOT_FOUND, "key not found")
+	// ErrTenantNotFound means that the tenant does not exist at the call's timestamp.
+	ErrTenantNotFound = newSentinel(wire.Code_CODE_TENANT_NOT_FOUND, "tenant not found")
+	// ErrSnapshotNotFound means that the snapshot has expired, was deleted or never existed.
+	ErrSnapshotNotFound = newSentinel(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot not found")
+	// ErrTenantExists means that another tenant has the name.
+	ErrTenantExists = newSentinel(wire.Code_CODE_TENANT_EXISTS, "tenant exists")
+	// ErrConditionFailed means that the [IfMatch] or [IfAbsent] condition did not hold.
+	ErrConditionFailed = newSentinel(wire.Code_CODE_CONDITION_FAILED, "condition failed")
+	// ErrBelowWatermark means that garbage collection has passed the read timestamp.
+	ErrBelowWatermark = newSentinel(wire.Code_CODE_BELOW_WATERMARK, "timestamp is below the watermark")
+	// ErrOverloaded means that the node shed the request. The client does not retry it: back off first.
+	ErrOverloaded = newSentinel(wire.Code_CODE_OVERLOADED, "node is overloaded")
+	// ErrDiskFull means that the leader's disk has no room for puts.
+	ErrDiskFull = newSentinel(wire.Code_CODE_DISK_FULL, "disk is full")
+	// ErrUnavailable means that no leader answered in time.
+	ErrUnavailable = newSentinel(wire.Code_CODE_UNAVAILABLE, "unavailable")
+	// ErrCeilingExhausted means that the shard could not renew its timestamp ceiling in time.
+	ErrCeilingExhausted = newSentinel(wire.Code_CODE_CEILING_EXHAUSTED, "timestamp ceiling is exhausted")
+	// ErrClockSkew means that the leader's clock stayed outside the skew bound.
+	ErrClockSkew = newSentinel(wire.Code_CODE_CLOCK_SKEW, "clock skew exceeds the bound")
+	// ErrOutcomeUnknown means that the change may have been applied, or may still be.
+	// Repeat a write that had an [IdempotencyKey] with the same one to find out.
+	ErrOutcomeUnknown = newSentinel(wire.Code_CODE_OUTCOME_UNKNOWN, "outcome is unknown")
+)
+
+func newSentinel(code wire.Code, message string) error {
+	return &wire.Error{Code: code, Message: message}
+}
+
+// ErrorCode returns the code that the HTTP API has for err, such as "key_not_found", or "ok" for nil.
+func ErrorCode(err error) string { return wire.CodeOf(err).Name() }
+
+// wrapError makes the failure of a canceled call match context.Canceled as well.
+func wrapError(ctx context.Context, err error) error {
+	if code := wire.CodeOf(err); code != wire.Code_CODE_UNAVAILABLE && code != wire.Code_CODE_OUTCOME_UNKNOWN {
+		return err
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return fmt.Errorf("%w: %w", err, context.Canceled)
+	}
+	return err
+}

@@ -1,0 +1,56 @@
+package client
+
+import "github.com/driftproof/driftproof/internal/kv"
+
+// ReadOption modifies a read. Without any, a read is current: it is linearizable. The zero value has no effect.
+type ReadOption struct {
+	at            kv.OptionalTimestamp
+	requireQuorum bool
+}
+
+// At reads exactly the writes at or below timestamp. Below the watermark it fails with [ErrBelowWatermark].
+func At(timestamp Timestamp) ReadOption { return ReadOption{at: kv.Explicit(timestamp)} }
+
+// Quorum makes a current read confirm the leader by a round trip, so that it depends on no clock rate.
+func Quorum() ReadOption { return ReadOption{requireQuorum: true} }
+
+func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
+	for _, option := range options {
+		if option.at.IsSet {
+			merged.At = option.at
+		}
+		merged.RequireQuorum = merged.RequireQuorum || option.requireQuorum
+	}
+	return merged
+}
+
+// WriteOption modifies a put or a delete. The zero value has no effect.
+type WriteOption struct {
+	ifMatch        kv.OptionalTimestamp
+	ifAbsent       bool
+	idempotencyKey string
+}
+
+// IfMatch applies the write only if the key has a value whose [Result.Version] is version.
+func IfMatch(version Timestamp) WriteOption { return WriteOption{ifMatch: kv.Explicit(version)} }
+
+// IfAbsent applies the write only if the key has no value. It excludes [IfMatch].
+func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
+
+// IdempotencyKey makes a repeat of the write, from any client, return the first result. It is scoped to
+// the tenant ID and the key, and is remembered for at least the retention period. An empty key has no
+// effect. The client's own retries are exactly-once without it.
+func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
+
+func applyWriteOptions(write kv.Write, options []WriteOption) kv.Write {
+	for _, option := range options {
+		if option.ifMatch.IsSet {
+			write.IfMatch = option.ifMatch
+		}
+		if option.idempotencyKey != "" {
+			write.IdempotencyKey = option.idempotencyKey
+		}
+		write.IfAbsent = write.IfAbsent || option.ifAbsent
+	}
+	return write
+}

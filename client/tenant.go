@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+// TenantInfo describes one incarnation of a tenant.
+type TenantInfo struct {
+	ID        TenantID
+	Name      string
+	CreatedAt Timestamp
+	// IsDeleting is set if a deletion had begun, and not committed, when the catalog was read.
+	IsDeleting bool
+}
+
+// Tenant is a handle on one tenant ID. It never reaches another tenant of the same name: once its own
+// is deleted, writes and current reads fail with [ErrTenantNotFound], and reads at earlier timestamps
+// work until the watermark passes them. It is safe for concurrent use and needs no closing.
+type Tenant struct {
+	handle *kv.Tenant
+	info   TenantInfo
+}
+
+// Info describes the tenant as it was when the handle was made.
+func (t *Tenant) Info() TenantInfo { return t.info }
+
+// CreateTenant creates a tenant, or fails with [ErrTenantExists]. A name has 1 to 128 characters of A-Za-z0-9._-.
+func (c *Client) CreateTenant(ctx context.Context, name string) (*Tenant, error) {
+	info, err := c.session.CreateTenant(ctx, name)
+	if err != nil {
+		return nil, wrapError(ctx, err)
+	}
+	return c.newTenant(info), nil
+}
+
+// Tenant returns a handle on the tenant that has name now. It reads the catalog, so keep the handle.
+func (c *Client) Tenant(ctx context.Context, name string) (*Tenant, error) {
+	info, err := c.session.GetTenant(ctx, name)
+	if err != nil {
+		return nil, wrapError(ctx, err)
+	}
+	return c.newTenant(info), nil
+}
+
+// TenantAt returns a handle on the tenant that had name at timestamp, which may have been deleted since.
+func (c *Client) TenantAt(ctx context.Context, name string, timestamp Timestamp) (*Tenant, error) {
+	info, err := c.session.GetTenantAt(ctx, name, timestamp)
+	if err != nil {
+		return nil, wrapError(ctx, err)
+	}
+	return c.newTenant(info), nil
+}
+
+// OpenTenant returns a handle without any I/O. info must come from this cluster,
+// through [Client.ListTenants] or the [Tenant.Info] of any client.
+func (c *Client) OpenTenant(info TenantInfo) *Tenant { return c.newTenant(kv.TenantInfo(info)) }
+
+func (c *Client) newTenant(info kv.TenantInfo) *Tenant {
+	return &Tenant{handle: c.session.PinTenant(info), info: TenantInfo(info)}
+}
+
+// ListTenants returns all tenants at one timestamp, in name order.
+func (c *Client) ListTenants(ctx context.Context) ([]TenantInfo, error) {
+	tenants, err := c.session.ListTenants(ctx)
+	return convertSlice(tenants, func(info kv.TenantInfo) TenantInfo { return TenantInfo(info) }), wrapError(ctx, err)
+}
+
+// DeleteTenant deletes the tenant with this name and id, and returns the timestamp of the deletion.
+// The ID keeps a delayed call from deleting a later tenant of the same name.
+func (c *Client) DeleteTenant(ctx context.Context, name string, id TenantID) (Timestamp, error) {
+	timestamp, err := c.session.DeleteTenant(ctx, name, id)
+	return timestamp, wrapError(ctx, err)
+}

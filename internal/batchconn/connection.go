@@ -1,0 +1,247 @@
+package batchconn
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxBatchBytes bounds a batch in either direction, unless it is a single larger message.
+	maxBatchBytes = 256 << 10
+	// maxQueuedBatches bounds the unsent batches. Further calls wait.
+	maxQueuedBatches = 32
+	// requestsField is the number of RequestBatch.requests.
+	requestsField protowire.Number = 1
+)
+
+var errQueueFull = fmt.Errorf("%w: the send queue stayed full until the timeout", router.ErrNotSent)
+
+// call is one outstanding request. Whoever removes it from connection.calls sends its one result.
+type call struct {
+	result chan callResult
+	// expiryTick is the watchdog tick at which the call fails.
+	expiryTick uint64
+	size       int
+}
+
+type callResult struct {
+	response *wire.Response
+	err      error
+}
+
+var callPool = sync.Pool{New: func() any { return &call{result: make(chan callResult, 1)} }}
+
+// encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
+// is what lets the caller reuse its buffers after a cancellation.
+type encodedBatch struct {
+	data   []byte
+	lastID uint64
+}
+
+var batchPool = sync.Pool{New: func() any { return &encodedBatch{} }}
+
+// connection holds the calls to one address, across the streams that run opens in turn.
+type connection struct {
+	address     string
+	dialOptions []grpc.DialOption
+	// senderWake and watchdogWake have capacity 1.
+	senderWake, watchdogWake chan struct{}
+	// hasReceived is set by any bytes from the node, and cleared by each watchdog tick.
+	hasReceived atomic.Bool
+	// isInDemand is set by a call that failed fast, and cleared by run.
+	isInDemand atomic.Bool
+
+	mutex sync.Mutex
+	calls map[uint64]*call
+	queue []*encodedBatch
+	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to wake them.
+	queueSpace chan struct{}
+	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping.
+	lastID, sentID uint64
+	tick           uint64
+	// failure is not nil while the node is unreachable or silent. calls is then empty.
+	failure error
+}
+
+func newConnection(address string, dialOptions []grpc.DialOption) *connection {
+	return &connection{
+		address: address, dialOptions: dialOptions, calls: map[uint64]*call{},
+		senderWake: make(chan struct{}, 1), watchdogWake: make(chan struct{}, 1),
+	}
+}
+
+func notify(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	pending := callPool.Get().(*call)
+	defer callPool.Put(pending)
+	if err := c.enqueueCall(ctx, request, pending); err != nil {
+		return nil, err
+	}
+	if done := ctx.Done(); done != nil {
+		select {
+		case result := <-pending.result:
+			return result.response, result.err
+		case <-done:
+			c.deliverResult(request.Id, callResult{err: ctx.Err()})
+		}
+	}
+	result := <-pending.result
+	return result.response, result.err
+}
+
+func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pending *call) error {
+	timeout := time.Duration(request.TimeoutMs) * time.Millisecond
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) >= maxQueuedBatches {
+		var err error
+		if timeout, err = c.awaitQueueSpace(ctx, timeout); err != nil {
+			return err
+		}
+		request.TimeoutMs = uint32(timeout.Milliseconds()) + 1
+	}
+	if c.failure != nil {
+		c.isInDemand.Store(true)
+		return c.failure
+	}
+	c.lastID++
+	request.Id = c.lastID
+	pending.size = c.appendRequest(request)
+	pending.expiryTick = c.tick + countTicks(timeout+expiryGrace)
+	c.calls[request.Id] = pending
+	if len(c.calls) == 1 {
+		notify(c.watchdogWake)
+	}
+	return nil
+}
+
+// awaitQueueSpace requires c.mutex and releases it while waiting. It returns what is left of timeout.
+func (c *connection) awaitQueueSpace(ctx context.Context, timeout time.Duration) (time.Duration, error) {
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for len(c.queue) >= maxQueuedBatches && ctx.Err() == nil {
+		if c.queueSpace == nil {
+			c.queueSpace = make(chan struct{})
+		}
+		space := c.queueSpace
+		c.mutex.Unlock()
+		select {
+		case <-space:
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+	}
+	if ctx.Err() != nil {
+		return 0, errQueueFull
+	}
+	return max(time.Until(deadline), 0), nil
+}
+
+// releaseQueueSpace requires c.mutex.
+func (c *connection) releaseQueueSpace() {
+	if c.queueSpace != nil {
+		close(c.queueSpace)
+		c.queueSpace = nil
+	}
+}
+
+// appendRequest encodes request into the queue and returns its size. It requires c.mutex.
+func (c *connection) appendRequest(request *wire.Request) int {
+	size := request.SizeVT()
+	if count := len(c.queue); count == 0 || len(c.queue[count-1].data)+size > maxBatchBytes {
+		c.queue = append(c.queue, batchPool.Get().(*encodedBatch))
+		notify(c.senderWake)
+	}
+	batch := c.queue[len(c.queue)-1]
+	data := protowire.AppendVarint(protowire.AppendTag(batch.data, requestsField, protowire.BytesType), uint64(size))
+	data = slices.Grow(data, size)[:len(data)+size]
+	_, _ = request.MarshalToSizedBufferVT(data[len(data)-size:]) // Generated marshalers of proto3 messages never fail.
+	batch.data, batch.lastID = data, c.lastID
+	return size
+}
+
+// appendPing requires c.mutex.
+func (c *connection) appendPing() {
+	c.appendRequest(&wire.Request{Operation: wire.Operation_OPERATION_PING})
+}
+
+// takeBatch returns the oldest unsent batch, or nil.
+func (c *connection) takeBatch() *encodedBatch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == 0 {
+		return nil
+	}
+	batch := c.queue[0]
+	c.queue, c.sentID = slices.Delete(c.queue, 0, 1), batch.lastID
+	c.releaseQueueSpace()
+	return batch
+}
+
+func (c *connection) deliverResult(id uint64, result callResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.finishCall(id, result)
+}
+
+// finishCall does nothing if the call has already finished. It requires c.mutex.
+func (c *connection) finishCall(id uint64, result callResult) {
+	if pending := c.calls[id]; pending != nil {
+		delete(c.calls, id)
+		pending.result <- result
+	}
+}
+
+// deliverResponses also ends a failure, because the node answers again. It wakes the callers
+// outside the mutex, which they need for their next calls. It returns the buffer for reuse.
+func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call) []*call {
+	buffer = buffer[:0]
+	c.mutex.Lock()
+	c.failure = nil
+	for _, response := range responses {
+		buffer = append(buffer, c.calls[response.Id])
+		delete(c.calls, response.Id)
+	}
+	c.mutex.Unlock()
+	for index, pending := range buffer {
+		if pending != nil {
+			pending.result <- callResult{response: responses[index]}
+		}
+	}
+	return buffer
+}
+
+// failCalls fails every outstanding call, and every new one until the node answers. It requires c.mutex.
+func (c *connection) failCalls(cause error) {
+	unresolved := fmt.Errorf("node at %s: %w", c.address, cause)
+	c.failure = fmt.Errorf("%w: %w", router.ErrNotSent, unresolved)
+	if len(c.calls) > 0 {
+		c.isInDemand.Store(true)
+	}
+	for id := range c.calls {
+		if id > c.sentID {
+			c.finishCall(id, callResult{err: c.failure})
+		} else {
+			c.finishCall(id, callResult{err: unresolved})
+		}
+	}
+	c.queue, c.sentID = nil, c.lastID
+	c.releaseQueueSpace()
+}

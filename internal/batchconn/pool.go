@@ -1,0 +1,114 @@
+// Package batchconn carries concurrent calls to a node in batches on one gRPC stream.
+//
+// Batching adds no wait: a batch is whatever was queued while the previous one
+// was being sent. A call costs no timer and no goroutine. One watchdog for each
+// stream expires calls and detects a node that has stopped responding.
+package batchconn
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Config holds a Pool's settings. The zero value is valid.
+type Config struct {
+	// DialOptions are applied after the defaults, which include plaintext credentials.
+	DialOptions []grpc.DialOption
+	// Calls to LocalAddress go to Local without a socket, if Local is not nil.
+	LocalAddress string
+	Local        SubmitFunction
+}
+
+// SubmitFunction starts requests and takes ownership of them. It does not block. It calls respond
+// exactly once for each, with Id copied, by the request's timeout. respond does not block.
+type SubmitFunction = func(requests []*wire.Request, respond func(*wire.Response))
+
+// Pool is a router.Caller with one connection for each address. It is safe for concurrent use.
+type Pool struct {
+	config Config
+	// ctx is canceled by Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// connections is replaced under mutex and never modified, so that Call takes no shared lock.
+	connections atomic.Pointer[map[string]*connection]
+	mutex       sync.Mutex
+}
+
+// NewPool returns a pool that connects on first use.
+func NewPool(config Config) *Pool {
+	pool := &Pool{config: config}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.connections.Store(&map[string]*connection{})
+	return pool
+}
+
+// Call implements router.Caller. It overwrites request.Id.
+func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
+		return p.callLocal(ctx, request)
+	}
+	target := (*p.connections.Load())[address]
+	if target == nil {
+		if target = p.addConnection(address); target == nil {
+			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
+		}
+	}
+	return target.call(ctx, request)
+}
+
+func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	responses := make(chan *wire.Response, 1)
+	p.config.Local([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { responses <- response })
+	select {
+	case response := <-responses:
+		return response, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// addConnection returns nil after Close.
+func (p *Pool) addConnection(address string) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil {
+		return nil
+	}
+	if existing := (*p.connections.Load())[address]; existing != nil {
+		return existing
+	}
+	added := newConnection(address, p.config.DialOptions)
+	p.updateConnections(func(connections map[string]*connection) { connections[address] = added })
+	p.tasks.Go(func() {
+		added.run(p.ctx)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.updateConnections(func(connections map[string]*connection) { delete(connections, address) })
+	})
+	return added
+}
+
+// updateConnections requires p.mutex.
+func (p *Pool) updateConnections(update func(map[string]*connection)) {
+	connections := maps.Clone(*p.connections.Load())
+	update(connections)
+	p.connections.Store(&connections)
+}
+
+// Close fails the outstanding calls and returns when all connections have ended.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.cancel()
+	p.mutex.Unlock()
+	p.tasks.Wait()
+}

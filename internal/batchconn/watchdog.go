@@ -1,0 +1,97 @@
+package batchconn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// The watchdog measures time in its own ticks. A ticker drops the ticks that it could not
+// deliver, so a pause of this process does not count as silence of the node.
+const (
+	tickInterval = 25 * time.Millisecond
+	// pingTicks of silence with outstanding calls cause a ping.
+	pingTicks = 4
+	// failTicks of silence fail the calls. The stream stays open, and its next response ends the failure.
+	failTicks = 16
+	// redialTicks of silence close the stream.
+	redialTicks = 80
+	// uploadBytesPerTick is the slowest assumed upload (1 MiB/s). The node cannot answer
+	// a ping until a large request that is ahead of it has arrived.
+	uploadBytesPerTick = (1 << 20) / int(time.Second/tickInterval)
+	// expiryGrace is how long after its timeout a call still waits for the node's refusal.
+	expiryGrace = 50 * time.Millisecond
+	// expiryScanTicks is the interval of the scan for expired calls.
+	expiryScanTicks = 4
+)
+
+var errExpired = errors.New("no response arrived by the request's timeout")
+
+func countTicks(duration time.Duration) uint64 { return uint64(duration/tickInterval) + 1 }
+
+func describeSilence(silentTicks int) error {
+	return fmt.Errorf("no response for %v", time.Duration(silentTicks)*tickInterval)
+}
+
+// runWatchdog ticks only while calls are outstanding or the node has failed. It returns the reason to end the stream.
+func (c *connection) runWatchdog(ctx context.Context) error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for silentTicks := 0; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if silentTicks++; c.hasReceived.Swap(false) {
+			silentTicks = 0
+		}
+		isIdle, err := c.checkCalls(silentTicks)
+		if err != nil {
+			return err
+		}
+		if isIdle {
+			ticker.Stop()
+			select {
+			case <-c.watchdogWake:
+			case <-ctx.Done():
+			}
+			ticker.Reset(tickInterval)
+			silentTicks = 0
+		}
+	}
+}
+
+// checkCalls performs one tick. The connection is idle if it has neither calls nor an unanswered one that was abandoned.
+func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.tick++; c.tick%expiryScanTicks == 0 {
+		for id, pending := range c.calls {
+			if pending.expiryTick <= c.tick {
+				c.finishCall(id, callResult{err: fmt.Errorf("node at %s: %w", c.address, errExpired)})
+			}
+		}
+	}
+	switch {
+	case c.failure != nil:
+		if silentTicks >= redialTicks {
+			return false, describeSilence(silentTicks)
+		}
+	case silentTicks == pingTicks:
+		c.appendPing()
+	case silentTicks >= failTicks && silentTicks >= failTicks+c.findLargestRequest()/uploadBytesPerTick:
+		c.failCalls(describeSilence(silentTicks))
+		c.appendPing()
+	}
+	return c.failure == nil && len(c.calls) == 0 && silentTicks == 0, nil
+}
+
+// findLargestRequest returns the size of the largest outstanding request. It requires c.mutex.
+func (c *connection) findLargestRequest() (size int) {
+	for _, pending := range c.calls {
+		size = max(size, pending.size)
+	}
+	return size
+}
