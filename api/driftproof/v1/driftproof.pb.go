@@ -4,7 +4,7 @@
 // that it has seen and sends it as `after`; writes and current reads then return a higher one.
 //
 // Limits. A key has 1 to 4,096 bytes, a value 0 to 4,194,304, and a tenant name 1 to 128 characters
-// of A-Za-z0-9._- . To read large values, raise the client's receive limit to 16 MiB.
+// of A-Za-z0-9._- . To read large values, raise the client's receive limit to 64 MiB.
 //
 // Deadlines. A call without a deadline gets one of 5 seconds.
 //
@@ -96,7 +96,9 @@ type Tenant struct {
 	// Never reused: a tenant that is re-created under the same name has another ID.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The timestamp of its creation.
-	CreatedAt     uint64 `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	CreatedAt uint64 `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// A deletion has begun and has not finished.
+	Deleting      bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *Tenant) GetCreatedAt() uint64 {
 		return x.CreatedAt
 	}
 	return 0
+}
+
+func (x *Tenant) GetDeleting() bool {
+	if x != nil {
+		return x.Deleting
+	}
+	return false
 }
 
 type CreateTenantRequest struct {
@@ -206,8 +215,12 @@ func (x *CreateTenantRequest) GetAfter() uint64 {
 }
 
 type GetTenantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If not 0, the request fails with tenant_not_found unless the tenant has this ID.
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The client's session timestamp, or 0.
+	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +260,20 @@ func (x *GetTenantRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GetTenantRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetTenantRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 type ListTenantsRequest struct {
@@ -773,7 +800,7 @@ type WriteBatchRequest struct {
 	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// At most 1,000.
+	// 1 to 1,000. Writes to the same key are applied in this order.
 	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1106,7 +1133,7 @@ type MultiGetRequest struct {
 	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// At most 1,000.
+	// 1 to 1,000, whose values total at most 32 MiB.
 	Keys          [][]byte    `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	At            *uint64     `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	Consistency   Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
@@ -1326,7 +1353,8 @@ type ScanRequest struct {
 	// The most items in a page, or 0 for the default. A page may be short, or even empty.
 	Limit uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The previous page's next_page_token. The other fields repeat those of the first page.
-	PageToken     string `protobuf:"bytes,9,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken     string      `protobuf:"bytes,9,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Consistency   Consistency `protobuf:"varint,10,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1450,13 @@ func (x *ScanRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ScanRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
 }
 
 type Item struct {
@@ -1555,9 +1590,10 @@ type HistoryRequest struct {
 	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Key      []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Omits versions above this timestamp.
-	At            *uint64 `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
-	Limit         uint32  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	PageToken     string  `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	At            *uint64     `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	Limit         uint32      `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	PageToken     string      `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Consistency   Consistency `protobuf:"varint,8,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1675,13 @@ func (x *HistoryRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *HistoryRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
 }
 
 type Version struct {
@@ -2380,7 +2423,14 @@ type Node struct {
 	// It has reported to the catalog recently.
 	Live bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	// Its clock minus the median of its peers' clocks.
-	ClockOffsetMs int32 `protobuf:"zigzag32,5,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	ClockOffsetMs int64  `protobuf:"zigzag64,5,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	HttpAddress   string `protobuf:"bytes,6,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// Its clock is within the skew bound, so it may lead shards.
+	ClockHealthy bool   `protobuf:"varint,7,opt,name=clock_healthy,json=clockHealthy,proto3" json:"clock_healthy,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount  uint32 `protobuf:"varint,9,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// Another data directory has taken over its address. It is listed until it holds no replica.
+	Retired       bool `protobuf:"varint,10,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2443,23 +2493,62 @@ func (x *Node) GetLive() bool {
 	return false
 }
 
-func (x *Node) GetClockOffsetMs() int32 {
+func (x *Node) GetClockOffsetMs() int64 {
 	if x != nil {
 		return x.ClockOffsetMs
 	}
 	return 0
 }
 
+func (x *Node) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *Node) GetClockHealthy() bool {
+	if x != nil {
+		return x.ClockHealthy
+	}
+	return false
+}
+
+func (x *Node) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *Node) GetLeaderCount() uint32 {
+	if x != nil {
+		return x.LeaderCount
+	}
+	return 0
+}
+
+func (x *Node) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 type GetStatusResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Nodes      []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Excludes the catalog, which the next two include.
+	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Shards without a serving leader.
 	UnavailableShardCount uint32 `protobuf:"varint,3,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
 	// Shards with fewer live replicas than they should have.
 	UnderReplicatedShardCount uint32 `protobuf:"varint,4,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	ClusterId                 string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Reads at or above it are permitted in every tenant.
+	SafePoint     uint64 `protobuf:"varint,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2520,21 +2609,38 @@ func (x *GetStatusResponse) GetUnderReplicatedShardCount() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
 var File_api_driftproof_v1_driftproof_proto protoreflect.FileDescriptor
 
 const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
-	"\"api/driftproof/v1/driftproof.proto\x12\rdriftproof.v1\"K\n" +
+	"\"api/driftproof/v1/driftproof.proto\x12\rdriftproof.v1\"g\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x03 \x01(\x04R\tcreatedAt\"?\n" +
+	"created_at\x18\x03 \x01(\x04R\tcreatedAt\x12\x1a\n" +
+	"\bdeleting\x18\x04 \x01(\bR\bdeleting\"?\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"&\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"L\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\x14\n" +
 	"\x12ListTenantsRequest\"F\n" +
 	"\x13ListTenantsResponse\x12/\n" +
 	"\atenants\x18\x01 \x03(\v2\x15.driftproof.v1.TenantR\atenants\"O\n" +
@@ -2615,7 +2721,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"d\n" +
 	"\x10MultiGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x122\n" +
-	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xe9\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xa7\x02\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -2626,7 +2732,9 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\a \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\b \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\t \x01(\tR\tpageTokenB\x05\n" +
+	"page_token\x18\t \x01(\tR\tpageToken\x12<\n" +
+	"\vconsistency\x18\n" +
+	" \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistencyB\x05\n" +
 	"\x03_at\"L\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -2635,7 +2743,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12)\n" +
 	"\x05items\x18\x02 \x03(\v2\x13.driftproof.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xbe\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xfc\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -2644,7 +2752,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\a \x01(\tR\tpageTokenB\x05\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12<\n" +
+	"\vconsistency\x18\b \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistencyB\x05\n" +
 	"\x03_at\"W\n" +
 	"\aVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
@@ -2692,19 +2801,29 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\x80\x01\n" +
+	"\x10GetStatusRequest\"\xaa\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12&\n" +
-	"\x0fclock_offset_ms\x18\x05 \x01(\x11R\rclockOffsetMs\"\xd8\x01\n" +
+	"\x0fclock_offset_ms\x18\x05 \x01(\x12R\rclockOffsetMs\x12!\n" +
+	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12#\n" +
+	"\rclock_healthy\x18\a \x01(\bR\fclockHealthy\x12#\n" +
+	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12!\n" +
+	"\fleader_count\x18\t \x01(\rR\vleaderCount\x12\x18\n" +
+	"\aretired\x18\n" +
+	" \x01(\bR\aretired\"\x96\x02\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x126\n" +
 	"\x17unavailable_shard_count\x18\x03 \x01(\rR\x15unavailableShardCount\x12?\n" +
-	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount*Y\n" +
+	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x06 \x01(\x04R\tsafePoint*Y\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
@@ -2793,49 +2912,51 @@ var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 3: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
 	0,  // 4: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
 	18, // 5: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
-	21, // 6: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
-	24, // 7: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
-	26, // 8: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	37, // 9: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	2,  // 10: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 11: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 12: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 13: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	8,  // 14: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	9,  // 15: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	12, // 16: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	15, // 17: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	17, // 18: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	20, // 19: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	23, // 20: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	27, // 21: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	28, // 22: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	30, // 23: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	32, // 24: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	34, // 25: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	36, // 26: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	1,  // 27: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 28: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 29: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 30: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	10, // 31: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	10, // 32: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	14, // 33: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	16, // 34: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	19, // 35: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	22, // 36: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	25, // 37: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	26, // 38: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	29, // 39: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	31, // 40: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	33, // 41: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	35, // 42: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	38, // 43: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	27, // [27:44] is the sub-list for method output_type
-	10, // [10:27] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 6: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
+	21, // 7: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
+	0,  // 8: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
+	24, // 9: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
+	26, // 10: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
+	37, // 11: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	2,  // 12: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	3,  // 13: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	4,  // 14: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	6,  // 15: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	8,  // 16: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	9,  // 17: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	12, // 18: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	15, // 19: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	17, // 20: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	20, // 21: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	23, // 22: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	27, // 23: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	28, // 24: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	30, // 25: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	32, // 26: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	34, // 27: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	36, // 28: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	1,  // 29: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	1,  // 30: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	5,  // 31: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	7,  // 32: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	10, // 33: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	10, // 34: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	14, // 35: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	16, // 36: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	19, // 37: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	22, // 38: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	25, // 39: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	26, // 40: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	29, // 41: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	31, // 42: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	33, // 43: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	35, // 44: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	38, // 45: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	29, // [29:46] is the sub-list for method output_type
+	12, // [12:29] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }

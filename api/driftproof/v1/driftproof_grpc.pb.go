@@ -4,7 +4,7 @@
 // that it has seen and sends it as `after`; writes and current reads then return a higher one.
 //
 // Limits. A key has 1 to 4,096 bytes, a value 0 to 4,194,304, and a tenant name 1 to 128 characters
-// of A-Za-z0-9._- . To read large values, raise the client's receive limit to 16 MiB.
+// of A-Za-z0-9._- . To read large values, raise the client's receive limit to 64 MiB.
 //
 // Deadlines. A call without a deadline gets one of 5 seconds.
 //

@@ -1,0 +1,222 @@
+// Package apijson defines the JSON documents that the HTTP API returns and the CLI prints.
+//
+// Timestamps and IDs are decimal strings, and keys and values are base64. An
+// empty list is [] and an empty value is "", never null.
+package apijson
+
+import (
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// convertAll never returns nil, which would be encoded as null.
+func convertAll[From, To any](sources []From, convert func(From) To) []To {
+	converted := make([]To, len(sources))
+	for index, source := range sources {
+		converted[index] = convert(source)
+	}
+	return converted
+}
+
+func replaceNil[T any](elements []T) []T {
+	if elements == nil {
+		return []T{}
+	}
+	return elements
+}
+
+// Empty is the result of an operation that returns nothing.
+type Empty struct{}
+
+// Error is a refusal or an unknown outcome.
+type Error struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Tenant is one incarnation of a tenant.
+type Tenant struct {
+	Name       string            `json:"name"`
+	ID         keyspace.TenantID `json:"id,string"`
+	CreatedAt  hlc.Timestamp     `json:"created_at"`
+	IsDeleting bool              `json:"deleting,omitempty"`
+}
+
+// NewTenant converts info.
+func NewTenant(info kv.TenantInfo) Tenant {
+	return Tenant{Name: info.Name, ID: info.ID, CreatedAt: info.CreatedAt, IsDeleting: info.IsDeleting}
+}
+
+// TenantList is the result of listing tenants.
+type TenantList struct {
+	Tenants []Tenant `json:"tenants"`
+}
+
+// NewTenantList converts tenants.
+func NewTenantList(tenants []kv.TenantInfo) TenantList {
+	return TenantList{Tenants: convertAll(tenants, NewTenant)}
+}
+
+// TenantDeletion is the result of deleting a tenant.
+type TenantDeletion struct {
+	DeletedAt hlc.Timestamp `json:"deleted_at"`
+}
+
+// Write is the result of a put or a delete.
+type Write struct {
+	Timestamp hlc.Timestamp `json:"timestamp"`
+}
+
+// WriteResult has either a timestamp or an error.
+type WriteResult struct {
+	Timestamp hlc.Timestamp `json:"timestamp,omitempty"`
+	*Error
+}
+
+// WriteBatch is the result of a batch of writes.
+type WriteBatch struct {
+	// Timestamp is the highest in Results, or 0 if no write succeeded.
+	Timestamp hlc.Timestamp `json:"timestamp"`
+	Results   []WriteResult `json:"results"`
+}
+
+// Item is a key with its value and the timestamp of the write that stored it.
+type Item struct {
+	Key       []byte        `json:"key"`
+	Value     []byte        `json:"value"`
+	Timestamp hlc.Timestamp `json:"timestamp"`
+}
+
+// NewItem converts item.
+func NewItem(item kv.Item) Item {
+	return Item{Key: item.Key, Value: replaceNil(item.Value), Timestamp: item.Timestamp}
+}
+
+// GetResult is one key of a multi-get.
+type GetResult struct {
+	Item
+	Found bool `json:"found"`
+}
+
+// MultiGet is the result of reading keys at one timestamp.
+type MultiGet struct {
+	Timestamp hlc.Timestamp `json:"timestamp"`
+	Results   []GetResult   `json:"results"`
+}
+
+// NewMultiGet converts results, which has one element for each of the keys and is not empty.
+func NewMultiGet(keys [][]byte, results []kv.Result) MultiGet {
+	document := MultiGet{Timestamp: results[0].Timestamp, Results: make([]GetResult, len(results))}
+	for index, result := range results {
+		item := kv.Item{Key: keys[index], Value: result.Value, Timestamp: result.Version}
+		document.Results[index] = GetResult{Item: NewItem(item), Found: result.Found}
+	}
+	return document
+}
+
+// Version is one element of a key's history.
+type Version struct {
+	Timestamp hlc.Timestamp `json:"timestamp"`
+	Value     []byte        `json:"value"`
+	IsDeleted bool          `json:"deleted"`
+}
+
+// NewVersion converts item.
+func NewVersion(item kv.Item) Version {
+	return Version{Timestamp: item.Timestamp, Value: replaceNil(item.Value), IsDeleted: item.IsDeleted}
+}
+
+// Page is one page of a scan or of a history.
+type Page[T any] struct {
+	Timestamp     hlc.Timestamp `json:"timestamp"`
+	Items         []T           `json:"items"`
+	NextPageToken string        `json:"next_page_token"`
+}
+
+// NewPage converts page, using convert for each item.
+func NewPage[T any](page kv.Page, convert func(kv.Item) T) Page[T] {
+	return Page[T]{Timestamp: page.Timestamp, Items: convertAll(page.Items, convert), NextPageToken: page.NextPageToken}
+}
+
+// Snapshot has no tenant ID if it holds all tenants.
+type Snapshot struct {
+	ID        uint64            `json:"id,string"`
+	Timestamp hlc.Timestamp     `json:"timestamp"`
+	ExpiresAt hlc.Timestamp     `json:"expires_at"`
+	TenantID  keyspace.TenantID `json:"tenant_id,string,omitempty"`
+}
+
+// NewSnapshot converts snapshot.
+func NewSnapshot(snapshot kv.Snapshot) Snapshot {
+	return Snapshot{ID: snapshot.ID, Timestamp: snapshot.Timestamp, ExpiresAt: snapshot.ExpiresAt, TenantID: snapshot.TenantID}
+}
+
+// SnapshotList is the result of listing snapshots.
+type SnapshotList struct {
+	Snapshots []Snapshot `json:"snapshots"`
+}
+
+// NewSnapshotList converts snapshots.
+func NewSnapshotList(snapshots []kv.Snapshot) SnapshotList {
+	return SnapshotList{Snapshots: convertAll(snapshots, NewSnapshot)}
+}
+
+// Watermark bounds the timestamps that a tenant can be read at.
+type Watermark struct {
+	Watermark hlc.Timestamp `json:"watermark"`
+	SafePoint hlc.Timestamp `json:"safe_point"`
+}
+
+// Location is the shard that holds a key, with its nodes by address.
+type Location struct {
+	ShardID  keyspace.ShardID `json:"shard_id,string"`
+	Leader   string           `json:"leader"`
+	Replicas []string         `json:"replicas"`
+}
+
+// Node is one node in a Status.
+type Node struct {
+	ID             uint64 `json:"id,string"`
+	Address        string `json:"address"`
+	HTTPAddress    string `json:"http_address"`
+	Zone           string `json:"zone"`
+	IsLive         bool   `json:"live"`
+	ClockOffsetMS  int64  `json:"clock_offset_ms"`
+	IsClockHealthy bool   `json:"clock_healthy"`
+	ReplicaCount   uint64 `json:"replica_count"`
+	LeaderCount    uint64 `json:"leader_count"`
+	IsRetired      bool   `json:"retired"`
+}
+
+func newNode(status *wire.NodeStatus) Node {
+	node := status.GetNode()
+	return Node{
+		ID: node.GetId(), Address: node.GetAddress(), HTTPAddress: node.GetHttpAddress(), Zone: node.GetZone(),
+		IsLive: status.Live, ClockOffsetMS: status.ClockOffsetMs, IsClockHealthy: status.ClockHealthy,
+		ReplicaCount: status.ReplicaCount, LeaderCount: status.LeaderCount, IsRetired: status.Retired,
+	}
+}
+
+// Status is the state of the cluster.
+type Status struct {
+	ClusterID                 string        `json:"cluster_id"`
+	Nodes                     []Node        `json:"nodes"`
+	ShardCount                uint64        `json:"shard_count"`
+	UnavailableShardCount     uint64        `json:"unavailable_shard_count"`
+	UnderReplicatedShardCount uint64        `json:"under_replicated_shard_count"`
+	SafePoint                 hlc.Timestamp `json:"safe_point"`
+}
+
+// NewStatus converts status.
+func NewStatus(status *wire.ClusterStatus) Status {
+	return Status{
+		ClusterID:                 status.GetClusterId(),
+		Nodes:                     convertAll(status.GetNodes(), newNode),
+		ShardCount:                status.GetShardCount(),
+		UnavailableShardCount:     status.GetUnavailableShardCount(),
+		UnderReplicatedShardCount: status.GetUnderReplicatedShardCount(),
+		SafePoint:                 hlc.Timestamp(status.GetSafePoint()),
+	}
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"errors"
+	"net/http"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// errorDomain is the domain of every google.rpc.ErrorInfo.
+const errorDomain = "driftproof"
+
+// protocolStatus is how the two protocols report one wire.Code.
+type protocolStatus struct {
+	http int
+	grpc codes.Code
+}
+
+var protocolStatuses = map[wire.Code]protocolStatus{
+	wire.Code_CODE_INVALID_ARGUMENT:   {http.StatusBadRequest, codes.InvalidArgument},
+	wire.Code_CODE_FUTURE_TIMESTAMP:   {http.StatusBadRequest, codes.OutOfRange},
+	wire.Code_CODE_TOO_LARGE:          {http.StatusRequestEntityTooLarge, codes.InvalidArgument},
+	wire.Code_CODE_UNAUTHENTICATED:    {http.StatusUnauthorized, codes.Unauthenticated},
+	wire.Code_CODE_PERMISSION_DENIED:  {http.StatusForbidden, codes.PermissionDenied},
+	wire.Code_CODE_KEY_NOT_FOUND:      {http.StatusNotFound, codes.NotFound},
+	wire.Code_CODE_TENANT_NOT_FOUND:   {http.StatusNotFound, codes.NotFound},
+	wire.Code_CODE_SNAPSHOT_NOT_FOUND: {http.StatusNotFound, codes.NotFound},
+	wire.Code_CODE_TENANT_EXISTS:      {http.StatusConflict, codes.AlreadyExists},
+	wire.Code_CODE_CONDITION_FAILED:   {http.StatusPreconditionFailed, codes.FailedPrecondition},
+	wire.Code_CODE_BELOW_WATERMARK:    {http.StatusGone, codes.OutOfRange},
+	wire.Code_CODE_OVERLOADED:         {http.StatusTooManyRequests, codes.ResourceExhausted},
+	wire.Code_CODE_DISK_FULL:          {http.StatusInsufficientStorage, codes.ResourceExhausted},
+	wire.Code_CODE_UNAVAILABLE:        {http.StatusServiceUnavailable, codes.Unavailable},
+	wire.Code_CODE_CEILING_EXHAUSTED:  {http.StatusServiceUnavailable, codes.Unavailable},
+	wire.Code_CODE_CLOCK_SKEW:         {http.StatusServiceUnavailable, codes.Unavailable},
+	// Not codes.Unavailable, which retry policies and proxies take as safe to repeat.
+	wire.Code_CODE_OUTCOME_UNKNOWN: {http.StatusGatewayTimeout, codes.DeadlineExceeded},
+}
+
+// describeError returns the documented code and the message of a non-nil error.
+func describeError(err error) (wire.Code, string) {
+	response := wire.ErrorResponse(err)
+	if _, documented := protocolStatuses[response.Code]; !documented {
+		// A node of a later version may send a code that this one lacks. Only outcome_unknown is never wrong.
+		return wire.Code_CODE_OUTCOME_UNKNOWN, err.Error()
+	}
+	return response.Code, response.Message
+}
+
+// absentKeyError is a key_not_found error with the timestamp that the key was read at.
+type absentKeyError struct {
+	error
+	timestamp hlc.Timestamp
+}
+
+func (e absentKeyError) Unwrap() error { return e.error }
+
+// convertToGRPCError converts a non-nil error.
+func convertToGRPCError(err error) error {
+	code, message := describeError(err)
+	info := &errdetails.ErrorInfo{Reason: code.Name(), Domain: errorDomain}
+	if absent, ok := errors.AsType[absentKeyError](err); ok {
+		info.Metadata = map[string]string{"timestamp": absent.timestamp.String()}
+	}
+	detailed, err := status.New(protocolStatuses[code].grpc, code.Name()+": "+message).WithDetails(info)
+	if err != nil {
+		return err
+	}
+	return detailed.Err()
+}
+
+func invalidArgumentf(format string, arguments ...any) error {
+	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}

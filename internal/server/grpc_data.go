@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"math"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+// grpcService implements the public API. A method may return a response beside an error, which serveCall discards.
+type grpcService struct {
+	pb.UnimplementedDriftproofServer
+	config *Config
+}
+
+// tenantRequest is a request that addresses a tenant.
+type tenantRequest interface {
+	GetTenant() string
+	GetTenantId() uint64
+}
+
+func openTenant(session *kv.Session, request tenantRequest) *kv.Tenant {
+	return session.Tenant(request.GetTenant(), keyspace.TenantID(request.GetTenantId()))
+}
+
+func decodeOptionalTimestamp(timestamp *uint64) kv.OptionalTimestamp {
+	if timestamp == nil {
+		return kv.OptionalTimestamp{}
+	}
+	return kv.Explicit(hlc.Timestamp(*timestamp))
+}
+
+func decodeLimit(limit uint32) int { return int(min(limit, math.MaxInt32)) }
+
+// readRequest is a request that reads a tenant's data.
+type readRequest interface {
+	tenantRequest
+	GetAfter() uint64
+	GetConsistency() pb.Consistency
+}
+
+func serveRead[T any](ctx context.Context, service *grpcService, request readRequest, at *uint64,
+	read func(context.Context, *kv.Tenant, kv.ReadOptions) (*T, error),
+) (*T, error) {
+	return serveCall(ctx, service, request.GetAfter(), func(ctx context.Context, session *kv.Session) (*T, error) {
+		consistency := request.GetConsistency()
+		if _, known := pb.Consistency_name[int32(consistency)]; !known {
+			return nil, invalidArgumentf("consistency is %d, expected CONSISTENCY_LEASE or CONSISTENCY_QUORUM", consistency)
+		}
+		options := kv.ReadOptions{At: decodeOptionalTimestamp(at), RequireQuorum: consistency == pb.Consistency_CONSISTENCY_QUORUM}
+		return read(ctx, openTenant(session, request), options)
+	})
+}
+
+func (s *grpcService) serveWrite(ctx context.Context, request tenantRequest, after uint64, write kv.Write) (*pb.WriteResponse, error) {
+	return serveCall(ctx, s, after, func(ctx context.Context, session *kv.Session) (*pb.WriteResponse, error) {
+		timestamp, err := openTenant(session, request).Write(ctx, write)
+		return &pb.WriteResponse{Timestamp: uint64(timestamp)}, err
+	})
+}
+
+func (s *grpcService) Put(ctx context.Context, request *pb.PutRequest) (*pb.WriteResponse, error) {
+	return s.serveWrite(ctx, request, request.After, kv.Write{
+		Key: request.Key, Value: request.Value,
+		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
+	})
+}
+
+func (s *grpcService) Delete(ctx context.Context, request *pb.DeleteRequest) (*pb.WriteResponse, error) {
+	return s.serveWrite(ctx, request, request.After, kv.Write{
+		Key: request.Key, IsDelete: true,
+		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
+	})
+}
+
+func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
+	writes := make([]kv.Write, len(request.Writes))
+	for index, write := range request.Writes {
+		writes[index] = kv.Write{
+			Key: write.Key, Value: write.Value, IsDelete: write.Delete,
+			IfMatch: decodeOptionalTimestamp(write.IfMatch), IfAbsent: write.IfAbsent, IdempotencyKey: write.IdempotencyKey,
+		}
+	}
+	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.WriteBatchResponse, error) {
+		batch, err := writeBatch(ctx, openTenant(session, request), writes)
+		response := &pb.WriteBatchResponse{Timestamp: uint64(batch.Timestamp)}
+		for _, result := range batch.Results {
+			encoded := &pb.WriteResult{Timestamp: uint64(result.Timestamp)}
+			if result.Error != nil {
+				encoded.Code, encoded.Message = result.Code, result.Message
+			}
+			response.Results = append(response.Results, encoded)
+		}
+		return response, err
+	})
+}
+
+func (s *grpcService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.GetResponse, error) {
+		result, err := getValue(ctx, tenant, request.Key, options)
+		return &pb.GetResponse{Timestamp: uint64(result.Timestamp), Value: result.Value, VersionTimestamp: uint64(result.Version)}, err
+	})
+}
+
+func (s *grpcService) MultiGet(ctx context.Context, request *pb.MultiGetRequest) (*pb.MultiGetResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.MultiGetResponse, error) {
+		results, err := tenant.MultiGet(ctx, request.Keys, options)
+		response := &pb.MultiGetResponse{Results: make([]*pb.GetResult, len(results))}
+		for index, result := range results {
+			response.Timestamp = uint64(result.Timestamp)
+			response.Results[index] = &pb.GetResult{
+				Key: request.Keys[index], Found: result.Found, Value: result.Value, Timestamp: uint64(result.Version),
+			}
+		}
+		return response, err
+	})
+}
+
+func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.ScanResponse, error) {
+		page, err := tenant.ScanPage(ctx, kv.ScanQuery{
+			Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: decodeLimit(request.Limit), PageToken: request.PageToken,
+		}, options)
+		items := make([]*pb.Item, len(page.Items))
+		for index, item := range page.Items {
+			items[index] = &pb.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp)}
+		}
+		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, err
+	})
+}
+
+func (s *grpcService) History(ctx context.Context, request *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.HistoryResponse, error) {
+		page, err := tenant.History(ctx, kv.HistoryQuery{Key: request.Key, Limit: decodeLimit(request.Limit), PageToken: request.PageToken}, options)
+		items := make([]*pb.Version, len(page.Items))
+		for index, item := range page.Items {
+			items[index] = &pb.Version{Timestamp: uint64(item.Timestamp), Value: item.Value, Deleted: item.IsDeleted}
+		}
+		return &pb.HistoryResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, err
+	})
+}

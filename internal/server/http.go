@@ -1,0 +1,169 @@
+package server
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	// transferTimeout bounds reading one request, and writing one response.
+	transferTimeout = time.Minute
+	idleTimeout     = 2 * time.Minute
+	// maxHeaderBytes admits three scan bounds of the longest key, percent-encoded, with a page token.
+	maxHeaderBytes = 128 << 10
+)
+
+// NewHTTPServer returns a server for NewHTTPHandler(config) whose timeouts end the connections of slow clients.
+func NewHTTPServer(config Config) *http.Server {
+	return &http.Server{
+		Handler:           NewHTTPHandler(config),
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      transferTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// NewHTTPHandler returns the HTTP API, the probes, the metrics and the debug endpoints.
+func NewHTTPHandler(config Config) http.Handler {
+	return &httpHandler{
+		config:     &config,
+		routes:     appendNodeRoutes(listAPIRoutes(), &config),
+		bodyBudget: semaphore.NewWeighted(bodyBudgetBytes),
+	}
+}
+
+type httpHandler struct {
+	config *Config
+	routes []route
+	// bodyBudget counts the bytes of the large request bodies in memory.
+	bodyBudget *semaphore.Weighted
+	// origins refuses browsers' cross-origin writes, which need no preflight because any content type is accepted.
+	origins http.CrossOriginProtection
+}
+
+// response is a complete HTTP response.
+type response struct {
+	// status is 200 if zero.
+	status int
+	// timestamp and version are the Driftproof-Timestamp and ETag headers, omitted if zero.
+	timestamp, version hlc.Timestamp
+	// document is the body, as JSON. If it is nil, value is the raw body.
+	document any
+	value    []byte
+}
+
+func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	// EscapedPath alone would turn %2F into a slash if the client left another reserved byte unescaped.
+	path := cmp.Or(request.URL.RawPath, request.URL.EscapedPath())
+	route, variables, allowedMethods := findRoute(h.routes, request.Method, path)
+	var result response
+	switch {
+	case route == nil && len(allowedMethods) == 0:
+		result = newErrorResponse(http.StatusNotFound, "not_found", fmt.Sprintf("no endpoint has the path %.256q; GET / lists them", path))
+	case route == nil:
+		allowed := strings.Join(allowedMethods, ", ")
+		header.Set("Allow", allowed)
+		result = newErrorResponse(http.StatusMethodNotAllowed, "method_not_allowed",
+			fmt.Sprintf("the method is %.32q, expected one of %s", request.Method, allowed))
+	case route.handler != nil:
+		route.handler.ServeHTTP(writer, request)
+		return
+	default:
+		var err error
+		if result, err = h.serveRoute(request, route, variables); err != nil {
+			result = convertToHTTPError(err)
+		}
+	}
+	if result.status >= http.StatusBadRequest && hasLargeBody(request) {
+		writeThenDiscardBody(writer, request, result)
+		return
+	}
+	writeResponse(writer, result)
+}
+
+func (h *httpHandler) serveRoute(request *http.Request, route *route, variables pathVariables) (response, error) {
+	if err := h.origins.Check(request); err != nil {
+		return response{}, wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
+	}
+	in := parseInput(request, route, variables)
+	timeout, after := in.getTimeout(), in.getAfter()
+	if in.err != nil {
+		return response{}, in.err
+	}
+	reservedBytes, err := h.reserveBody(request, route, timeout)
+	if err != nil {
+		return response{}, err
+	}
+	if reservedBytes > 0 {
+		defer h.bodyBudget.Release(reservedBytes)
+	}
+	if in.body, err = readBody(request, route); err != nil {
+		return response{}, err
+	}
+	if route.serveLocally != nil {
+		return route.serveLocally(in)
+	}
+	run := route.decode(in)
+	if in.err != nil {
+		return response{}, in.err
+	}
+	return runSession(request.Context(), h.config, timeout, after, run)
+}
+
+func newErrorResponse(status int, code, message string) response {
+	return response{status: status, document: apijson.Error{Code: code, Message: message}}
+}
+
+func convertToHTTPError(err error) response {
+	code, message := describeError(err)
+	result := newErrorResponse(protocolStatuses[code].http, code.Name(), message)
+	if absent, ok := errors.AsType[absentKeyError](err); ok {
+		result.timestamp = absent.timestamp
+	}
+	return result
+}
+
+func writeResponse(writer http.ResponseWriter, result response) {
+	body, contentType := result.value, "application/octet-stream"
+	if result.document != nil {
+		encoded, err := json.Marshal(result.document)
+		if err != nil {
+			panic(fmt.Sprintf("encode %T: %v", result.document, err)) // Every document type is encodable.
+		}
+		body, contentType = append(encoded, '\n'), "application/json"
+	}
+	header := writer.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	if result.timestamp != 0 {
+		header.Set(timestampHeader, result.timestamp.String())
+	}
+	if result.version != 0 {
+		header["ETag"] = []string{`"` + result.version.String() + `"`} // Set would spell it Etag.
+	}
+	// The server's write deadline counts from the request's header, so a long operation may have used it up.
+	// The errors below mean that the client is gone.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
+	writer.WriteHeader(cmp.Or(result.status, http.StatusOK))
+	_, _ = writer.Write(body)
+}

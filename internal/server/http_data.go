@@ -1,0 +1,109 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+// bindTenant returns an operation on the tenant that the path and the tenant_id parameter address.
+func (in *input) bindTenant(run func(context.Context, *kv.Tenant) (response, error)) operation {
+	id := in.getTenantID("tenant_id")
+	return func(ctx context.Context, session *kv.Session) (response, error) {
+		return run(ctx, session.Tenant(in.variables.tenant, id))
+	}
+}
+
+func (in *input) getKey() []byte { return []byte(in.variables.key) }
+
+func decodePut(in *input) operation    { return decodeWrite(in, kv.Write{Value: in.body}) }
+func decodeDelete(in *input) operation { return decodeWrite(in, kv.Write{IsDelete: true}) }
+
+func decodeWrite(in *input, write kv.Write) operation {
+	write.Key, write.IdempotencyKey = in.getKey(), in.getIdempotencyKey()
+	write.IfMatch, write.IfAbsent = in.getIfMatch(), in.getIfAbsent()
+	if write.IfMatch.IsSet && write.IfAbsent {
+		in.failf("headers %s and %s contradict each other", ifMatchHeader, ifNoneMatchHeader)
+	}
+	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+		timestamp, err := tenant.Write(ctx, write)
+		return response{timestamp: timestamp, document: apijson.Write{Timestamp: timestamp}}, err
+	})
+}
+
+func decodeWriteBatch(in *input) operation {
+	if _, present := in.getHeader(idempotencyHeader); present {
+		in.failf("header %s does not apply to a batch; set idempotency_key in each write", idempotencyHeader)
+	}
+	var body struct {
+		Writes json.RawMessage `json:"writes"`
+	}
+	type element struct {
+		Key            []byte         `json:"key"`
+		Value          []byte         `json:"value"`
+		IsDelete       bool           `json:"delete"`
+		IfMatch        *hlc.Timestamp `json:"if_match"`
+		IfAbsent       bool           `json:"if_absent"`
+		IdempotencyKey string         `json:"idempotency_key"`
+	}
+	in.decodeBody(&body)
+	var writes []kv.Write
+	for _, decoded := range decodeBatch[element](in, "writes", body.Writes, decodeObject) {
+		writes = append(writes, kv.Write{
+			Key: decoded.Key, Value: decoded.Value, IsDelete: decoded.IsDelete,
+			IfMatch: decodeOptionalTimestamp((*uint64)(decoded.IfMatch)), IfAbsent: decoded.IfAbsent, IdempotencyKey: decoded.IdempotencyKey,
+		})
+	}
+	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+		batch, err := writeBatch(ctx, tenant, writes)
+		return response{timestamp: batch.Timestamp, document: batch}, err
+	})
+}
+
+func decodeGet(in *input) operation {
+	options := in.getReadOptions()
+	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+		result, err := getValue(ctx, tenant, in.getKey(), options)
+		return response{timestamp: result.Timestamp, version: result.Version, value: result.Value}, err
+	})
+}
+
+func decodeMultiGet(in *input) operation {
+	var body struct {
+		Keys json.RawMessage `json:"keys"`
+	}
+	in.decodeBody(&body)
+	keys, options := decodeBatch[[]byte](in, "keys", body.Keys, json.Unmarshal), in.getReadOptions()
+	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+		results, err := tenant.MultiGet(ctx, keys, options)
+		if err != nil {
+			return response{}, err
+		}
+		document := apijson.NewMultiGet(keys, results)
+		return response{timestamp: document.Timestamp, document: document}, nil
+	})
+}
+
+func decodeScan(in *input) operation {
+	query := kv.ScanQuery{
+		Prefix: []byte(in.query.Get("prefix")), Start: []byte(in.query.Get("start")), End: []byte(in.query.Get("end")),
+		Limit: in.getLimit(), PageToken: in.query.Get("page_token"),
+	}
+	options := in.getReadOptions()
+	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+		page, err := tenant.ScanPage(ctx, query, options)
+		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewItem)}, err
+	})
+}
+
+func decodeHistory(in *input) operation {
+	query := kv.HistoryQuery{Key: in.getKey(), Limit: in.getLimit(), PageToken: in.query.Get("page_token")}
+	options := in.getReadOptions()
+	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+		page, err := tenant.History(ctx, query, options)
+		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewVersion)}, err
+	})
+}

@@ -1,0 +1,189 @@
+package server
+
+import (
+	"maps"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	timestampHeader   = "Driftproof-Timestamp"
+	afterHeader       = "Driftproof-After"
+	idempotencyHeader = "Idempotency-Key"
+	ifMatchHeader     = "If-Match"
+	ifNoneMatchHeader = "If-None-Match"
+)
+
+// restrictedHeaders change what a request means, so a route that does not implement one refuses it.
+var restrictedHeaders = []string{
+	ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
+}
+
+// input is a request's path variables, query, headers and body. Its getters return a zero value for
+// malformed input and keep the first failure in err, which the caller checks before acting.
+type input struct {
+	variables pathVariables
+	query     url.Values
+	header    http.Header
+	body      []byte
+	err       error
+}
+
+// parseInput refuses query parameters and restricted headers that route does not take.
+func parseInput(request *http.Request, route *route, variables pathVariables) *input {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	in := &input{variables: variables, query: query, header: request.Header}
+	if err != nil {
+		in.failf("the query string is malformed: %v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		if name != "timeout" && !slices.Contains(route.parameters, name) {
+			in.failf("unknown query parameter %.64q: %s %s takes %s", name, route.method, route.pattern,
+				strings.Join(slices.Concat(route.parameters, []string{"timeout"}), ", "))
+		} else if count := len(query[name]); count > 1 {
+			in.failf("query parameter %s is given %d times, expected once", name, count)
+		}
+	}
+	if strings.Contains(route.pattern, tenantVariable) {
+		in.fail(wire.ValidateTenantName(variables.tenant))
+	}
+	for _, name := range restrictedHeaders {
+		if len(request.Header[name]) > 0 && !slices.Contains(route.headers, name) {
+			in.failf("%s %s does not support the %s header", route.method, route.pattern, name)
+		}
+	}
+	return in
+}
+
+func (in *input) fail(err error) {
+	if in.err == nil {
+		in.err = err
+	}
+}
+
+func (in *input) failf(format string, arguments ...any) {
+	in.fail(invalidArgumentf(format, arguments...))
+}
+
+func (in *input) getHeader(name string) (value string, present bool) {
+	values := in.header[name]
+	if len(values) > 1 {
+		in.failf("header %s is given %d times, expected once", name, len(values))
+	}
+	if len(values) != 1 {
+		return "", false
+	}
+	return values[0], true
+}
+
+// parseTimestamp returns no timestamp for empty text.
+func (in *input) parseTimestamp(name, text string) kv.OptionalTimestamp {
+	if text == "" {
+		return kv.OptionalTimestamp{}
+	}
+	timestamp, err := hlc.Parse(text)
+	if err != nil {
+		in.failf("%s: %v", name, err)
+	}
+	return kv.Explicit(timestamp)
+}
+
+func (in *input) getAfter() hlc.Timestamp {
+	text, _ := in.getHeader(afterHeader)
+	return in.parseTimestamp(afterHeader, text).Value
+}
+
+func (in *input) getReadOptions() kv.ReadOptions {
+	consistency := in.query.Get("consistency")
+	if consistency != "" && consistency != "lease" && consistency != "quorum" {
+		in.failf("consistency is %.64q, expected lease or quorum", consistency)
+	}
+	return kv.ReadOptions{At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum"}
+}
+
+func (in *input) parseID(name, text string) uint64 {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		in.failf("%s %.64q is not an unsigned 64-bit decimal", name, text)
+	}
+	return id
+}
+
+// getTenantID returns 0 if the parameter is absent. An empty or zero value is an error, because
+// treating it as absent would let the request reach another tenant of the same name.
+func (in *input) getTenantID(name string) keyspace.TenantID {
+	if !in.query.Has(name) {
+		return 0
+	}
+	id := in.parseID(name, in.query.Get(name))
+	if id == 0 {
+		in.fail(wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "%s is 0, but tenant IDs start at 1", name))
+	}
+	return keyspace.TenantID(id)
+}
+
+func (in *input) getLimit() int {
+	text := in.query.Get("limit")
+	if text == "" {
+		return 0
+	}
+	limit, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || limit == 0 {
+		in.failf("limit %.64q is not a positive 64-bit integer", text)
+	}
+	return int(min(limit, math.MaxInt32))
+}
+
+func (in *input) getTimeout() time.Duration {
+	text := in.query.Get("timeout")
+	if text == "" {
+		return defaultTimeout
+	}
+	timeout, err := time.ParseDuration(text)
+	if err != nil || timeout <= 0 || timeout > maxTimeout {
+		in.failf("timeout %.64q is not a duration above 0 and at most %s, such as 500ms or 2s", text, maxTimeout)
+	}
+	return timeout
+}
+
+func (in *input) getIdempotencyKey() string {
+	key, present := in.getHeader(idempotencyHeader)
+	if present && key == "" {
+		in.failf("header %s is empty", idempotencyHeader)
+	}
+	return key
+}
+
+func (in *input) getIfMatch() kv.OptionalTimestamp {
+	value, present := in.getHeader(ifMatchHeader)
+	if !present {
+		return kv.OptionalTimestamp{}
+	}
+	text := value
+	if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
+		text = text[1 : len(text)-1]
+	}
+	timestamp, err := hlc.Parse(text)
+	if err != nil {
+		in.failf(`header %s is %.64q, expected one quoted timestamp as in an ETag`, ifMatchHeader, value)
+	}
+	return kv.Explicit(timestamp)
+}
+
+func (in *input) getIfAbsent() bool {
+	value, present := in.getHeader(ifNoneMatchHeader)
+	if present && value != "*" {
+		in.failf("header %s is %.64q, expected *", ifNoneMatchHeader, value)
+	}
+	return present
+}

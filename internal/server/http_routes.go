@@ -1,0 +1,118 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+const (
+	tenantVariable = "{name}"
+	idVariable     = "{id}"
+	// keyVariable ends a pattern and matches the rest of the path, slashes included.
+	keyVariable = "{key}"
+
+	maxDocumentBytes = 64 << 10
+	// maxBatchBodyBytes admits kv.MaxBatchBytes in base64.
+	maxBatchBodyBytes = 48 << 20
+)
+
+// operation is a decoded request, ready to run.
+type operation func(context.Context, *kv.Session) (response, error)
+
+// route is one method on one path pattern.
+type route struct {
+	method, pattern string
+	// parameters lists the query parameters that the route takes, beside timeout.
+	parameters []string
+	// headers lists the restrictedHeaders that the route implements.
+	headers      []string
+	maxBodyBytes int64
+
+	// Exactly one of the following is set.
+	// decode has no effect beyond its input. Its operation runs only if the input has no error.
+	decode func(*input) operation
+	// serveLocally needs no cluster. It must check the input's error before it acts.
+	serveLocally func(*input) (response, error)
+	// handler serves the raw request.
+	handler http.Handler
+}
+
+func listAPIRoutes() []route {
+	const tenant = "/v1/tenants/" + tenantVariable
+	pinned := []string{"tenant_id"}
+	read := []string{"tenant_id", "at", "consistency"}
+	conditions := []string{ifMatchHeader, ifNoneMatchHeader}
+	return []route{
+		{method: "GET", pattern: tenant + "/keys/{key}", decode: decodeGet, parameters: read},
+		{method: "PUT", pattern: tenant + "/keys/{key}", decode: decodePut, parameters: pinned, headers: conditions, maxBodyBytes: keyspace.MaxValueBytes},
+		{method: "DELETE", pattern: tenant + "/keys/{key}", decode: decodeDelete, parameters: pinned, headers: conditions},
+		{method: "GET", pattern: tenant + "/keys", decode: decodeScan, parameters: append([]string{"prefix", "start", "end", "limit", "page_token"}, read...)},
+		{method: "GET", pattern: tenant + "/history/{key}", decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},
+		{method: "POST", pattern: tenant + "/multi-get", decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
+		{method: "POST", pattern: tenant + "/write-batch", decode: decodeWriteBatch, parameters: pinned, maxBodyBytes: maxBatchBodyBytes},
+		{method: "POST", pattern: "/v1/tenants", decode: decodeCreateTenant, maxBodyBytes: maxDocumentBytes},
+		{method: "GET", pattern: "/v1/tenants", decode: decodeListTenants},
+		{method: "GET", pattern: tenant, decode: decodeGetTenant, parameters: pinned},
+		{method: "DELETE", pattern: tenant, decode: decodeDeleteTenant, parameters: []string{"id", "tenant_id"}},
+		{method: "POST", pattern: tenant + "/snapshots", decode: decodeCreateSnapshot, parameters: pinned, maxBodyBytes: maxDocumentBytes},
+		{method: "GET", pattern: tenant + "/snapshots", decode: decodeListSnapshots, parameters: pinned},
+		{method: "DELETE", pattern: tenant + "/snapshots/{id}", decode: decodeDeleteSnapshot, parameters: pinned},
+		{method: "POST", pattern: "/v1/snapshots", decode: decodeCreateSnapshot, maxBodyBytes: maxDocumentBytes},
+		{method: "GET", pattern: "/v1/snapshots", decode: decodeListSnapshots},
+		{method: "DELETE", pattern: "/v1/snapshots/{id}", decode: decodeDeleteSnapshot},
+		{method: "GET", pattern: tenant + "/watermark", decode: decodeGetWatermark, parameters: pinned},
+		{method: "GET", pattern: tenant + "/locate/{key}", decode: decodeLocate, parameters: pinned},
+		{method: "GET", pattern: "/v1/status", decode: decodeGetStatus},
+	}
+}
+
+// pathVariables holds the percent-decoded variables of a pattern.
+type pathVariables struct{ tenant, id, key string }
+
+// matchPath matches a percent-encoded path byte for byte. http.ServeMux cannot be used: it redirects
+// paths with ".", ".." or "//" in them, which are valid in keys and tenant names.
+func matchPath(pattern, path string) (variables pathVariables, matches bool) {
+	for pattern != keyVariable {
+		expected, patternRest, patternContinues := strings.Cut(pattern, "/")
+		segment, pathRest, pathContinues := strings.Cut(path, "/")
+		segment, err := url.PathUnescape(segment)
+		switch {
+		case err != nil || patternContinues != pathContinues:
+			return variables, false
+		case expected == tenantVariable:
+			variables.tenant = segment
+		case expected == idVariable:
+			variables.id = segment
+		case expected != segment:
+			return variables, false
+		}
+		if !patternContinues {
+			return variables, true
+		}
+		pattern, path = patternRest, pathRest
+	}
+	key, err := url.PathUnescape(path)
+	variables.key = key
+	return variables, err == nil
+}
+
+// findRoute returns nil, and the methods that path does have, if no route matches.
+func findRoute(routes []route, method, path string) (found *route, variables pathVariables, allowedMethods []string) {
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	for index := range routes {
+		if variables, matches := matchPath(routes[index].pattern, path); matches {
+			if routes[index].method == method {
+				return &routes[index], variables, nil
+			}
+			allowedMethods = append(allowedMethods, routes[index].method)
+		}
+	}
+	return nil, pathVariables{}, allowedMethods
+}

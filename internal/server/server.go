@@ -1,0 +1,111 @@
+// Package server implements the public gRPC and HTTP APIs.
+//
+// Both decode a request, call package kv in a session that starts at the
+// client's timestamp, and encode the result. No state outlives a request, so any
+// node answers any request. docs/api.md is the reference.
+package server
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	defaultTimeout = router.DefaultTimeout
+	maxTimeout     = time.Hour
+)
+
+// Config connects the APIs to a node. Its functions are called concurrently.
+type Config struct {
+	// GetDB is called for each request. Its error, such as "the node is not initialized", becomes unavailable.
+	GetDB func() (*kv.DB, error)
+	// CheckReady returns why the node should get no traffic, or nil. It answers /readyz and the gRPC health service.
+	CheckReady func() error
+	// Metrics is served at /metrics.
+	Metrics prometheus.Gatherer
+	// SetFaults is nil without fault injection. /debug/faults and /debug/pprof then do not exist.
+	SetFaults func(faults.Settings) error
+	// Logger receives the HTTP server's connection errors.
+	Logger *slog.Logger
+}
+
+// runSession calls operation with a deadline, in a new session that has seen after.
+func runSession[T any](ctx context.Context, config *Config, timeout time.Duration, after hlc.Timestamp,
+	operation func(context.Context, *kv.Session) (T, error),
+) (result T, err error) {
+	db, err := config.GetDB()
+	if err != nil {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return operation(ctx, db.NewSession(after))
+}
+
+// getTenant returns the tenant that has name and, unless it is 0, id.
+func getTenant(ctx context.Context, session *kv.Session, name string, id keyspace.TenantID) (kv.TenantInfo, error) {
+	info, err := session.GetTenant(ctx, name)
+	if err == nil && id != 0 && info.ID != id {
+		return kv.TenantInfo{}, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q does not have ID %d", name, id)
+	}
+	return info, err
+}
+
+// getValue is Tenant.Get with the read timestamp attached to key_not_found.
+func getValue(ctx context.Context, tenant *kv.Tenant, key []byte, options kv.ReadOptions) (kv.Result, error) {
+	result, err := tenant.Get(ctx, key, options)
+	if wire.CodeOf(err) == wire.Code_CODE_KEY_NOT_FOUND {
+		err = absentKeyError{error: err, timestamp: result.Timestamp}
+	}
+	return result, err
+}
+
+// writeBatch is Tenant.WriteBatch with each error in its documented form.
+func writeBatch(ctx context.Context, tenant *kv.Tenant, writes []kv.Write) (apijson.WriteBatch, error) {
+	results, err := tenant.WriteBatch(ctx, writes)
+	batch := apijson.WriteBatch{Results: make([]apijson.WriteResult, len(results))}
+	for index, result := range results {
+		if result.Err != nil {
+			code, message := describeError(result.Err)
+			batch.Results[index].Error = &apijson.Error{Code: code.Name(), Message: message}
+			continue
+		}
+		batch.Results[index].Timestamp = result.Timestamp
+		batch.Timestamp = max(batch.Timestamp, result.Timestamp)
+	}
+	return batch, err
+}
+
+// snapshotScope is one tenant or the whole cluster.
+type snapshotScope interface {
+	CreateSnapshot(ctx context.Context, ttl time.Duration, at kv.OptionalTimestamp) (kv.Snapshot, error)
+	DeleteSnapshot(ctx context.Context, id uint64) error
+	ListSnapshots(ctx context.Context) ([]kv.Snapshot, error)
+}
+
+// selectSnapshotScope returns the whole cluster if neither name nor id is given.
+func selectSnapshotScope(session *kv.Session, name string, id keyspace.TenantID) snapshotScope {
+	if name == "" && id == 0 {
+		return session
+	}
+	return session.Tenant(name, id)
+}
+
+func createSnapshot(ctx context.Context, scope snapshotScope, ttl string, at kv.OptionalTimestamp) (kv.Snapshot, error) {
+	duration, err := time.ParseDuration(ttl)
+	if err != nil {
+		return kv.Snapshot{}, invalidArgumentf("ttl is %.64q, expected a positive duration such as 90s or 1h", ttl)
+	}
+	return scope.CreateSnapshot(ctx, duration, at)
+}
