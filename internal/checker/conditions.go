@@ -32,7 +32,8 @@ func (t *tenant) checkSatisfiedConditions(k *key) {
 	}
 }
 
-// checkFailedConditions reports a refusal whose condition certainly held from its invocation to its return.
+// checkFailedConditions reports a refusal whose condition certainly held from its invocation to its return,
+// or at the timestamp that the refusal names.
 func (t *tenant) checkFailedConditions(k *key) {
 	var firstWrite, firstPut []history.Time
 	for _, w := range k.writes {
@@ -56,11 +57,24 @@ func (t *tenant) checkFailedConditions(k *key) {
 		case wire.Condition_CONDITION_MATCH:
 			isJustified = !hasValue || current.appliedAt != w.Expected || !t.options.precedes(w.Returned, firstWrite[count])
 		}
+		if isJustified && w.Timestamp != 0 {
+			current = k.findVisible(w.Timestamp)
+			isJustified = k.canConditionFail(w, current)
+		}
 		if t.results.check(ExactReads, isJustified) {
-			t.results.violate(ExactReads, fmt.Sprintf("a condition failed although key %q had %s throughout the call", k.name, describeVersion(current)),
+			t.results.violate(ExactReads, fmt.Sprintf("a condition failed although key %q had %s", k.name, describeVersion(current)),
 				w.Record, getRecord(current))
 		}
 	}
+}
+
+// canConditionFail reports whether w's condition could be false while current was the newest known version.
+func (k *key) canConditionFail(w, current *write) bool {
+	hasValue := current != nil && current.isPut()
+	if w.Condition == wire.Condition_CONDITION_ABSENT {
+		return hasValue || len(k.unknownPuts) > 0
+	}
+	return !hasValue || current.appliedAt != w.Expected || len(k.unknownPuts)+len(k.unknownDeletes) > 0
 }
 
 // listFirstInvocations returns, for each i, the earliest invocation among the writes (and among the

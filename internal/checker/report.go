@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -161,6 +162,14 @@ func (r *Report) decideVerdicts(found *results, options Options) {
 		}
 		r.Results = append(r.Results, result)
 	}
+}
+
+// Err returns nil if the report passed.
+func (r *Report) Err() error {
+	if r.IsPassed {
+		return nil
+	}
+	return errors.New("the history did not pass: a promise is violated or could not be checked")
 }
 
 // String formats the verdicts as a table, followed by the findings.

@@ -248,6 +248,12 @@ func TestConditionRules(t *testing.T) {
 			fail(refused, wire.Code_CODE_CONDITION_FAILED)
 			return func() { other.Invoked, other.Returned = b.now, b.now }
 		}},
+		{"match fails at a timestamp where it held", exact, func(b *builder) func() {
+			first, refused, second := b.put("a"), b.put("a"), b.put("a")
+			refused.Condition, refused.Expected, refused.Code = wire.Condition_CONDITION_MATCH, first.Timestamp, wire.Code_CODE_CONDITION_FAILED
+			refused.Returned, refused.Timestamp = b.now, second.Timestamp+1
+			return func() { refused.Timestamp = second.Timestamp - 1 }
+		}},
 		{"absent fails on a tombstone", exact, func(b *builder) func() {
 			b.put("a")
 			deletion, refused := b.delete("a"), b.put("a")

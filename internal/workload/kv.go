@@ -59,16 +59,12 @@ func (c *KVConfig) validate() error {
 }
 
 // RunKV loads every key, then measures store. Wrong answers are in the summary: see Summary.Err.
+// An interrupted run returns its summary so far, together with an error.
 func RunKV(ctx context.Context, store Store, config KVConfig) (*Summary, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	r := newRunner(&config.Config)
-	elapsed, err := newKVWorkload(r, store, &config).run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return r.stats.summarize("kv", r.Config, elapsed), nil
+	return newKVWorkload(newRunner(&config.Config), store, &config).run(ctx)
 }
 
 type kvWorkload struct {
@@ -89,7 +85,7 @@ func newKVWorkload(r *runner, store Store, config *KVConfig) *kvWorkload {
 	}
 }
 
-func (w *kvWorkload) run(ctx context.Context) (time.Duration, error) {
+func (w *kvWorkload) run(ctx context.Context) (*Summary, error) {
 	coordinator, isCoordinated := w.store.(Coordinator)
 	err := w.runner.forEach(ctx, "load keys", w.config.KeyCount, func(ctx context.Context, random *rand.Rand, index int) error {
 		if isCoordinated && !w.config.isOwner(index) {
@@ -101,9 +97,10 @@ func (w *kvWorkload) run(ctx context.Context) (time.Duration, error) {
 		err = coordinator.WaitForProcesses(ctx, "loaded")
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return w.runner.measure(ctx, w.execute), ctx.Err()
+	elapsed := w.runner.measure(ctx, w.execute)
+	return w.runner.stats.summarize("kv", w.runner.Config, elapsed), ctx.Err()
 }
 
 func (w *kvWorkload) execute(ctx context.Context, random *rand.Rand) outcome {

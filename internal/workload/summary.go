@@ -49,6 +49,8 @@ type Summary struct {
 	WrongAnswers             []string          `json:"wrong_answers,omitempty"`
 	AreLimitsMet             bool              `json:"limits_met"`
 	MissedLimits             []string          `json:"missed_limits,omitempty"`
+
+	hasLimits bool
 }
 
 // minNodeSamples is the least number of samples that gives a node a p99.
@@ -64,6 +66,7 @@ func (s *stats) summarize(workload string, config *Config, elapsed time.Duration
 		Errors: s.errors, BackgroundErrors: s.backgroundErrors, WrongAnswerCount: s.wrongAnswerCount, WrongAnswers: s.wrongAnswers,
 	}
 	limits := config.Limits
+	summary.hasLimits = limits != Limits{}
 	for class, p99Limit := range [classCount]time.Duration{limits.WriteP99, limits.CurrentReadP99, limits.PastReadP99} {
 		result := s.summarizeClass(class)
 		if result.Count == 0 {
@@ -136,9 +139,11 @@ func (s *Summary) String() string {
 	for _, message := range s.WrongAnswers {
 		fmt.Fprintf(&text, "WRONG ANSWER: %s\n", message)
 	}
-	if s.AreLimitsMet {
+	switch {
+	case !s.hasLimits:
+	case s.AreLimitsMet:
 		text.WriteString("limits: met\n")
-	} else {
+	default:
 		fmt.Fprintf(&text, "limits: missed (%s)\n", strings.Join(s.MissedLimits, "; "))
 	}
 	return text.String()
