@@ -33,6 +33,9 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newLocalCommand(),
+		newDemoCommand(),
+		newWorkloadCommand(),
+		newVerifyCommand(),
 		newVersionCommand(),
 	)
 	return root

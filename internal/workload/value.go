@@ -18,7 +18,7 @@ const (
 	goldenRatio = 0x9e3779b97f4a7c15
 )
 
-// newValue allocates each time, because a client may still read a value after its put has timed out.
+// newValue allocates each time, because a Store may retain the value.
 func newValue(random *rand.Rand, size int, scope uint64, key []byte) []byte {
 	value := make([]byte, (size+7)&^7)
 	for offset := checksumBytes; offset < len(value); offset += 8 {

@@ -1,0 +1,88 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	auditPageItems    = 16
+	auditHistoryPages = 3
+)
+
+// runAudits gives the checker its evidence on cleanup, which the foreground stays too recent to provide.
+func (p *parcelWorkload) runAudits(ctx, running context.Context) {
+	random := p.newRandom()
+	for count := 0; p.config.AuditInterval > 0 && sleep(running, p.config.AuditInterval); count++ {
+		s := p.shippers[p.tenantRanks.drawRank(random)]
+		if count%4 == 0 && len(p.churned) > 0 {
+			s = p.churned[random.IntN(len(p.churned))].Load()
+		}
+		p.callInBackground(ctx, func(ctx context.Context) error { return s.judgeError(p.auditTenant(ctx, random, s)) })
+	}
+}
+
+// auditTenant reads on both sides of the watermark, then one key's history and one fresh scan page.
+func (p *parcelWorkload) auditTenant(ctx context.Context, random *rand.Rand, s *shipper) error {
+	watermark, err := p.session.readWatermark(ctx, s.tenant)
+	if err != nil {
+		return err
+	}
+	choice := s.chooseExisting(random, p.config, p.hotRanks)
+	key := choice.format(p.Config)
+	if err := p.auditWatermark(ctx, s, key, watermark); err != nil {
+		return err
+	}
+	versions := &cursor{tenant: s.tenant, start: key, limit: auditPageItems}
+	for page := 0; page < auditHistoryPages && !versions.isDone; page++ {
+		if err := p.session.readHistoryPage(ctx, versions); ignoreBelowWatermark(err) != nil {
+			return err
+		}
+	}
+	_, err = p.session.scanPage(ctx, &cursor{tenant: s.tenant, start: key, limit: auditPageItems})
+	return err
+}
+
+func (p *parcelWorkload) auditWatermark(ctx context.Context, s *shipper, key []byte, watermark client.Watermark) error {
+	if watermark.Watermark <= s.createdAt {
+		return nil
+	}
+	result, err := p.session.get(ctx, s.tenant, key, watermark.Watermark-1)
+	if err == nil {
+		return newWrongAnswer("get of key %q in tenant %d was served at timestamp %d, below the watermark", key, s.id, result.Timestamp)
+	}
+	if err := ignoreBelowWatermark(err); err != nil {
+		return err
+	}
+	// The watermark may rise meanwhile, so a refusal here is for the checker to judge.
+	for _, at := range []hlc.Timestamp{watermark.Watermark, watermark.SafePoint} {
+		if _, err := p.session.scanPage(ctx, &cursor{tenant: s.tenant, at: at, limit: auditPageItems}); ignoreBelowWatermark(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func ignoreBelowWatermark(err error) error {
+	if wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK {
+		return nil
+	}
+	return err
+}
+
+// runSnapshotAudits holds one tenant's snapshot for longer than the retention, and then reads at it.
+func (p *parcelWorkload) runSnapshotAudits(ctx, running context.Context) {
+	random, period := p.newRandom(), p.target.Retention*3/2
+	for p.config.AuditInterval > 0 && p.ProcessIndex == 0 && running.Err() == nil {
+		t := p.shippers[p.tenantRanks.drawRank(random)].tenant
+		p.holdSnapshot(ctx, t, period, func(held *snapshot) {
+			if sleep(running, period) {
+				p.scanSnapshotPage(ctx, held, &cursor{tenant: t, at: held.Timestamp, limit: p.config.BillingPageItems})
+			}
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// snapshotUseTime bounds the scans at one snapshot, after the period in which they may start.
+	snapshotUseTime     = 30 * time.Second
+	billingPollInterval = 2 * time.Millisecond
+)
+
+// callInBackground makes one unmeasured call, counts its error, and reports whether it succeeded.
+func (p *parcelWorkload) callInBackground(ctx context.Context, call func(context.Context) error) bool {
+	err := p.callWithTimeout(ctx, call)
+	p.stats.recordBackground(err)
+	return err == nil
+}
+
+// holdSnapshot calls use with a snapshot of t, or of the cluster if t is nil, that is usable for period plus snapshotUseTime.
+func (p *parcelWorkload) holdSnapshot(ctx context.Context, t *tenant, period time.Duration, use func(*snapshot)) {
+	var held *snapshot
+	isCreated := p.callInBackground(ctx, func(ctx context.Context) (err error) {
+		held, err = p.session.createSnapshot(ctx, t, 2*(period+snapshotUseTime))
+		return err
+	})
+	if !isCreated {
+		sleep(ctx, retryDelay)
+		return
+	}
+	use(held)
+	// An interrupted run releases its snapshot too.
+	p.callInBackground(context.WithoutCancel(ctx), func(ctx context.Context) error { return p.session.deleteSnapshot(ctx, held) })
+}
+
+// scanSnapshotPage reads the next page at held's timestamp. It returns false after a failure, or once held is too old to use.
+func (p *parcelWorkload) scanSnapshotPage(ctx context.Context, held *snapshot, position *cursor) (byteCount int, isRead bool) {
+	isRead = time.Now().Before(held.usableUntil) && p.callInBackground(ctx, func(ctx context.Context) (err error) {
+		byteCount, err = p.session.scanPage(ctx, position)
+		if wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK && time.Now().Before(held.usableUntil) {
+			return newWrongAnswer("scan of tenant %d at held snapshot %d got: %v", position.tenant.id, held.ID, err)
+		}
+		return err
+	})
+	return byteCount, isRead
+}
+
+// runBilling scans whole tenants at a cluster snapshot that it replaces each BillingInterval.
+func (p *parcelWorkload) runBilling(ctx, running context.Context) {
+	for p.config.BillingBytes > 0 && running.Err() == nil {
+		p.holdSnapshot(ctx, nil, p.config.BillingInterval, func(held *snapshot) {
+			starting, cancel := context.WithTimeout(running, p.config.BillingInterval)
+			defer cancel()
+			var scanners sync.WaitGroup
+			for range p.config.BillingConcurrency {
+				random := p.newRandom()
+				scanners.Go(func() {
+					for p.waitForBillingBudget(starting) {
+						p.billTenant(ctx, running, random, held)
+					}
+				})
+			}
+			scanners.Wait()
+		})
+	}
+}
+
+func (p *parcelWorkload) billTenant(ctx, running context.Context, random *rand.Rand, held *snapshot) {
+	position := &cursor{tenant: p.shippers[p.tenantRanks.drawRank(random)].tenant, at: held.Timestamp, limit: p.config.BillingPageItems}
+	for !position.isDone && p.waitForBillingBudget(running) {
+		byteCount, isRead := p.scanSnapshotPage(ctx, held, position)
+		if !isRead {
+			sleep(running, retryDelay)
+			return
+		}
+		p.billedBytes.Add(uint64(byteCount))
+	}
+}
+
+// waitForBillingBudget returns false if ctx ended first.
+func (p *parcelWorkload) waitForBillingBudget(ctx context.Context) bool {
+	for p.billedBytes.Load() >= uint64(p.config.BillingBytes)*p.stats.completedCount.Load() {
+		if !sleep(ctx, billingPollInterval) {
+			break
+		}
+	}
+	return ctx.Err() == nil
+}

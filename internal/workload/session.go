@@ -1,0 +1,281 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// session makes each client call, records it, and applies the checks that need no state of the workload.
+type session struct {
+	client *client.Client
+	// writer is nil if no history is recorded.
+	writer *history.Writer
+	// origin carries a monotonic reading, so a step of the wall clock does not reorder the history.
+	origin time.Time
+}
+
+func (s *session) readTime() history.Time {
+	return history.Time(s.origin.UnixNano()).Add(time.Since(s.origin))
+}
+
+// begin stamps r before its call. A call that changes something is recorded at once, in case it never returns.
+func (s *session) begin(r *history.Record, key []byte) history.CallID {
+	r.After = s.client.SessionTimestamp()
+	if s.writer == nil {
+		return 0
+	}
+	r.Key, r.Invoked = string(key), s.readTime()
+	if r.Kind.IsWrite() || r.Kind == history.KindDeleteTenant || r.Kind == history.KindDeleteSnapshot {
+		return s.writer.Begin(r)
+	}
+	return 0
+}
+
+// finish records r. It returns err, unless the answer's timestamp is wrong.
+func (s *session) finish(id history.CallID, r *history.Record, key []byte, err error) error {
+	r.Code = wire.CodeOf(err)
+	if s.writer != nil {
+		r.Returned = s.readTime()
+		s.writer.Finish(id, r)
+	}
+	isServed := err == nil || r.Code == wire.Code_CODE_KEY_NOT_FOUND
+	switch {
+	case !isServed || (!r.Kind.IsWrite() && !r.Kind.IsRead()):
+	case r.At == 0 && r.Timestamp <= r.After:
+		return newWrongAnswer("%s of key %q in tenant %d got timestamp %d, not above the session's %d", r.Kind, key, r.Tenant, r.Timestamp, r.After)
+	case r.At != 0 && r.Timestamp != r.At:
+		return newWrongAnswer("%s of key %q in tenant %d at timestamp %d was answered at %d", r.Kind, key, r.Tenant, r.At, r.Timestamp)
+	}
+	return err
+}
+
+func (s *session) computeDigest(value []byte) uint64 {
+	if s.writer == nil || value == nil {
+		return 0
+	}
+	return xxhash.Sum64(value)
+}
+
+// write puts value, or deletes key if value is nil. expected applies to CONDITION_MATCH.
+func (s *session) write(ctx context.Context, t *tenant, key, value []byte, condition wire.Condition, expected hlc.Timestamp) (hlc.Timestamp, error) {
+	r := history.Record{Kind: history.KindPut, Tenant: t.id, Shard: t.shard.id, Digest: s.computeDigest(value), Condition: condition, Expected: expected}
+	if t.hasSeveralShards {
+		location, err := t.handle.Locate(ctx, key)
+		if err != nil {
+			return 0, err
+		}
+		r.Shard = keyspace.ShardID(location.ShardID)
+	}
+	var options []client.WriteOption
+	switch condition {
+	case wire.Condition_CONDITION_ABSENT:
+		options = append(options, client.IfAbsent())
+	case wire.Condition_CONDITION_MATCH:
+		options = append(options, client.IfMatch(expected))
+	case wire.Condition_CONDITION_NONE:
+	}
+	if value == nil {
+		r.Kind = history.KindDelete
+	}
+	id := s.begin(&r, key)
+	var err error
+	if value == nil {
+		r.Timestamp, err = t.handle.Delete(ctx, key, options...)
+	} else {
+		r.Timestamp, err = t.handle.Put(ctx, key, value, options...)
+	}
+	return r.Timestamp, s.finish(id, &r, key, err)
+}
+
+func listReadOptions(at hlc.Timestamp) []client.ReadOption {
+	if at == 0 {
+		return nil
+	}
+	return []client.ReadOption{client.At(at)}
+}
+
+// get makes a current read if at is zero. An absent key is not an error. The caller checks the value.
+func (s *session) get(ctx context.Context, t *tenant, key []byte, at hlc.Timestamp) (client.Result, error) {
+	r := history.Record{Kind: history.KindGet, Tenant: t.id, At: at}
+	id := s.begin(&r, key)
+	result, err := t.handle.Get(ctx, key, listReadOptions(at)...)
+	r.Timestamp, r.Version, r.Digest = result.Timestamp, result.Version, s.computeDigest(result.Value)
+	if err = s.finish(id, &r, key, err); wire.CodeOf(err) == wire.Code_CODE_KEY_NOT_FOUND {
+		return result, nil
+	}
+	return result, err
+}
+
+// cursor is the position of a paged scan or history.
+type cursor struct {
+	tenant *tenant
+	// at is zero until the first page of a read without a timestamp.
+	at    hlc.Timestamp
+	limit int
+	// start is the first key of a scan, or the key of a history.
+	start   []byte
+	isFinal bool
+
+	token  string
+	isDone bool
+	// lastKey and lastTimestamp belong to the last item returned so far.
+	lastKey       []byte
+	lastTimestamp hlc.Timestamp
+}
+
+// computeNextKey returns the lowest key that the scan has not covered.
+func (c *cursor) computeNextKey() []byte {
+	if c.lastKey == nil {
+		return c.start
+	}
+	return append(bytes.Clone(c.lastKey), 0)
+}
+
+// scanPage reads the cursor's next page and returns the size of its keys and values.
+func (s *session) scanPage(ctx context.Context, c *cursor) (byteCount int, err error) {
+	key := c.computeNextKey()
+	r := history.Record{Kind: history.KindScan, Tenant: c.tenant.id, At: c.at, IsFinal: c.isFinal, Detail: &history.Detail{}}
+	id := s.begin(&r, key)
+	page, err := c.tenant.handle.ScanPage(ctx, client.ScanQuery{Start: c.start, Limit: c.limit, PageToken: c.token}, listReadOptions(c.at)...)
+	s.describePage(&r, page)
+	if err := s.finish(id, &r, key, err); err != nil {
+		return 0, err
+	}
+	for _, item := range page.Items {
+		if bytes.Compare(item.Key, c.lastKey) <= 0 {
+			return 0, newWrongAnswer("scan of tenant %d returned key %q after key %q", c.tenant.id, item.Key, c.lastKey)
+		}
+		c.lastKey, byteCount = item.Key, byteCount+len(item.Key)+len(item.Value)
+	}
+	return byteCount, c.advance(page)
+}
+
+// readHistoryPage reads the cursor's next page of the versions of c.start.
+func (s *session) readHistoryPage(ctx context.Context, c *cursor) error {
+	r := history.Record{Kind: history.KindHistory, Tenant: c.tenant.id, At: c.at, Detail: &history.Detail{Before: c.lastTimestamp}}
+	id := s.begin(&r, c.start)
+	page, err := c.tenant.handle.History(ctx, client.HistoryQuery{Key: c.start, Limit: c.limit, PageToken: c.token}, listReadOptions(c.at)...)
+	s.describePage(&r, page)
+	if err := s.finish(id, &r, c.start, err); err != nil {
+		return err
+	}
+	return c.advance(page)
+}
+
+func (c *cursor) advance(page client.Page) error {
+	for _, item := range page.Items {
+		if !item.IsDeleted {
+			if err := c.tenant.checkVersion(item.Key, item.Value, item.Timestamp, page.Timestamp); err != nil {
+				return err
+			}
+		}
+		c.lastTimestamp = item.Timestamp
+	}
+	c.at, c.token, c.isDone = page.Timestamp, page.NextPageToken, page.NextPageToken == ""
+	return nil
+}
+
+func (s *session) describePage(r *history.Record, page client.Page) {
+	r.Timestamp, r.HasMore = page.Timestamp, page.NextPageToken != ""
+	if s.writer == nil {
+		return
+	}
+	r.Items = make([]history.Item, len(page.Items))
+	for i, item := range page.Items {
+		r.Items[i] = history.Item{Timestamp: item.Timestamp, Digest: s.computeDigest(item.Value), IsDeleted: item.IsDeleted}
+		if r.Kind == history.KindScan {
+			r.Items[i].Key = string(item.Key)
+		}
+	}
+}
+
+// openTenant creates the tenant or resolves its name, as kind says.
+func (s *session) openTenant(ctx context.Context, kind history.Kind, name string) (handle *client.Tenant, err error) {
+	r := history.Record{Kind: kind, Detail: &history.Detail{Name: name}}
+	id := s.begin(&r, nil)
+	if kind == history.KindCreateTenant {
+		handle, err = s.client.CreateTenant(ctx, name)
+	} else {
+		handle, err = s.client.Tenant(ctx, name)
+	}
+	if err == nil {
+		r.Tenant, r.Timestamp = handle.Info().ID, handle.Info().CreatedAt
+	}
+	return handle, s.finish(id, &r, nil, err)
+}
+
+func (s *session) deleteTenant(ctx context.Context, t *tenant) (deletedAt hlc.Timestamp, err error) {
+	r := history.Record{Kind: history.KindDeleteTenant, Tenant: t.id, Detail: &history.Detail{Name: t.handle.Info().Name}}
+	id := s.begin(&r, nil)
+	r.Timestamp, err = s.client.DeleteTenant(ctx, r.Name, t.id)
+	return r.Timestamp, s.finish(id, &r, nil, err)
+}
+
+// snapshot holds one tenant, or the whole cluster if tenant is nil.
+type snapshot struct {
+	client.Snapshot
+	tenant *tenant
+	// usableUntil is well before the expiry, so a refusal of a read that ends by then is wrong.
+	usableUntil time.Time
+}
+
+func (s *session) createSnapshot(ctx context.Context, t *tenant, ttl time.Duration) (*snapshot, error) {
+	created := &snapshot{tenant: t, usableUntil: time.Now().Add(ttl / 2)}
+	r := history.Record{Kind: history.KindCreateSnapshot, Tenant: getTenantID(t), Detail: &history.Detail{TTL: ttl}}
+	id := s.begin(&r, nil)
+	var err error
+	if t == nil {
+		created.Snapshot, err = s.client.CreateSnapshot(ctx, ttl)
+	} else {
+		created.Snapshot, err = t.handle.CreateSnapshot(ctx, ttl)
+	}
+	r.SnapshotID, r.Timestamp = created.ID, created.Timestamp
+	return created, s.finish(id, &r, nil, err)
+}
+
+func (s *session) deleteSnapshot(ctx context.Context, held *snapshot) (err error) {
+	r := history.Record{Kind: history.KindDeleteSnapshot, Tenant: getTenantID(held.tenant), Detail: &history.Detail{SnapshotID: held.ID}}
+	id := s.begin(&r, nil)
+	if held.tenant == nil {
+		err = s.client.DeleteSnapshot(ctx, held.ID)
+	} else {
+		err = held.tenant.handle.DeleteSnapshot(ctx, held.ID)
+	}
+	return s.finish(id, &r, nil, err)
+}
+
+func (s *session) readWatermark(ctx context.Context, t *tenant) (client.Watermark, error) {
+	r := history.Record{Kind: history.KindWatermark, Tenant: t.id, Detail: &history.Detail{}}
+	id := s.begin(&r, nil)
+	watermark, err := t.handle.Watermark(ctx)
+	r.Timestamp, r.SafePoint = watermark.Watermark, watermark.SafePoint
+	return watermark, s.finish(id, &r, nil, err)
+}
+
+func getTenantID(t *tenant) keyspace.TenantID {
+	if t == nil {
+		return 0
+	}
+	return t.id
+}
+
+func (s *session) close() error {
+	s.client.Close()
+	if s.writer == nil {
+		return nil
+	}
+	if err := s.writer.Close(); err != nil {
+		return fmt.Errorf("--history: %w", err)
+	}
+	return nil
+}
