@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -56,7 +55,8 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		CacheSize:                   e.options.MemoryBytes,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2,
+		LBaseMaxBytes:               8 * memtableBytes,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
@@ -68,11 +68,13 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{
-		FilterPolicy: bloom.FilterPolicy(10),
-		Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+		FilterPolicy:   bloom.FilterPolicy(10),
+		IndexBlockSize: 256 << 10,
 	}
+	options.TargetFileSizes[0] = memtableBytes / 4
 	// An ingestion that is queued as a memtable returns before it is durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Reads of hot keys must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = e.getValueSeparationPolicy
 	if e.options.ManualFlush {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
@@ -27,6 +29,8 @@ type spaceTracker struct {
 	isIdle       atomic.Bool
 	// unflushedBytes counts the garbage deleted since the last flush began.
 	unflushedBytes atomic.Uint64
+	// hasRecovered is set once the garbage from before Open has been counted.
+	hasRecovered atomic.Bool
 
 	mutex sync.Mutex
 	// spans are disjoint and in key order. Their counts are upper bounds, since they ignore what
@@ -81,43 +85,69 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	isIdle := e.space.writtenBytes.Swap(0) <= idleWriteBytes
 	e.space.isIdle.Store(isIdle)
 	metrics := e.db.Metrics()
-	if isReclaimable(e.space.unflushedBytes.Load(), metrics.Table.Local.LiveSize+metrics.BlobFiles.LiveSize) {
+	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
+	if isReclaimable(e.space.unflushedBytes.Load(), diskBytes) {
 		if err := e.Flush(); err != nil {
 			return err
+		}
+	}
+	if !e.options.ManualFlush && metrics.Table.InitialStatsCollectionComplete && !e.space.hasRecovered.Swap(true) {
+		if garbageBytes := estimateGarbage(metrics, diskBytes); isReclaimable(garbageBytes, diskBytes) {
+			e.space.addGarbage(keyspace.FullSpan(), garbageBytes)
 		}
 	}
 	if !isIdle {
 		return nil
 	}
-	for _, garbage := range e.space.listSpans() {
-		if e.space.writtenBytes.Load() > idleWriteBytes {
-			break
-		}
-		if err := e.compactGarbage(ctx, garbage); err != nil {
-			return err
-		}
-	}
-	return nil
+	return e.compactGarbage(ctx)
 }
 
 func isReclaimable(garbageBytes, diskBytes uint64) bool {
 	return min(garbageBytes, diskBytes) >= minReclaimBytes && float64(garbageBytes) >= idleGarbageRatio*float64(diskBytes)
 }
 
-func (e *Engine) compactGarbage(ctx context.Context, garbage garbageSpan) error {
-	if garbage.byteCount < minReclaimBytes {
+// estimateGarbage returns the disk space that the flushed deletions cover.
+func estimateGarbage(metrics *pebble.Metrics, diskBytes uint64) uint64 {
+	// Pebble's estimate for range deletions leaves out the values in blob files.
+	rangeRatio := float64(metrics.Table.Garbage.RangeDeletionsBytesEstimate) / float64(max(metrics.Table.Local.LiveSize, 1))
+	return metrics.Table.Garbage.PointDeletionsBytesEstimate + uint64(rangeRatio*float64(diskBytes))
+}
+
+// compactGarbage compacts the spans with enough garbage, until writes resume.
+func (e *Engine) compactGarbage(ctx context.Context) error {
+	hasCompacted := false
+	for _, garbage := range e.space.listSpans() {
+		if e.space.writtenBytes.Load() > idleWriteBytes {
+			return nil
+		}
+		if garbage.byteCount < minReclaimBytes {
+			continue
+		}
+		size, err := e.EstimateSize(garbage.span)
+		if err != nil {
+			return err
+		}
+		if !isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
+			continue
+		}
+		e.space.removeSpan(garbage.span)
+		if err := e.compactRanges(ctx, makeDataRanges(garbage.span)...); err != nil {
+			return err
+		}
+		hasCompacted = true
+	}
+	if !hasCompacted {
 		return nil
 	}
-	size, err := e.EstimateSize(garbage.span)
-	if err != nil || !isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
-		return err
-	}
-	// Unlike Compact, Flush returns when the disk has failed.
+	return e.compactRanges(ctx, makeTagRange(tagGarbage))
+}
+
+func (e *Engine) compactRanges(ctx context.Context, ranges ...keyRange) error {
+	// Unlike the flush within Compact, Flush returns when the disk has failed.
 	if err := e.Flush(); err != nil {
 		return err
 	}
-	e.space.removeSpan(garbage.span)
-	for _, keys := range makeDataRanges(garbage.span) {
+	for _, keys := range ranges {
 		if err := e.db.Compact(ctx, keys.start, keys.end, false); err != nil {
 			return err
 		}
