@@ -35,8 +35,10 @@ type Heartbeat struct {
 	DiskSlow       bool   `protobuf:"varint,6,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	DiskFull       bool   `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	ClockUnhealthy bool   `protobuf:"varint,8,opt,name=clock_unhealthy,json=clockUnhealthy,proto3" json:"clock_unhealthy,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sent in answer to a heartbeat instead of on the timer.
+	IsReply       bool `protobuf:"varint,9,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -121,6 +123,13 @@ func (x *Heartbeat) GetDiskFull() bool {
 func (x *Heartbeat) GetClockUnhealthy() bool {
 	if x != nil {
 		return x.ClockUnhealthy
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
 	}
 	return false
 }
@@ -389,7 +398,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x84\x02\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x9f\x02\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -399,7 +408,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\becho_age\x18\x05 \x01(\x03R\aechoAge\x12\x1b\n" +
 	"\tdisk_slow\x18\x06 \x01(\bR\bdiskSlow\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12'\n" +
-	"\x0fclock_unhealthy\x18\b \x01(\bR\x0eclockUnhealthy\"W\n" +
+	"\x0fclock_unhealthy\x18\b \x01(\bR\x0eclockUnhealthy\x12\x19\n" +
+	"\bis_reply\x18\t \x01(\bR\aisReply\"W\n" +
 	"\aWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// applyEntries adds committed entries and the resulting state to the host's batch.
+func (r *Replica) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if err := r.applyEntry(entry); err != nil {
+			r.host.Fail(fmt.Errorf("shard %d, entry %d: %w", r.state.Shard.ShardId, entry.GetIndex(), err))
+			return
+		}
+		r.state.AppliedIndex, r.state.AppliedTerm = entry.GetIndex(), entry.GetTerm()
+		if r.isRemoved {
+			break
+		}
+	}
+	r.host.Batch().PutState(r.state)
+}
+
+func (r *Replica) applyEntry(entry *raftpb.Entry) error {
+	data := entry.Data
+	if len(data) == 0 {
+		return nil
+	}
+	var change *raftpb.ConfChangeV2
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return err
+		}
+		data = change.Context
+	}
+	var command wire.Command
+	if err := command.UnmarshalVTUnsafe(data); err != nil {
+		return err
+	}
+	if l := r.leader; l != nil && entry.GetTerm() == l.term {
+		if err := l.recordApplied(&command); err != nil {
+			return err
+		}
+	}
+	for _, mutation := range command.Mutations {
+		if err := r.applyMutation(mutation); err != nil {
+			return err
+		}
+	}
+	r.state.Stamp = max(r.state.Stamp, command.Stamp)
+	r.state.Ceiling = max(r.state.Ceiling, command.Ceiling)
+	if command.Handoff {
+		r.state.Ceiling = r.state.Stamp
+	}
+	if command.Fence != nil {
+		r.applyFence(command.Fence)
+	}
+	if command.Generation == r.state.Shard.Generation {
+		r.applyWatermark(command.Watermark)
+		if change != nil {
+			r.applyMembershipChange(command.NewDescriptor.CloneVT(), change)
+		}
+	}
+	return nil
+}
+
+// applyMutation checks T1 and T2 a second time, on every replica.
+func (r *Replica) applyMutation(mutation *wire.Mutation) error {
+	isOrdered := mutation.Timestamp > r.state.Stamp || (mutation.ContinuesTransaction && mutation.Timestamp == r.state.Stamp)
+	if !isOrdered || mutation.Timestamp > r.state.Ceiling {
+		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d",
+			mutation.Timestamp, r.state.Stamp, r.state.Ceiling)
+	}
+	r.state.Stamp = mutation.Timestamp
+	batch, shard, tenant := r.host.Batch(), r.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
+	var request keyspace.RequestID
+	copy(request[:], mutation.RequestId)
+	if mutation.RecordRetry {
+		batch.PutRetryRecord(shard, tenant, mutation.Key, request, makeRetryRecord(mutation))
+	}
+	if mutation.Kind != wire.MutationKind_MUTATION_KIND_REJECTED {
+		batch.PutVersion(shard, tenant, mutation.Key, mvcc.Version{
+			Timestamp: hlc.Timestamp(mutation.Timestamp),
+			Deleted:   mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE,
+			Value:     mutation.Value,
+		}, request)
+	}
+	return nil
+}
+
+func (r *Replica) applyFence(fence *wire.Fence) {
+	tenant := keyspace.TenantID(fence.TenantId)
+	r.fences[tenant] = fence
+	r.host.Batch().PutFence(r.state.Shard.ID(), fence)
+	if fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark {
+		r.host.Batch().PurgeTenant(r.state.Shard.Span(), tenant)
+	}
+}
+
+// applyWatermark also purges the tenants whose deletion it passes (N4).
+func (r *Replica) applyWatermark(watermark uint64) {
+	previous := r.state.Watermark
+	if watermark <= previous {
+		return
+	}
+	r.state.Watermark = watermark
+	r.view.watermark.Store(watermark)
+	var passed []*wire.Fence
+	for _, fence := range r.fences {
+		if previous < fence.DeletedAt && fence.DeletedAt <= watermark {
+			passed = append(passed, fence)
+		}
+	}
+	slices.SortFunc(passed, func(a, b *wire.Fence) int { return cmp.Compare(a.TenantId, b.TenantId) })
+	for _, fence := range passed {
+		r.host.Batch().PurgeTenant(r.state.Shard.Span(), keyspace.TenantID(fence.TenantId))
+	}
+}

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Read is a read whose result is fixed: the engine holds every write at or below Timestamp that it could return.
+type Read struct {
+	Call      *Call
+	Timestamp hlc.Timestamp
+
+	view  *View
+	route *wire.Route
+}
+
+// Execute answers the read from reader, which was opened after the read was
+// handed to the host. It runs on any task. An error is the engine's.
+func (read Read) Execute(reader *mvcc.Reader) error {
+	response, err := read.fetch(reader)
+	// Both checks follow the fetch, so they cover whatever state it saw (G4).
+	switch {
+	case err != nil:
+		response = wire.ErrorResponse(err)
+	case !read.view.IsValid():
+		response = &wire.Response{Code: wire.Code_CODE_REDIRECT}
+	case uint64(read.Timestamp) < read.view.watermark.Load():
+		response = read.describeWatermark()
+	default:
+		response.Timestamp, response.Route = uint64(read.Timestamp), read.route
+	}
+	read.Call.Finish(response)
+	return err
+}
+
+func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error) {
+	request, tenant := read.Call.Request, read.Call.tenant()
+	response = &wire.Response{}
+	switch request.Operation {
+	case wire.Operation_OPERATION_SCAN:
+		requested := keyspace.UserSpan(tenant, request.Key, request.EndKey)
+		span := requested.Intersect(read.view.Span)
+		if span.IsEmpty() {
+			return response, nil
+		}
+		response.Items, response.ResumeKey, err = reader.Scan(span, read.Timestamp, int(request.Limit))
+		if response.ResumeKey == nil && !bytes.Equal(span.End, requested.End) {
+			response.ResumeKey = span.End.UserKey()
+		}
+	case wire.Operation_OPERATION_HISTORY:
+		// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
+		watermark := hlc.Timestamp(read.view.watermark.Load())
+		response.Items, response.HasMore, err = reader.History(tenant, request.Key, read.Timestamp, watermark, int(request.Limit))
+		response.Watermark = uint64(watermark)
+	case wire.Operation_OPERATION_CHECKSUM:
+		response.Checksum, response.ItemCount, err = reader.Checksum(read.view.Span, read.Timestamp)
+	default:
+		version, isFound, err := reader.Get(tenant, request.Key, read.Timestamp)
+		if !isFound {
+			response.Code, response.Message = wire.Code_CODE_KEY_NOT_FOUND, "the key has no value at timestamp "+read.Timestamp.String()
+		}
+		response.Value, response.VersionTimestamp = version.Value, uint64(version.Timestamp)
+		return response, err
+	}
+	return response, err
+}
+
+func (read Read) describeWatermark() *wire.Response {
+	watermark := read.view.watermark.Load()
+	code := wire.Code_CODE_BELOW_WATERMARK
+	if read.Call.Request.At == 0 {
+		code = wire.Code_CODE_UNAVAILABLE // A current read that cleanup overtook succeeds when it is retried.
+	}
+	response := wire.Refusef(code, "timestamp %s is below shard %d's watermark %d", read.Timestamp, read.view.Shard, watermark)
+	response.Watermark = watermark
+	return response
+}

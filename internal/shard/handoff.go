@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// handoffTimeout bounds a handoff. Raft would resume leading after a failed transfer; this leader must not (T5).
+const handoffTimeout = time.Second
+
+type handoff struct {
+	target         *wire.Replica
+	deadline       time.Duration
+	isTransferring bool
+}
+
+// canSucceed reports whether member is a voter that could serve right away.
+func (r *Replica) canSucceed(member *wire.Replica, progress tracker.Progress) bool {
+	if !member.IsVoter() || member.ID() == r.id || member.Role == wire.Role_ROLE_OUTGOING || progress.State != tracker.StateReplicate {
+		return false
+	}
+	peer := r.config.Peers.GetPeer(member.Node())
+	return r.isNodeAlive(member.Node()) && !peer.DiskSlow && !peer.ClockUnhealthy
+}
+
+// chooseSuccessor returns the fit voter with the longest log, or nil.
+func (r *Replica) chooseSuccessor() *wire.Replica {
+	var best *wire.Replica
+	var bestMatch uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if member := r.state.Shard.FindByID(keyspace.ReplicaID(id)); r.canSucceed(member, progress) && progress.Match > bestMatch {
+			best, bestMatch = member, progress.Match
+		}
+	})
+	return best
+}
+
+func (r *Replica) getProgress(member *wire.Replica) (result tracker.Progress) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == member.GetReplicaId() {
+			result = progress
+		}
+	})
+	return result
+}
+
+func (r *Replica) transferOnRequest(call *Call) {
+	node := keyspace.NodeID(call.Request.AddNodeId)
+	switch target := r.state.Shard.FindByNode(node); {
+	case node == r.config.Node:
+		call.Finish(&wire.Response{Route: r.currentRoute()})
+	case r.leader.phase != phaseServing || !r.canSucceed(target, r.getProgress(target)):
+		call.Finish(wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
+			"shard %d cannot hand over to node %d now: it needs a serving leader and a healthy voter there that has caught up",
+			r.state.Shard.ShardId, node))
+	default:
+		r.beginHandoff(target, "a transfer was requested")
+		call.Finish(&wire.Response{Route: r.currentRoute()})
+	}
+}
+
+// abdicate hands over if a successor exists, and steps down otherwise.
+func (r *Replica) abdicate(reason string) {
+	if successor := r.chooseSuccessor(); successor != nil {
+		r.beginHandoff(successor, reason)
+		return
+	}
+	r.logger.Info("leader steps down", "reason", reason)
+	r.stepDown()
+}
+
+// beginHandoff stops serving, then replaces the ceiling by highWater, so that the successor's timestamps do not jump.
+func (r *Replica) beginHandoff(target *wire.Replica, reason string) {
+	l := r.leader
+	r.logger.Info("leader hands over", "to_node", target.NodeId, "reason", reason)
+	r.config.Counters.Handoffs.Add(1)
+	wasServing := l.phase == phaseServing
+	l.phase, l.handoff = phaseHandoff, handoff{target: target, deadline: r.now() + handoffTimeout}
+	if wasServing {
+		r.propose(&proposal{command: wire.Command{Handoff: true}})
+	}
+	r.continueHandoff()
+}
+
+// continueHandoff transfers once the proposed writes are answered. A stalled disk would never answer them.
+func (r *Replica) continueHandoff() {
+	l := r.leader
+	if !l.handoff.isTransferring && (len(l.proposals) == 0 || r.host.Conditions().IsDiskStalled) {
+		l.handoff.isTransferring = true
+		r.raft.TransferLeader(l.handoff.target.ReplicaId)
+	}
+}
+
+// stepDown ends the term. Raft has no call for that, but yields to any message from a later term.
+func (r *Replica) stepDown() {
+	term := r.leader.term
+	for _, member := range r.state.Shard.Replicas {
+		if member.ID() != r.id {
+			r.send(NewMessage(MsgResigned, r.id, member.ID(), term))
+		}
+	}
+	r.leader.handoff.isTransferring = false
+	r.stepRaft(NewMessage(raftpb.MsgAppResp, r.id, r.id, term+1))
+	r.observeRole()
+}

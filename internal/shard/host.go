@@ -1,0 +1,124 @@
+// Package shard is one replica of one shard: a Raft member that stamps writes,
+// admits reads and applies committed commands.
+//
+// A Replica is a state machine for one task at a time. It starts no goroutine
+// and takes time, randomness, storage and messaging from its Host. The host runs
+// it in cycles: any number of Submit, Step and Tick calls; Advance; a commit of
+// the engine batch that Advance filled; then Finish.
+//
+// # Why timestamps never go backwards
+//
+// A leader keeps highWater, the highest timestamp that it has issued or read
+// at. A write is stamped above it in the same step that appends it (T1), so log
+// order is timestamp order. That alone would let a new leader write below a
+// read that its predecessor answered, because reads leave no trace in the log.
+// So a leader uses no timestamp above the ceiling that it has applied from the
+// log (T2), and its successor starts above that ceiling (T4).
+package shard
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Host is the node as one replica sees it.
+type Host interface {
+	// Conditions returns the node's state at the start of the current cycle.
+	Conditions() *Conditions
+	// RandomDuration returns a duration in [0, limit).
+	RandomDuration(limit time.Duration) time.Duration
+	// SendMessage queues message for another node. It may be lost.
+	SendMessage(to keyspace.NodeID, shard keyspace.ShardID, message *raftpb.Message)
+	// SendSnapshot starts a transfer after this cycle's commit, and later calls ReportSnapshot.
+	SendSnapshot(from *Replica, to *wire.Replica, term uint64)
+	// Batch returns the engine batch of this cycle.
+	Batch() *mvcc.Batch
+	// Reader returns a view that holds every batch of earlier cycles.
+	Reader() *mvcc.Reader
+	// StartRead executes read on another task.
+	StartRead(read Read)
+	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
+	GetWatermarkLimit(span keyspace.Span) hlc.Timestamp
+	// Fail stops the node.
+	Fail(err error)
+}
+
+// Conditions is the state of the node that every replica in a cycle shares.
+type Conditions struct {
+	// Now was read after the cycle's requests had arrived.
+	Now hlc.Reading
+	// SyncedSequence is the newest durable write of the Raft log.
+	SyncedSequence raftlog.Sequence
+	IsClockHealthy bool
+	IsDiskStalled  bool
+	IsDiskFull     bool
+	// WaitsForWitnesses keeps a replica silent until all other voters have vouched for this node's disk (S4).
+	WaitsForWitnesses bool
+}
+
+// Config is shared by all replicas of a node.
+type Config struct {
+	Node         keyspace.NodeID
+	MaxClockSkew time.Duration
+	GCInterval   time.Duration
+	Peers        *lease.Table
+	Counters     *Counters
+	Logger       *slog.Logger
+}
+
+// Counters are totals over all replicas of a node.
+type Counters struct {
+	EntriesProposed atomic.Uint64
+	// Elections counts campaigns that raised the term.
+	Elections atomic.Uint64
+	// CeilingRenewals counts entries proposed only to raise a ceiling.
+	CeilingRenewals atomic.Uint64
+	Handoffs        atomic.Uint64
+}
+
+// Call is one request on its way through a replica.
+type Call struct {
+	Request *wire.Request
+	// Deadline is on the monotonic clock.
+	Deadline time.Duration
+	// Respond is called exactly once, on any task.
+	Respond func(*Call, *wire.Response)
+
+	// parkedUntil limits the wait for a leader to emerge; it is 0 before the first wait.
+	parkedUntil time.Duration
+	isFinished  bool
+}
+
+// Finish answers the call, unless it has been answered already.
+func (c *Call) Finish(response *wire.Response) {
+	if !c.isFinished {
+		c.isFinished = true
+		response.Id = c.Request.Id
+		c.Respond(c, response)
+	}
+}
+
+func (c *Call) tenant() keyspace.TenantID { return keyspace.TenantID(c.Request.TenantId) }
+
+// Messages between replicas that Raft itself never sees.
+const (
+	// MsgRemoved tells its receiver that the shard has removed it.
+	MsgRemoved raftpb.MessageType = 64 + iota
+	// MsgResigned tells followers that the sender stopped leading in the message's term.
+	MsgResigned
+)
+
+// NewMessage returns a message with the fields that every type has.
+func NewMessage(kind raftpb.MessageType, from, to keyspace.ReplicaID, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: kind.Enum(), From: new(uint64(from)), To: new(uint64(to)), Term: &term}
+}

@@ -1,0 +1,262 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// raftHeartbeatInterval paces Raft's own heartbeats, which repair lost messages.
+	raftHeartbeatInterval = 200 * time.Millisecond
+	// quorumTimeout is how long a leader continues without a majority that it hears and whose clocks agree.
+	quorumTimeout = time.Second
+)
+
+type phase int
+
+const (
+	// phaseRecovering lasts until the leader has applied every entry of earlier terms.
+	phaseRecovering phase = iota
+	// phaseFlooring lasts until it has applied its floor (T4).
+	phaseFlooring
+	phaseServing
+	// phaseHandoff is final: the leader serves nothing more in its term (T5).
+	phaseHandoff
+)
+
+// leadership is everything that lasts for one term as leader.
+type leadership struct {
+	term  uint64
+	phase phase
+
+	// highWater is at or above every timestamp that any leader has issued or read at, once phase is phaseServing.
+	highWater hlc.Timestamp
+	// proposedCeiling >= state.Ceiling is the highest ceiling in the log.
+	proposedCeiling hlc.Timestamp
+	// requiredCeiling is the highest timestamp that a blocked call needs.
+	requiredCeiling hlc.Timestamp
+	// isActive is set when a request has used the ceiling since the last Advance.
+	isActive bool
+	// retryHighWater is at or above the timestamp of every write that was not a first attempt.
+	retryHighWater hlc.Timestamp
+
+	// writes wait to be evaluated and proposed, in arrival order.
+	writes []*Call
+	// blocked calls wait for the ceiling or the clock.
+	blocked []blockedCall
+	pipeline
+	readQueue
+
+	nextHeartbeatAt time.Duration
+	// quorumSeenAt is when a majority was last alive with agreeing clocks.
+	quorumSeenAt time.Duration
+	handoff      handoff
+}
+
+func (l *leadership) hasWork() bool {
+	switch l.phase {
+	case phaseServing:
+		return (len(l.writes) > 0 && l.hasCapacity()) || l.needsRound() || l.isActive
+	case phaseHandoff:
+		return !l.handoff.isTransferring && len(l.proposals) == 0
+	default:
+		return false
+	}
+}
+
+func (r *Replica) beginLeadership() {
+	r.leader = &leadership{term: r.term, nextHeartbeatAt: r.now() + raftHeartbeatInterval, quorumSeenAt: r.now()}
+	r.election = election{resignedTerm: r.term}
+	r.logger.Debug("became leader", "term", r.term)
+}
+
+// endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
+func (r *Replica) endLeadership() {
+	l := r.leader
+	r.leader = nil
+	r.retainIndex.Store(math.MaxUint64)
+	r.logger.Debug("stopped leading", "term", l.term)
+	if !r.isLeaderAlive(nodeTimeout) {
+		r.election.campaignAt = r.now() + successorTimeout + r.host.RandomDuration(campaignJitter)
+	}
+	route := r.currentRoute()
+	if route.LeaderNodeId == 0 && l.handoff.isTransferring {
+		route.LeaderNodeId = uint64(l.handoff.target.Node())
+	}
+	for _, proposal := range l.proposals {
+		for _, result := range proposal.results {
+			response := wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
+				"node %d stopped leading shard %d before the write was committed", r.config.Node, r.state.Shard.ShardId)
+			response.Route = route
+			result.call.Finish(response)
+		}
+	}
+	l.removeWaitingCalls(func(call *Call) bool {
+		call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT, Route: route})
+		return true
+	})
+}
+
+// removeWaitingCalls deletes the calls that remove selects from every queue of unproposed calls.
+func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
+	l.writes = slices.DeleteFunc(l.writes, remove)
+	l.blocked = slices.DeleteFunc(l.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })
+	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, remove)
+	l.admissible = slices.DeleteFunc(l.admissible, remove)
+	for _, round := range l.rounds {
+		round.calls = slices.DeleteFunc(round.calls, remove)
+	}
+	for _, proposal := range l.proposals {
+		proposal.reads = slices.DeleteFunc(proposal.reads, func(read Read) bool { return remove(read.Call) })
+	}
+}
+
+func (r *Replica) submitToLeader(call *Call) {
+	l := r.leader
+	switch request := call.Request; {
+	case isRead(request.Operation) && request.At == 0:
+		l.unconfirmed = append(l.unconfirmed, call)
+	case isRead(request.Operation):
+		l.admissible = append(l.admissible, call)
+	case request.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
+		r.transferOnRequest(call)
+	default:
+		l.writes = append(l.writes, call)
+	}
+}
+
+func (r *Replica) advanceLeader() {
+	l := r.leader
+	if !r.host.Conditions().IsClockHealthy && l.phase != phaseHandoff {
+		r.abdicate("its clock is outside the bound from most peers")
+		if r.leader == nil {
+			return
+		}
+	}
+	switch l.phase {
+	case phaseRecovering:
+		r.proposeFloor()
+	case phaseFlooring:
+	case phaseServing:
+		r.startReadRound()
+		r.proposeWrites()
+		r.renewCeiling()
+	case phaseHandoff:
+		r.continueHandoff()
+	}
+}
+
+func (r *Replica) tickLeader() {
+	l, conditions := r.leader, r.host.Conditions()
+	r.expireCalls()
+	l.unblock()
+	if r.now() >= l.nextHeartbeatAt {
+		l.nextHeartbeatAt = r.now() + raftHeartbeatInterval
+		r.raft.Tick()
+		r.updateRetainIndex()
+		if r.hasClockQuorum() && r.state.Shard.HasQuorum(r.isNodeAlive) {
+			l.quorumSeenAt = r.now()
+		}
+		if l.phase == phaseServing {
+			r.continueMembershipChange()
+		}
+	}
+	switch {
+	case l.phase == phaseHandoff:
+		if r.now() >= l.handoff.deadline {
+			r.stepDown()
+		}
+	case !conditions.IsClockHealthy:
+		r.abdicate("its clock is outside the bound from most peers")
+	case r.now()-l.quorumSeenAt > quorumTimeout:
+		r.abdicate("it has no majority of live voters whose clocks agree with its own")
+	case conditions.IsDiskStalled:
+		if successor := r.chooseSuccessor(); successor != nil {
+			r.beginHandoff(successor, "its disk is stalled")
+		}
+	case l.phase == phaseRecovering:
+		r.proposeFloor()
+	case l.phase == phaseServing:
+		r.proposeWatermark()
+	}
+	if r.leader != nil {
+		r.admitReads()
+	}
+}
+
+func (r *Replica) isNodeAlive(node keyspace.NodeID) bool {
+	return node == r.config.Node || r.config.Peers.GetPeer(node).IsHeardWithin(nodeTimeout, r.host.Conditions().Now)
+}
+
+// expireCalls answers calls whose deadline has passed, naming what they waited for.
+func (r *Replica) expireCalls() {
+	l, now := r.leader, r.now()
+	l.blocked = slices.DeleteFunc(l.blocked, func(blocked blockedCall) bool {
+		if blocked.call.Deadline > now {
+			return false
+		}
+		blocked.call.Finish(r.describeBlockage(blocked.timestamp))
+		return true
+	})
+	l.removeWaitingCalls(func(call *Call) bool {
+		if call.Deadline > now {
+			return false
+		}
+		if clock := r.readClock(); len(l.proposals) > 0 && clock > r.getTimestampLimit() {
+			call.Finish(r.describeBlockage(clock))
+		} else {
+			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
+				"the leader of shard %d got no answer from a majority of replicas before the deadline", r.state.Shard.ShardId))
+		}
+		return true
+	})
+	for _, proposal := range l.proposals {
+		for _, result := range proposal.results {
+			if result.call.Deadline <= now && !result.call.isFinished {
+				result.call.Finish(wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
+					"the write was proposed, but a majority of shard %d's replicas had not logged it by the deadline", r.state.Shard.ShardId))
+			}
+		}
+	}
+}
+
+// updateRetainIndex keeps the entries that a live follower needs to catch up without another snapshot.
+func (r *Replica) updateRetainIndex() {
+	retainIndex := uint64(math.MaxUint64)
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if !r.isNodeAlive(r.findNode(keyspace.ReplicaID(id))) {
+			return
+		}
+		switch progress.State {
+		case tracker.StateReplicate:
+			retainIndex = min(retainIndex, progress.Match)
+		case tracker.StateSnapshot:
+			retainIndex = min(retainIndex, progress.PendingSnapshot)
+		case tracker.StateProbe:
+			retainIndex = min(retainIndex, progress.Next-1)
+		}
+	})
+	r.retainIndex.Store(retainIndex)
+}
+
+// proposeWatermark raises the watermark toward the safe point once per GC interval (G2).
+func (r *Replica) proposeWatermark() {
+	if r.now() < r.nextWatermarkAt || !r.leader.hasCapacity() {
+		return
+	}
+	watermark := min(r.host.GetWatermarkLimit(r.state.Shard.Span()), r.readClock())
+	if watermark <= hlc.Timestamp(r.state.Watermark) {
+		return
+	}
+	r.nextWatermarkAt = r.now() + r.config.GCInterval
+	r.leader.highWater = max(r.leader.highWater, watermark)
+	r.propose(&proposal{command: wire.Command{Watermark: uint64(watermark), Generation: r.state.Shard.Generation}})
+}

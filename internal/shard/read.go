@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxPendingRounds bounds the quorum round trips in flight. Reads that arrive meanwhile share the next one.
+const maxPendingRounds = 2
+
+// readRound confirms leadership for the current reads that arrived before it started (T8).
+type readRound struct {
+	id    uint64
+	calls []*Call
+	// commitIndex is 0 until a majority has answered.
+	commitIndex uint64
+}
+
+// readQueue holds reads that have no timestamp yet.
+type readQueue struct {
+	unconfirmed []*Call
+	rounds      []*readRound
+	lastRoundID uint64
+	// admissible holds reads at a timestamp, and current reads whose round is complete and applied.
+	admissible []*Call
+}
+
+func isRead(operation wire.Operation) bool {
+	switch operation {
+	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
+		wire.Operation_OPERATION_READ_TIMESTAMP:
+		return true
+	default:
+		return false
+	}
+}
+
+func (q *readQueue) needsRound() bool {
+	return len(q.unconfirmed) > 0 && len(q.rounds) < maxPendingRounds
+}
+
+func (r *Replica) startReadRound() {
+	l := r.leader
+	if !l.needsRound() {
+		return
+	}
+	l.lastRoundID++
+	l.rounds = append(l.rounds, &readRound{id: l.lastRoundID, calls: l.unconfirmed})
+	l.unconfirmed = nil
+	l.isActive = true // Renews an expired ceiling during the round trip instead of after it.
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.lastRoundID))
+}
+
+func (l *leadership) confirmReads(states []raft.ReadState) {
+	for _, state := range states {
+		term, id := binary.BigEndian.Uint64(state.RequestCtx), binary.BigEndian.Uint64(state.RequestCtx[8:])
+		for _, round := range l.rounds {
+			if term == l.term && round.id == id {
+				round.commitIndex = state.Index
+			}
+		}
+	}
+}
+
+// admitReads runs only while the engine holds everything that state describes.
+func (r *Replica) admitReads() {
+	l := r.leader
+	if l.phase != phaseServing || !r.host.Conditions().IsClockHealthy {
+		return
+	}
+	for len(l.rounds) > 0 && l.rounds[0].commitIndex != 0 && l.rounds[0].commitIndex <= r.state.AppliedIndex {
+		l.admissible = append(l.admissible, l.rounds[0].calls...)
+		l.rounds = slices.Delete(l.rounds, 0, 1)
+	}
+	for _, call := range l.admissible {
+		r.admitRead(call)
+	}
+	l.admissible = slices.Delete(l.admissible, 0, len(l.admissible))
+}
+
+// admitRead fixes the read's timestamp, so that no later write lands at or below it, and waits for earlier ones (T3).
+func (r *Replica) admitRead(call *Call) {
+	l, request := r.leader, call.Request
+	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
+	if request.At == 0 {
+		given = hlc.Timestamp(request.After)
+		timestamp = max(r.readClock(), l.highWater, given+1)
+	}
+	if !r.acquire(call, given, timestamp) {
+		return
+	}
+	read := Read{Call: call, Timestamp: timestamp}
+	if awaited := r.findAwaitedProposal(&read); awaited != nil {
+		awaited.reads = append(awaited.reads, read)
+	} else {
+		r.startRead(read)
+	}
+}
+
+// findAwaitedProposal returns the newest proposal that could change read's
+// result, or nil. It may lower a current read's timestamp to avoid the wait.
+func (r *Replica) findAwaitedProposal(read *Read) *proposal {
+	l, request := r.leader, read.Call.Request
+	if len(l.proposals) == 0 || read.Timestamp <= hlc.Timestamp(r.state.Stamp) {
+		return nil
+	}
+	switch request.Operation {
+	case wire.Operation_OPERATION_READ_TIMESTAMP:
+		return nil
+	case wire.Operation_OPERATION_SCAN:
+		return l.proposals[len(l.proposals)-1]
+	}
+	awaited := l.findPendingFence(read.Call.tenant())
+	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
+		switch written := hlc.Timestamp(write.mutation.Timestamp); {
+		case written > read.Timestamp:
+		case request.At == 0 && written-1 > hlc.Timestamp(request.After):
+			// The write was not committed when the read began, so the read may precede it.
+			read.Timestamp = written - 1
+		case awaited != nil && awaited.command.Sequence > write.proposal.command.Sequence:
+			return awaited
+		default:
+			return write.proposal
+		}
+	}
+	return awaited
+}
+
+// submitReplicaRead serves a read that any replica can answer once it has applied a stamp at or above it (T10).
+func (r *Replica) submitReplicaRead(call *Call) {
+	switch at := call.Request.At; {
+	case at <= r.state.Stamp:
+		r.startRead(Read{Call: call, Timestamp: hlc.Timestamp(at)})
+	case r.leader != nil:
+		r.leader.writes = append(r.leader.writes, call)
+	case r.now() < call.Deadline:
+		r.parked = append(r.parked, call)
+	default:
+		call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
+			"the replica of shard %d on node %d has applied timestamp %d, which is below %d", r.state.Shard.ShardId, r.config.Node, r.state.Stamp, at))
+	}
+}
+
+// startRead hands a read whose timestamp is final to the host.
+func (r *Replica) startRead(read Read) {
+	call := read.Call
+	fence := r.fences[call.tenant()]
+	read.view = r.view
+	switch operation := call.Request.Operation; {
+	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
+		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.currentRoute()})
+	case uint64(read.Timestamp) < r.state.Watermark:
+		call.Finish(read.describeWatermark())
+	case operation == wire.Operation_OPERATION_CHECKSUM:
+		read.route = r.currentRoute()
+		r.host.StartRead(read)
+	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved:
+		call.Finish(describeFence(fence))
+	default:
+		if operation == wire.Operation_OPERATION_SCAN && call.Request.At == 0 {
+			read.route = r.currentRoute() // Shows whether this shard alone made the timestamp fresh (T9).
+		}
+		r.host.StartRead(read)
+	}
+}

@@ -1,0 +1,212 @@
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxMessageBytes  = 1 << 20
+	maxInflightBytes = 8 << 20
+	maxApplyBytes    = 8 << 20
+)
+
+// Replica is one member of a shard.
+type Replica struct {
+	config *Config
+	host   Host
+	logger *slog.Logger
+	id     keyspace.ReplicaID
+	raft   *raft.RawNode
+	log    *raftlog.Group
+
+	// state and fences equal the engine's, except between Advance and Finish, when they include the open batch.
+	state  *wire.ShardState
+	fences map[keyspace.TenantID]*wire.Fence
+	view   *View
+
+	// term, role and leaderID mirror Raft as of the last Advance.
+	term     uint64
+	role     raft.StateType
+	leaderID keyspace.ReplicaID
+	// leader is non-nil exactly while role is StateLeader.
+	leader   *leadership
+	election election
+	// newMembers locates senders that the applied descriptor does not list yet.
+	newMembers map[keyspace.ReplicaID]keyspace.NodeID
+
+	// unsynced holds messages that wait for the log, in sequence order.
+	unsynced []unsyncedMessages
+	// applied holds Raft's acknowledgements of the entries in the open batch.
+	applied []*raftpb.Message
+	// parked holds calls that wait for a leader or for a stamp.
+	parked []*Call
+
+	nextWatermarkAt time.Duration
+	// isAwake is set for good once S4 lets the replica take part.
+	isAwake   bool
+	isRemoved bool
+
+	status atomic.Pointer[Status]
+	// retainIndex is the lowest log index that a live follower still needs, less one.
+	retainIndex atomic.Uint64
+}
+
+// Open starts the replica that stored describes. log is its group in the node's Raft log.
+func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group) (*Replica, error) {
+	descriptor := stored.State.Shard
+	r := &Replica{
+		config: config,
+		host:   host,
+		logger: config.Logger.With("shard", descriptor.ShardId),
+		id:     descriptor.FindByNode(config.Node).ID(),
+		log:    log,
+		state:  stored.State,
+		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)),
+		view:   newView(stored.State),
+	}
+	for _, fence := range stored.Fences {
+		r.fences[keyspace.TenantID(fence.TenantId)] = fence
+	}
+	r.alignLog()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.id),
+		// Only leaders tick, for heartbeats. Elections are timed in election.go, from a source that can be seeded.
+		HeartbeatTick:             1,
+		ElectionTick:              math.MaxInt32 / 2,
+		Storage:                   storage{Group: log, replica: r},
+		Applied:                   r.state.AppliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          maxInflightBytes,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{r.logger},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft for shard %d: %w", descriptor.ShardId, err)
+	}
+	r.raft, r.term = node, log.HardState().Term
+	r.nextWatermarkAt = r.now() + host.RandomDuration(config.GCInterval)
+	r.retainIndex.Store(math.MaxUint64)
+	r.publishStatus()
+	return r, nil
+}
+
+// ID returns the replica's Raft ID.
+func (r *Replica) ID() keyspace.ReplicaID { return r.id }
+
+// Descriptor returns the applied descriptor.
+func (r *Replica) Descriptor() *wire.Descriptor { return r.state.Shard }
+
+// IsRemoved reports whether the shard has removed this replica. The host then closes and destroys it.
+func (r *Replica) IsRemoved() bool { return r.isRemoved }
+
+// ObserveDescriptor learns of a removal from a committed descriptor of this shard.
+func (r *Replica) ObserveDescriptor(descriptor *wire.Descriptor) {
+	r.isRemoved = r.isRemoved || descriptor.HasRemoved(r.id)
+}
+
+func (r *Replica) now() time.Duration { return r.host.Conditions().Now.Monotonic }
+
+// Step handles a message from a replica on node from.
+func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
+	sender := keyspace.ReplicaID(message.GetFrom())
+	switch {
+	case message.GetType() == MsgRemoved:
+		r.isRemoved = true
+		return
+	case !r.wake():
+		return
+	case r.state.Shard.HasRemoved(sender):
+		r.host.SendMessage(from, r.state.Shard.ID(), NewMessage(MsgRemoved, r.id, sender, 0))
+		return
+	case r.state.Shard.FindByID(sender) == nil:
+		if r.newMembers == nil {
+			r.newMembers = map[keyspace.ReplicaID]keyspace.NodeID{}
+		}
+		r.newMembers[sender] = from
+	}
+	if r.screenMessage(from, message) {
+		r.stepRaft(message)
+	}
+}
+
+// stepRaft ignores Raft's only error here, a response from a replica that is no longer a member.
+func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.raft.Step(message) }
+
+// wake reports whether S4 lets the replica send, vote and answer.
+func (r *Replica) wake() bool {
+	if r.isAwake {
+		return true
+	}
+	if r.host.Conditions().WaitsForWitnesses {
+		for _, member := range r.state.Shard.Replicas {
+			if member.IsVoter() && member.ID() != r.id && !r.config.Peers.GetPeer(member.Node()).HasVouched {
+				return false
+			}
+		}
+	}
+	r.isAwake = true
+	r.scheduleFirstCampaign()
+	return true
+}
+
+// Submit takes a validated request for this shard.
+func (r *Replica) Submit(call *Call) {
+	switch {
+	case !r.state.Shard.Span().Contains(call.tenant(), call.Request.Key):
+		r.redirect(call)
+	case call.Request.Operation == wire.Operation_OPERATION_CHECKSUM && r.wake():
+		r.submitReplicaRead(call)
+	case r.leader != nil:
+		r.submitToLeader(call)
+	default:
+		r.parkOrRedirect(call)
+	}
+}
+
+// Tick runs timers. It reports whether the replica now needs a cycle.
+func (r *Replica) Tick() bool {
+	r.resubmitParked()
+	if !r.wake() {
+		return false
+	}
+	if r.leader != nil {
+		r.tickLeader()
+	} else {
+		r.tickElection()
+	}
+	return r.HasWork() || r.currentStatus() != *r.status.Load()
+}
+
+// HasWork reports whether another cycle would make progress without further input.
+func (r *Replica) HasWork() bool {
+	return r.raft.HasReady() || (r.leader != nil && r.leader.hasWork())
+}
+
+// Close answers every call that the replica holds and invalidates its view.
+func (r *Replica) Close() {
+	r.view.invalidate()
+	if r.leader != nil {
+		r.endLeadership()
+	}
+	for _, call := range r.parked {
+		call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT})
+	}
+	r.parked = nil
+}

@@ -1,0 +1,236 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// proposeWrites evaluates queued writes against the engine and the pending
+// proposals (T12), and appends them as one entry. Followers apply it without reading.
+func (r *Replica) proposeWrites() {
+	l := r.leader
+	for len(l.writes) > 0 && l.hasCapacity() {
+		p := &proposal{}
+		isDiskFull := r.isAnyDiskFull()
+		count := 0
+		for _, call := range l.writes {
+			if p.byteCount >= maxProposalBytes || p.command.Fence != nil || p.command.NewDescriptor != nil {
+				break
+			}
+			count++
+			if err := r.evaluate(call, p, isDiskFull); err != nil {
+				call.Finish(wire.ErrorResponse(err))
+				r.host.Fail(err)
+			}
+		}
+		l.writes = slices.Delete(l.writes, 0, count)
+		if len(p.results) > 0 || len(p.reads) > 0 {
+			p.command.Ceiling = uint64(r.chooseCeiling(piggybackGain))
+			r.propose(p)
+		}
+	}
+}
+
+// evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.
+func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
+	request := call.Request
+	if request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
+		r.evaluateMembershipChange(call, p)
+		return nil
+	}
+	timestamp, ok := r.issueTimestamp(call)
+	if !ok {
+		return nil
+	}
+	switch request.Operation {
+	case wire.Operation_OPERATION_TRANSACTION:
+		return r.evaluateTransaction(call, p, timestamp)
+	case wire.Operation_OPERATION_FENCE:
+		r.evaluateFence(call, p, timestamp)
+	case wire.Operation_OPERATION_CHECKSUM:
+		p.reads = append(p.reads, Read{Call: call, Timestamp: hlc.Timestamp(request.At)})
+	default:
+		return r.evaluateWrite(call, p, timestamp, isDiskFull)
+	}
+	return nil
+}
+
+// evaluateWrite judges duplicates, then fences, then the condition (T12).
+func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, isDiskFull bool) error {
+	l, request := r.leader, call.Request
+	record, isDuplicate, err := r.findEarlierAttempt(call)
+	fence := r.findFence(call.tenant())
+	switch {
+	case err != nil:
+		return err
+	case isDuplicate && record.ConditionFailed:
+		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
+			"the condition failed at timestamp %s, in an earlier attempt of this request", record.Timestamp)
+		response.Timestamp = uint64(record.Timestamp)
+		p.addResult(call, response)
+		return nil
+	case isDuplicate:
+		p.addResult(call, &wire.Response{Timestamp: uint64(record.Timestamp)})
+		return nil
+	case request.FirstAttempt < r.state.Watermark:
+		call.Finish(&wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)})
+		return nil
+	case fence != nil:
+		p.addResult(call, describeFence(fence))
+		return nil
+	case isDiskFull && request.Operation == wire.Operation_OPERATION_PUT && call.tenant() != keyspace.CatalogTenant:
+		call.Finish(wire.Refusef(wire.Code_CODE_DISK_FULL,
+			"the disk of a replica of shard %d is nearly full; reads and deletes still work", r.state.Shard.ShardId))
+		return nil
+	}
+	refusal, err := r.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)
+	if err != nil {
+		return err
+	}
+	write := newPendingWrite(request.Operation, call.tenant(), request.Key, request.Value, timestamp)
+	write.mutation.RequestId, write.mutation.RecordRetry = request.RequestId, !request.IsFirstAttempt
+	response := refusal
+	if refusal == nil {
+		response = &wire.Response{}
+	} else {
+		// Recording a retry's refusal keeps a delayed earlier attempt from succeeding afterwards.
+		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_REJECTED, nil
+	}
+	if !request.IsFirstAttempt {
+		l.retryHighWater = timestamp
+	}
+	if refusal == nil || !request.IsFirstAttempt {
+		l.addWrite(p, write)
+	}
+	response.Timestamp = uint64(timestamp)
+	p.addResult(call, response)
+	return nil
+}
+
+func newPendingWrite(operation wire.Operation, tenant keyspace.TenantID, key, value []byte, timestamp hlc.Timestamp) *pendingWrite {
+	write := &pendingWrite{mutation: wire.Mutation{TenantId: uint64(tenant), Key: key, Value: value, Timestamp: uint64(timestamp)}}
+	if operation == wire.Operation_OPERATION_DELETE {
+		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_DELETE, nil
+	}
+	return write
+}
+
+// findEarlierAttempt looks for the result of another attempt of call's write (T11).
+func (r *Replica) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
+	l, request := r.leader, call.Request
+	// Any other attempt is a retry, and was stamped above FirstAttempt. Without such a retry there is nothing to read.
+	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater {
+		return mvcc.RetryRecord{}, false, nil
+	}
+	for write := range l.visitWrites(call.tenant(), request.Key) {
+		if bytes.Equal(write.mutation.RequestId, request.RequestId) {
+			return makeRetryRecord(&write.mutation), true, nil
+		}
+	}
+	return r.host.Reader().FindRequest(call.tenant(), request.Key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
+}
+
+func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
+	return mvcc.RetryRecord{
+		Timestamp:       hlc.Timestamp(mutation.Timestamp),
+		ConditionFailed: mutation.Kind == wire.MutationKind_MUTATION_KIND_REJECTED,
+	}
+}
+
+// checkCondition returns a refusal if the key's newest version, pending or applied, fails the condition.
+func (r *Replica) checkCondition(tenant keyspace.TenantID, key []byte, condition wire.Condition, expected uint64) (*wire.Response, error) {
+	if condition == wire.Condition_CONDITION_NONE {
+		return nil, nil
+	}
+	current, err := r.findCurrentVersion(tenant, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case condition == wire.Condition_CONDITION_ABSENT && current != 0:
+		return wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected the key to be absent, but it has version %s", current), nil
+	case condition == wire.Condition_CONDITION_MATCH && current == 0:
+		return wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key is absent", expected), nil
+	case condition == wire.Condition_CONDITION_MATCH && uint64(current) != expected:
+		return wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key has version %s", expected, current), nil
+	}
+	return nil, nil
+}
+
+// findCurrentVersion returns the timestamp of key's value, or 0 if it has none.
+func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
+	for write := range r.leader.visitWrites(tenant, key) {
+		switch write.mutation.Kind {
+		case wire.MutationKind_MUTATION_KIND_PUT:
+			return hlc.Timestamp(write.mutation.Timestamp), nil
+		case wire.MutationKind_MUTATION_KIND_DELETE:
+			return 0, nil
+		case wire.MutationKind_MUTATION_KIND_REJECTED:
+		}
+	}
+	return r.host.Reader().GetTimestamp(tenant, key)
+}
+
+func (r *Replica) evaluateTransaction(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	for _, step := range call.Request.Steps {
+		refusal, err := r.checkCondition(call.tenant(), step.Key, step.Condition, step.ExpectedTimestamp)
+		if err != nil {
+			return err
+		}
+		if refusal != nil {
+			refusal.Timestamp = uint64(timestamp)
+			p.addResult(call, refusal)
+			return nil
+		}
+	}
+	isContinuation := false
+	for _, step := range call.Request.Steps {
+		if step.Operation != wire.Operation_OPERATION_GET {
+			write := newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp)
+			write.mutation.ContinuesTransaction, isContinuation = isContinuation, true
+			r.leader.addWrite(p, write)
+		}
+	}
+	p.addResult(call, &wire.Response{Timestamp: uint64(timestamp)})
+	return nil
+}
+
+// evaluateFence keeps the timestamp of an existing fence, so repeating the request changes nothing (N2).
+func (r *Replica) evaluateFence(call *Call, p *proposal, timestamp hlc.Timestamp) {
+	fence := &wire.Fence{TenantId: call.Request.TenantId, Timestamp: uint64(timestamp), DeletedAt: call.Request.DeletedAt}
+	if existing := r.findFence(call.tenant()); existing != nil {
+		fence.Timestamp, fence.DeletedAt = existing.Timestamp, max(existing.DeletedAt, fence.DeletedAt)
+	}
+	p.command.Fence = fence
+	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp})
+}
+
+// findFence returns tenant's fence, pending or applied, or nil.
+func (r *Replica) findFence(tenant keyspace.TenantID) *wire.Fence {
+	if pending := r.leader.findPendingFence(tenant); pending != nil {
+		return pending.command.Fence
+	}
+	return r.fences[tenant]
+}
+
+func describeFence(fence *wire.Fence) *wire.Response {
+	response := wire.Refusef(wire.Code_CODE_TENANT_NOT_FOUND, "the tenant with ID %d has been deleted", fence.TenantId)
+	response.Timestamp = fence.Timestamp
+	return response
+}
+
+// isAnyDiskFull includes live followers, which would otherwise be filled until they stop.
+func (r *Replica) isAnyDiskFull() bool {
+	conditions := r.host.Conditions()
+	return conditions.IsDiskFull || slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool {
+		if member.ID() == r.id || !member.IsVoter() {
+			return false
+		}
+		peer := r.config.Peers.GetPeer(member.Node())
+		return peer.DiskFull && peer.IsHeardWithin(nodeTimeout, conditions.Now)
+	})
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file implements shard.Host on worker.
+
+const (
+	// witnessTimeout is how long a starting node waits for silent peers to vouch for its disk (S4).
+	witnessTimeout = time.Second
+	// diskStallTimeout is how long one sync may take before leaders hand over.
+	diskStallTimeout = time.Second
+	// getsPerTask amortizes an engine iterator, yet lets large batches use several cores.
+	getsPerTask = 64
+)
+
+func (s *Store) readConditions() shard.Conditions {
+	now := s.config.Clock.Read()
+	return shard.Conditions{
+		Now:               now,
+		SyncedSequence:    s.config.Log.SyncedSequence(),
+		IsClockHealthy:    s.peers.IsClockHealthy(now),
+		IsDiskStalled:     s.syncer.getSyncAge(now) > diskStallTimeout,
+		IsDiskFull:        s.config.IsDiskFull(),
+		WaitsForWitnesses: s.config.IsDiskCopied || now.Monotonic-s.startedAt < witnessTimeout,
+	}
+}
+
+func (w *worker) Conditions() *shard.Conditions { return &w.conditions }
+
+func (w *worker) RandomDuration(limit time.Duration) time.Duration {
+	return task.RandomDuration(w.store.config.Runtime, limit)
+}
+
+func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message *raftpb.Message) {
+	w.outbox.add(envelope{node: to, shard: id, message: message})
+}
+
+func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica, term uint64) {
+	if to != nil {
+		w.afterCommit = append(w.afterCommit, func() { w.store.startSnapshot(from, to, term) })
+	}
+}
+
+func (w *worker) Batch() *mvcc.Batch {
+	if w.batch == nil {
+		w.batch = w.store.config.Engine.NewBatch()
+	}
+	return w.batch
+}
+
+func (w *worker) Reader() *mvcc.Reader {
+	if w.reader == nil {
+		w.reader = w.store.config.Engine.NewReader()
+	}
+	return w.reader
+}
+
+func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
+	return w.store.safePoint.Load().getLimit(span)
+}
+
+func (w *worker) Fail(err error) { w.store.fail(err) }
+
+func (w *worker) StartRead(read shard.Read) {
+	if read.Call.Request.Operation == wire.Operation_OPERATION_GET {
+		w.gets = append(w.gets, read)
+	} else {
+		w.store.scanPool.Submit(func() { w.store.executeReads([]shard.Read{read}) })
+	}
+}
+
+func (w *worker) startGets() {
+	for reads := range slices.Chunk(w.gets, getsPerTask) {
+		w.store.getPool.Submit(func() { w.store.executeReads(reads) })
+	}
+	w.gets = nil
+}
+
+func (s *Store) executeReads(reads []shard.Read) {
+	reader := s.config.Engine.NewReader()
+	for _, read := range reads {
+		s.check(read.Execute(reader))
+	}
+	s.check(reader.Close())
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/task"
+)
+
+const (
+	maintenanceInterval = time.Second
+	defaultLogKeepBytes = 16 << 20
+	// logRetainFactor times the kept size is the log size up to which slow followers hold truncation back.
+	logRetainFactor = 64
+	// flushInterval bounds how long unflushed state holds truncation back.
+	flushInterval = 10 * time.Second
+)
+
+// syncer is the only task that writes the log to disk. One pass syncs whatever all workers have appended.
+type syncer struct {
+	trigger *task.Trigger
+	// startedAt is the monotonic time, plus one, at which the pass in progress began; 0 between passes.
+	startedAt atomic.Int64
+	// durableIndexes, when set, asks the next pass to truncate the log up to them.
+	durableIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
+	// blockedCount is the number of consecutive truncations that unflushed state held back.
+	blockedCount atomic.Int64
+	// lastDurableIndexes belongs to maintainLog.
+	lastDurableIndexes map[keyspace.ShardID]uint64
+}
+
+func (s *syncer) getSyncAge(now hlc.Reading) time.Duration {
+	if startedAt := s.startedAt.Load(); startedAt != 0 {
+		return now.Monotonic - time.Duration(startedAt)
+	}
+	return 0
+}
+
+func (s *Store) syncLog() {
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.syncer.startedAt.Store(int64(s.config.Clock.Read().Monotonic) + 1)
+	defer s.syncer.startedAt.Store(0)
+	previous := s.config.Log.SyncedSequence()
+	sequence, err := s.config.Log.Sync()
+	if !s.check(err) {
+		return
+	}
+	s.counters.logSyncs.Add(uint64(sequence - previous))
+	for _, w := range s.workers {
+		if w.awaitsSync.Swap(false) {
+			w.trigger.Fire()
+		}
+	}
+	if durableIndexes := s.syncer.durableIndexes.Swap(nil); durableIndexes != nil {
+		s.truncateLog(*durableIndexes)
+	}
+}
+
+// truncateLog never passes what the engine has flushed (S5).
+func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
+	keepBytes := cmp.Or(s.config.LogKeepBytes, defaultLogKeepBytes)
+	waitsForFollowers := s.config.Log.Size() < logRetainFactor*keepBytes
+	isBlocked, err := s.config.Log.Truncate(func(group raftlog.GroupID) uint64 {
+		limit := durableIndexes[group.Shard]
+		if replica := s.registry.get(group.Shard); replica != nil && waitsForFollowers {
+			limit = min(limit, replica.RetainIndex())
+		}
+		return limit
+	}, keepBytes)
+	if s.check(err) && isBlocked {
+		s.syncer.blockedCount.Add(1)
+	} else {
+		s.syncer.blockedCount.Store(0)
+	}
+}
+
+// maintainLog schedules a truncation. A busy engine flushes often enough by itself; a quiet one is flushed here.
+func (s *Store) maintainLog() {
+	durableIndexes, err := s.config.Engine.ReadDurableIndexes()
+	if !s.check(err) {
+		return
+	}
+	if !maps.Equal(durableIndexes, s.syncer.lastDurableIndexes) {
+		s.syncer.lastDurableIndexes = durableIndexes
+		s.syncer.blockedCount.Store(0)
+	}
+	s.syncer.durableIndexes.Store(&durableIndexes)
+	s.syncer.trigger.Fire()
+	if s.syncer.blockedCount.Load() >= int64(flushInterval/maintenanceInterval) {
+		s.syncer.blockedCount.Store(0)
+		s.check(s.config.Engine.Flush())
+	}
+	s.receiver.abortIdle(s.config.Clock.Read().Monotonic)
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// diskSlowTimeout < diskStallTimeout, so that in a stall of all disks no leader hands over to an equally stalled peer.
+const diskSlowTimeout = 300 * time.Millisecond
+
+// HandleFrame takes a frame from a peer's Send or SendUrgent. It never blocks, and keeps frame.
+func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
+	reader := frameReader{remaining: frame}
+	kind, origin := reader.readHeader()
+	now := s.config.Clock.Read()
+	if reader.err == nil && s.admitFrame(from, origin, now) {
+		switch kind {
+		case frameMessages:
+			s.receiveMessages(from, &reader)
+		case frameHeartbeat:
+			reader.err = s.receiveHeartbeat(from, origin.Boot, reader.remaining, now)
+		case frameRolledBack:
+			if boot, remembered := lease.BootID(reader.readNumber()), reader.readNumber(); reader.err == nil && boot == s.boot {
+				s.fail(fmt.Errorf("%w: it started at log sequence number %d, and node %d has seen %d", ErrRolledBack, s.startSequence, from, remembered))
+			}
+		default:
+			reader.err = fmt.Errorf("frame kind %d is unknown", kind)
+		}
+	}
+	if reader.err != nil {
+		s.config.Logger.Error("dropped a malformed frame", "from_node", from, "error", reader.err)
+	}
+}
+
+// admitFrame refuses everything from a run that started on a rolled-back disk, and tells it so (S4).
+func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Reading) bool {
+	if s.ctx.Err() != nil {
+		return false
+	}
+	remembered, isAdmitted := s.peers.Admit(from, origin, now)
+	if !isAdmitted {
+		s.config.Network.SendUrgent(from, appendNumbers(s.newFrame(frameRolledBack, 0), uint64(origin.Boot), remembered))
+	}
+	return isAdmitted
+}
+
+func (s *Store) receiveMessages(from keyspace.NodeID, reader *frameReader) {
+	envelopesByWorker := make([][]envelope, len(s.workers))
+	for len(reader.remaining) > 0 {
+		id, message := reader.readMessage()
+		if reader.err != nil {
+			return
+		}
+		worker := uint64(id) % uint64(len(s.workers))
+		envelopesByWorker[worker] = append(envelopesByWorker[worker], envelope{node: from, shard: id, message: message})
+	}
+	for index, envelopes := range envelopesByWorker {
+		if len(envelopes) > 0 {
+			s.workers[index].post(input{envelopes: envelopes})
+		}
+	}
+}
+
+func (s *Store) receiveHeartbeat(from keyspace.NodeID, boot lease.BootID, body []byte, now hlc.Reading) error {
+	var heartbeat wire.Heartbeat
+	if err := heartbeat.UnmarshalVT(body); err != nil {
+		return err
+	}
+	isFirst := s.peers.ReceiveHeartbeat(from, boot, &heartbeat, now)
+	// A node that shares no shard with the sender, as far as it knows, sends it no heartbeats of its own.
+	if _, isPeer := slices.BinarySearch(s.registry.getPeerNodes(), from); isFirst || (!isPeer && !heartbeat.IsReply) {
+		s.sendHeartbeat(from, true)
+	}
+	return nil
+}
+
+// sendHeartbeats also syncs the log, which persists the peers' sequence numbers and probes the disk.
+func (s *Store) sendHeartbeats() {
+	for _, node := range s.registry.updatePeerNodes(s.config.Node) {
+		s.sendHeartbeat(node, false)
+	}
+	s.saveWitnesses()
+	s.syncer.trigger.Fire()
+}
+
+func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply bool) {
+	now := s.config.Clock.Read()
+	heartbeat := s.peers.MakeHeartbeat(to, now)
+	heartbeat.IsReply, heartbeat.DiskSlow, heartbeat.DiskFull = isReply, s.syncer.getSyncAge(now) > diskSlowTimeout, s.config.IsDiskFull()
+	if body, err := heartbeat.MarshalVT(); s.check(err) {
+		s.config.Network.SendUrgent(to, append(s.newFrame(frameHeartbeat, len(body)), body...))
+	}
+}
+
+func (s *Store) saveWitnesses() {
+	if data, err := s.peers.ListWitnesses().MarshalVT(); s.check(err) {
+		s.config.Log.SetMetadata(data)
+	}
+}
+
+// updatePeerNodes recomputes the sorted IDs of the nodes that share a shard with self.
+func (r *registry) updatePeerNodes(self keyspace.NodeID) []keyspace.NodeID {
+	var nodes []keyspace.NodeID
+	for _, replica := range r.list() {
+		for _, member := range replica.Status().Descriptor.Replicas {
+			if index, isFound := slices.BinarySearch(nodes, member.Node()); !isFound && member.Node() != self {
+				nodes = slices.Insert(nodes, index, member.Node())
+			}
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.peerNodes = nodes
+	return nodes
+}
+
+func (r *registry) getPeerNodes() []keyspace.NodeID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.peerNodes
+}

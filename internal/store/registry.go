@@ -1,0 +1,96 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// registry lets any task find the open replicas, to use those of their methods that allow it.
+type registry struct {
+	mutex    sync.Mutex
+	replicas map[keyspace.ShardID]*shard.Replica
+	// ordered caches the replicas in shard ID order. It is replaced, never modified.
+	ordered []*shard.Replica
+	// peerNodes is as of the last heartbeat. It is replaced, never modified.
+	peerNodes []keyspace.NodeID
+}
+
+// set registers replica, or removes the shard's entry if replica is nil.
+func (r *registry) set(id keyspace.ShardID, replica *shard.Replica) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.replicas == nil {
+		r.replicas = map[keyspace.ShardID]*shard.Replica{}
+	}
+	r.replicas[id], r.ordered = replica, nil
+	if replica == nil {
+		delete(r.replicas, id)
+	}
+}
+
+func (r *registry) get(id keyspace.ShardID) *shard.Replica {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.replicas[id]
+}
+
+func (r *registry) list() []*shard.Replica {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ordered == nil {
+		for _, id := range slices.Sorted(maps.Keys(r.replicas)) {
+			r.ordered = append(r.ordered, r.replicas[id])
+		}
+	}
+	return r.ordered
+}
+
+// ReplicaStatus describes one local replica.
+type ReplicaStatus struct {
+	Route     *wire.Route
+	Replica   keyspace.ReplicaID
+	IsLeader  bool
+	IsServing bool
+	Watermark hlc.Timestamp
+}
+
+func describeReplica(replica *shard.Replica) ReplicaStatus {
+	status := replica.Status()
+	return ReplicaStatus{
+		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: status.Watermark,
+	}
+}
+
+// ListReplicas returns the node's replicas in shard ID order.
+func (s *Store) ListReplicas() []ReplicaStatus {
+	replicas := s.registry.list()
+	statuses := make([]ReplicaStatus, len(replicas))
+	for index, replica := range replicas {
+		statuses[index] = describeReplica(replica)
+	}
+	return statuses
+}
+
+// GetReplica returns the node's replica of a shard.
+func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
+	if replica := s.registry.get(id); replica != nil {
+		return describeReplica(replica), true
+	}
+	return ReplicaStatus{}, false
+}
+
+// IsAwake reports whether every replica has passed the check for a rolled-back disk (S4).
+func (s *Store) IsAwake() bool {
+	return !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().IsAwake })
+}
+
+// ObserveDescriptor takes a committed descriptor, and destroys the local replica if it has been removed.
+func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
+	s.findWorker(descriptor.ID()).postForReplica(descriptor.ID(), func(replica *shard.Replica) { replica.ObserveDescriptor(descriptor) })
+}

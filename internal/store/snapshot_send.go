@@ -1,0 +1,83 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxSnapshotSends = 4
+	// snapshotPartTimeout covers the last part too, which waits for the receiver's flush.
+	snapshotPartTimeout = 30 * time.Second
+	// snapshotRetryDelay keeps a refusing receiver from being asked again at once.
+	snapshotRetryDelay = 100 * time.Millisecond
+)
+
+var errSnapshotObsolete = errors.New("the sender no longer leads, or the receiver is no longer a live member")
+
+func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica, term uint64) {
+	id := from.Status().Descriptor.ID()
+	s.sendPool.Submit(func() {
+		err := s.sendSnapshot(from, to, term)
+		if err == nil {
+			s.counters.snapshotsSent.Add(1)
+		} else {
+			s.config.Logger.Debug("snapshot failed", "shard", id, "to_node", to.NodeId, "error", err)
+			_ = s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) // A stopped worker ignores the report.
+		}
+		s.findWorker(id).postForReplica(id, func(replica *shard.Replica) { replica.ReportSnapshot(to, term, err == nil) })
+	})
+}
+
+// sendSnapshot streams the shard from one engine view, a chunk at a time.
+func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica, term uint64) (err error) {
+	isCurrent := func() bool {
+		status := from.Status()
+		return status.IsLeader && status.Term == term && status.View.IsValid() &&
+			s.peers.GetPeer(to.Node()).IsHeardWithin(time.Second, s.config.Clock.Read())
+	}
+	if !isCurrent() {
+		return errSnapshotObsolete
+	}
+	export, err := s.config.Engine.NewExport(from.Status().Descriptor.ID())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, export.Close()) }()
+	state := export.Shard.State
+	if state.AppliedTerm > term || state.Shard.FindByID(to.ID()) == nil {
+		return errSnapshotObsolete
+	}
+	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
+		State: state, Fences: export.Shard.Fences, FromReplicaId: uint64(from.ID()), ToReplicaId: to.ReplicaId, Term: term,
+	}}
+	for isCurrent() {
+		if err := s.sendSnapshotPart(to.Node(), part); err != nil || part.IsLast {
+			return err
+		}
+		chunk, err := export.Next()
+		if !errors.Is(err, io.EOF) && !s.check(err) {
+			return err
+		}
+		part = &wire.SnapshotPart{TransferId: part.TransferId, PartIndex: part.PartIndex + 1, Chunk: chunk, IsLast: err != nil}
+	}
+	return errSnapshotObsolete
+}
+
+func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart) error {
+	size := part.SizeVT()
+	frame := s.newFrame(frameSnapshot, size)
+	frame = frame[:len(frame)+size]
+	if _, err := part.MarshalToSizedBufferVT(frame); err != nil {
+		return err
+	}
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, snapshotPartTimeout)
+	defer cancel()
+	_, err := s.config.Network.Call(ctx, to, frame)
+	return err
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/shard"
+)
+
+type counters struct {
+	shard.Counters
+	requests, overloadedRequests      atomic.Uint64
+	versionsRemoved                   atomic.Uint64
+	logSyncs                          atomic.Uint64
+	messagesSent                      atomic.Uint64
+	snapshotsSent, snapshotsInstalled atomic.Uint64
+}
+
+// Stats holds totals since Open, and GarbageBacklog.
+type Stats struct {
+	EntriesProposed uint64
+	// Elections counts campaigns that raised the term.
+	Elections uint64
+	// CeilingRenewals counts entries proposed only to raise a ceiling.
+	CeilingRenewals uint64
+	Handoffs        uint64
+	// Requests counts shard operations, and OverloadedRequests those refused for lack of capacity.
+	Requests, OverloadedRequests uint64
+	VersionsRemoved              uint64
+	LogSyncs                     uint64
+	// MessagesSent counts Raft messages, many of which share a frame.
+	MessagesSent                      uint64
+	SnapshotsSent, SnapshotsInstalled uint64
+	// GarbageBacklog is the present number of writes that no sweep has visited.
+	GarbageBacklog uint64
+}
+
+// Stats returns the store's counters.
+func (s *Store) Stats() Stats {
+	c := &s.counters
+	stats := Stats{
+		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
+		CeilingRenewals: c.CeilingRenewals.Load(), Handoffs: c.Handoffs.Load(),
+		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
+		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(),
+		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(),
+	}
+	for _, replica := range s.registry.list() {
+		stats.GarbageBacklog += s.config.Engine.EstimateBacklog(replica.Status().Descriptor.ID())
+	}
+	return stats
+}

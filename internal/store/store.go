@@ -1,0 +1,196 @@
+// Package store hosts a node's replicas. It runs them on a fixed set of workers
+// and gives them one log, one engine and one stream per peer, so that a sync, an
+// engine batch and a network message each serve many shards.
+//
+// It obeys the rules of package task, so the simulator runs it unchanged.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// ErrRolledBack means that the node's disk holds less than the node has acknowledged (S4).
+var ErrRolledBack = errors.New("the data directory is older than what this node has acknowledged")
+
+// Network carries opaque messages to the stores of other nodes.
+type Network interface {
+	// Send and SendUrgent never block, own frame, and may lose it. Urgent frames do not queue behind others.
+	Send(to keyspace.NodeID, frame []byte)
+	SendUrgent(to keyspace.NodeID, frame []byte)
+	// Call returns the result of the peer's HandleCall.
+	Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error)
+}
+
+// Config holds a store's dependencies and settings.
+type Config struct {
+	Node    keyspace.NodeID
+	Engine  *mvcc.Engine
+	Log     *raftlog.Log
+	Clock   hlc.Clock
+	Runtime task.Runtime
+	Network Network
+	// WorkerCount is the number of tasks that step replicas.
+	WorkerCount  int
+	MaxClockSkew time.Duration
+	// GCInterval is the time between two watermark entries of one shard.
+	GCInterval time.Duration
+	// LogKeepBytes is how much flushed log stays for followers that are briefly down. 0 is the default.
+	LogKeepBytes int64
+	// IsDiskCopied says that the data directory was restored or moved since it last ran. Each replica then
+	// waits for all of its shard's other voters to vouch for it, instead of for those that answer in time.
+	IsDiskCopied bool
+	IsDiskFull   func() bool
+	Logger       *slog.Logger
+	// OnFatal is called at most once, after the store has stopped answering. It must not block.
+	OnFatal func(error)
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config        Config
+	replicaConfig shard.Config
+	boot          lease.BootID
+	// startSequence is the log sequence number found on disk, and startedAt the monotonic time then.
+	startSequence raftlog.Sequence
+	startedAt     time.Duration
+	peers         *lease.Table
+
+	// ctx ends when the store closes or fails. All background work runs in tasks.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    *task.Group
+	isFailed atomic.Bool
+
+	workers  []*worker
+	registry registry
+	syncer   syncer
+	// Point reads and long reads have separate pools, so a scan never delays a get.
+	getPool, scanPool *task.Pool
+	sendPool          *task.Pool
+	receiver          snapshotReceiver
+	admission         admission
+	safePoint         atomic.Pointer[safePoint]
+	counters          counters
+	// sweptWatermarks belongs to sweepReplicas.
+	sweptWatermarks map[*shard.View]hlc.Timestamp
+}
+
+// Bootstrap durably writes node's founding replicas of shards. It must precede the first Open.
+func Bootstrap(engine *mvcc.Engine, node keyspace.NodeID, shards []*wire.Descriptor) error {
+	batch := engine.NewBatch()
+	for _, descriptor := range shards {
+		if descriptor.FindByNode(node) != nil {
+			batch.PutState(shard.NewState(descriptor))
+		}
+	}
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	return engine.Flush()
+}
+
+// Open loads the node's replicas and starts serving.
+func Open(config Config) (*Store, error) {
+	var witnesses wire.Witnesses
+	if err := witnesses.UnmarshalVT(config.Log.Metadata()); err != nil {
+		return nil, fmt.Errorf("decode the Raft log's metadata: %w", err)
+	}
+	s := &Store{
+		config:        config,
+		boot:          lease.BootID(config.Runtime.Uint64() | 1),
+		startSequence: config.Log.SyncedSequence(),
+		startedAt:     config.Clock.Read().Monotonic,
+		tasks:         task.NewGroup(config.Runtime),
+	}
+	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &witnesses)
+	s.replicaConfig = shard.Config{
+		Node: config.Node, MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
+		Peers: s.peers, Counters: &s.counters.Counters, Logger: config.Logger,
+	}
+	s.getPool = task.NewPool(s.tasks, 8*config.WorkerCount)
+	s.scanPool = task.NewPool(s.tasks, config.WorkerCount)
+	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
+	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
+	s.safePoint.Store(&safePoint{})
+	for range config.WorkerCount {
+		s.workers = append(s.workers, newWorker(s))
+	}
+	if err := s.loadReplicas(); err != nil {
+		return nil, err
+	}
+	// Peers tell this run from the previous one by a sequence number that has risen.
+	s.saveWitnesses()
+	if _, err := config.Log.Sync(); err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.runPeriodically(tickInterval, s.tickWorkers)
+	s.runPeriodically(lease.HeartbeatInterval, s.sendHeartbeats)
+	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
+	s.runPeriodically(maintenanceInterval, s.maintainLog)
+	s.runPeriodically(reclaimInterval, s.reclaimSpace)
+	return s, nil
+}
+
+func (s *Store) runPeriodically(interval time.Duration, function func()) {
+	s.tasks.Go(func() {
+		for s.ctx.Err() == nil {
+			function()
+			_ = s.config.Runtime.Sleep(s.ctx, interval) // The loop condition sees the cancellation.
+		}
+	})
+}
+
+// Close answers all requests and waits for the store's tasks. The caller then closes the engine and the log.
+func (s *Store) Close() {
+	s.stop()
+	s.tasks.Wait()
+	s.receiver.abortAll()
+}
+
+func (s *Store) stop() {
+	s.cancel()
+	for _, w := range s.workers {
+		w.trigger.Fire()
+	}
+}
+
+// fail stops the store for good (S6).
+func (s *Store) fail(err error) {
+	if s.isFailed.CompareAndSwap(false, true) {
+		s.stop()
+		s.config.OnFatal(err)
+	}
+}
+
+// check fails the store if err is not nil, and reports whether it was nil.
+func (s *Store) check(err error) bool {
+	if err != nil {
+		s.fail(err)
+	}
+	return err == nil
+}
+
+func (s *Store) findWorker(id keyspace.ShardID) *worker {
+	return s.workers[uint64(id)%uint64(len(s.workers))]
+}
+
+// ClockStatus returns the local clock's offset from the median of the peers, and whether most of them accept it.
+func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
+	now := s.config.Clock.Read()
+	return s.peers.EstimateClockOffset(now), s.peers.IsClockHealthy(now)
+}

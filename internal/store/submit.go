@@ -1,0 +1,136 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxAdmittedBytes bounds the requests that a node holds; each counts requestOverheadBytes besides its payload.
+	maxAdmittedBytes     = 256 << 20
+	requestOverheadBytes = 4 << 10
+	maxTransactionBytes  = 6 << 20
+	defaultTimeout       = 5 * time.Second
+)
+
+// admission counts the bytes of the requests that are not answered yet.
+type admission struct{ byteCount atomic.Int64 }
+
+func measureRequest(request *wire.Request) int64 {
+	return int64(requestOverheadBytes + len(request.Key) + len(request.Value))
+}
+
+// Submit starts shard operations. It never blocks. It calls respond once for
+// each request, on any task, and respond must not block either.
+func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
+	s.counters.requests.Add(uint64(len(requests)))
+	now := s.config.Clock.Read().Monotonic
+	finish := func(call *shard.Call, response *wire.Response) {
+		s.admission.byteCount.Add(-measureRequest(call.Request))
+		respond(response)
+	}
+	calls := make([]shard.Call, len(requests))
+	callsByWorker := make([][]*shard.Call, len(s.workers))
+	for index, request := range requests {
+		timeout := time.Duration(request.TimeoutMs) * time.Millisecond
+		if timeout == 0 {
+			timeout = defaultTimeout
+		}
+		call := &calls[index]
+		*call = shard.Call{Request: request, Deadline: now + timeout, Respond: finish}
+		// The catalog is exempt, so that tenant deletion and cleanup continue under overload.
+		isOverloaded := s.admission.byteCount.Add(measureRequest(request)) > maxAdmittedBytes && request.TenantId != uint64(keyspace.CatalogTenant)
+		if err := validateRequest(request); err != nil {
+			call.Finish(wire.ErrorResponse(err))
+		} else if isOverloaded {
+			s.counters.overloadedRequests.Add(1)
+			call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED, "node %d already holds its limit of %d bytes of requests", s.config.Node, maxAdmittedBytes))
+		} else {
+			worker := request.ShardId % uint64(len(s.workers))
+			if callsByWorker[worker] == nil {
+				callsByWorker[worker] = make([]*shard.Call, 0, len(requests)-index)
+			}
+			callsByWorker[worker] = append(callsByWorker[worker], call)
+		}
+	}
+	for index, workerCalls := range callsByWorker {
+		if len(workerCalls) > 0 && !s.workers[index].post(input{calls: workerCalls}) {
+			refuseCalls(workerCalls)
+		}
+	}
+}
+
+func refuseCalls(calls []*shard.Call) {
+	for _, call := range calls {
+		call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node is stopping"))
+	}
+}
+
+func refuseArgument(format string, arguments ...any) error {
+	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+func validateRequest(request *wire.Request) error {
+	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
+	switch request.Operation {
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
+		if len(request.RequestId) != len(keyspace.RequestID{}) {
+			return refuseArgument("request_id has %d bytes, expected %d", len(request.RequestId), len(keyspace.RequestID{}))
+		}
+		if request.At != 0 {
+			return refuseArgument("a write cannot set at")
+		}
+		return validateWrite(request.Key, request.Value, request.Condition)
+	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_HISTORY:
+		return wire.ValidateKeyValue(request.Key, nil)
+	case wire.Operation_OPERATION_TRANSACTION:
+		if !isCatalog {
+			return refuseArgument("only the catalog takes transactions")
+		}
+		return validateTransaction(request)
+	case wire.Operation_OPERATION_FENCE:
+		if isCatalog {
+			return refuseArgument("the catalog cannot be fenced")
+		}
+	case wire.Operation_OPERATION_CHECKSUM:
+		if request.At == 0 {
+			return refuseArgument("a checksum needs at")
+		}
+	case wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_READ_TIMESTAMP,
+		wire.Operation_OPERATION_CHANGE_REPLICAS, wire.Operation_OPERATION_TRANSFER_LEADER:
+	default:
+		return refuseArgument("operation %s is not a shard operation", request.Operation)
+	}
+	return nil
+}
+
+func validateWrite(key, value []byte, condition wire.Condition) error {
+	if condition < wire.Condition_CONDITION_NONE || condition > wire.Condition_CONDITION_MATCH {
+		return refuseArgument("condition %d is unknown", condition)
+	}
+	return wire.ValidateKeyValue(key, value)
+}
+
+func validateTransaction(request *wire.Request) error {
+	if size := request.SizeVT(); size > maxTransactionBytes {
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the transaction has %d bytes, and the limit is %d", size, maxTransactionBytes)
+	}
+	keys := make(map[string]bool, len(request.Steps))
+	for _, step := range request.Steps {
+		if step.Operation < wire.Operation_OPERATION_PUT || step.Operation > wire.Operation_OPERATION_GET {
+			return refuseArgument("operation %s is not a transaction step", step.Operation)
+		}
+		if keys[string(step.Key)] {
+			return refuseArgument("key %.64q is in two steps of one transaction", step.Key)
+		}
+		keys[string(step.Key)] = true
+		if err := validateWrite(step.Key, step.Value, step.Condition); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/shard"
+)
+
+const reclaimInterval = 3 * time.Second
+
+// Hold keeps one tenant's shards, and the catalog, readable at Timestamp.
+type Hold struct {
+	Tenant    keyspace.TenantID
+	Timestamp hlc.Timestamp
+}
+
+// safePoint is immutable. An outdated one is safe: a hold is never created below the safe point of its time (G1).
+type safePoint struct {
+	timestamp hlc.Timestamp
+	holds     []Hold
+}
+
+// SetSafePoint takes one consistent pair from the catalog. Leaders raise their watermarks toward it.
+func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold) {
+	s.safePoint.Store(&safePoint{timestamp: timestamp, holds: holds})
+}
+
+func (p *safePoint) getLimit(span keyspace.Span) hlc.Timestamp {
+	limit := p.timestamp
+	isCatalog := span.Contains(keyspace.CatalogTenant, nil)
+	for _, hold := range p.holds {
+		if hold.Timestamp < limit && (isCatalog || span.Overlaps(keyspace.TenantSpan(hold.Tenant))) {
+			limit = hold.Timestamp
+		}
+	}
+	return limit
+}
+
+// sweepReplicas sweeps each replica up to the watermark that it has applied (G3).
+// Replicas take turns, one bounded batch each, on a single task (G6).
+func (s *Store) sweepReplicas() {
+	swept := map[*shard.View]hlc.Timestamp{}
+	defer func() { s.sweptWatermarks = swept }()
+	var pending []*shard.Status
+	for _, replica := range s.registry.list() {
+		status := replica.Status()
+		swept[status.View] = status.Watermark
+		if status.Watermark > s.sweptWatermarks[status.View] {
+			pending = append(pending, status)
+		}
+	}
+	for len(pending) > 0 && s.ctx.Err() == nil {
+		status := pending[0]
+		pending = pending[1:]
+		if s.sweepBatch(status) {
+			pending = append(pending, status)
+		}
+	}
+}
+
+// sweepBatch reports whether the replica may have more garbage.
+func (s *Store) sweepBatch(status *shard.Status) bool {
+	view := status.View
+	sweep, err := s.config.Engine.PlanSweep(view.Shard, view.Span, status.Watermark)
+	if !s.check(err) || sweep == nil {
+		return false
+	}
+	isCommitted := view.RunIfValid(func() {
+		removedCount, err := sweep.Commit()
+		s.check(err)
+		s.counters.versionsRemoved.Add(uint64(removedCount))
+	})
+	if !isCommitted {
+		sweep.Discard()
+	}
+	return isCommitted
+}
+
+func (s *Store) reclaimSpace() {
+	if err := s.config.Engine.ReclaimSpace(s.ctx); s.ctx.Err() == nil {
+		s.check(err)
+	}
+}

@@ -1,0 +1,215 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// tickInterval is the resolution of deadlines and election timers.
+const tickInterval = 20 * time.Millisecond
+
+// input is one item of a worker's inbox. Exactly one field is set.
+type input struct {
+	calls     []*shard.Call
+	envelopes []envelope
+	// action runs in the worker's cycle, or not at all once the store has stopped.
+	action func()
+}
+
+// worker runs the replicas whose shard ID is congruent to its index. One cycle
+// takes everything that has arrived, so the batch size follows the load and nothing waits for a timer.
+type worker struct {
+	store   *Store
+	trigger *task.Trigger
+
+	mutex     sync.Mutex
+	inbox     []input
+	isStopped bool
+
+	isTickDue atomic.Bool
+	// awaitsSync asks the syncer for a cycle after its next pass.
+	awaitsSync atomic.Bool
+
+	// The remaining fields belong to the cycle.
+	slots map[keyspace.ShardID]*slot
+	// ordered holds the same slots, in order of creation.
+	ordered []*slot
+	// active slots have input for this cycle. waiting slots have messages that wait for a sync.
+	active, waiting []*slot
+	spareInbox      []input
+	conditions      shard.Conditions
+	batch           *mvcc.Batch
+	reader          *mvcc.Reader
+	outbox          outbox
+	gets            []shard.Read
+	// afterCommit runs once this cycle's batch is in the engine.
+	afterCommit []func()
+}
+
+func newWorker(store *Store) *worker {
+	w := &worker{store: store, slots: map[keyspace.ShardID]*slot{}}
+	w.trigger = task.NewTrigger(store.tasks, w.runCycle)
+	return w
+}
+
+// post reports false if the worker has stopped.
+func (w *worker) post(item input) bool {
+	w.mutex.Lock()
+	isStopped := w.isStopped
+	if !isStopped {
+		w.inbox = append(w.inbox, item)
+	}
+	w.mutex.Unlock()
+	w.trigger.Fire()
+	return !isStopped
+}
+
+// postForReplica runs action if the shard has an open replica by then.
+func (w *worker) postForReplica(id keyspace.ShardID, action func(*shard.Replica)) {
+	w.post(input{action: func() {
+		if slot := w.slots[id]; slot != nil && slot.replica != nil {
+			action(slot.replica)
+			w.activate(slot)
+		}
+	}})
+}
+
+func (s *Store) tickWorkers() {
+	for _, w := range s.workers {
+		w.isTickDue.Store(true)
+		w.trigger.Fire()
+	}
+}
+
+func (w *worker) activate(slot *slot) {
+	if !slot.isActive {
+		slot.isActive = true
+		w.active = append(w.active, slot)
+	}
+}
+
+func (w *worker) runCycle() {
+	isStopping := w.store.ctx.Err() != nil
+	w.mutex.Lock()
+	inbox := w.inbox
+	w.inbox, w.isStopped = w.spareInbox, isStopping
+	w.mutex.Unlock()
+	w.conditions = w.store.readConditions()
+	if isStopping {
+		w.closeReplicas(inbox)
+		return
+	}
+	for _, item := range inbox {
+		w.dispatch(item)
+	}
+	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
+	if w.isTickDue.Swap(false) {
+		for _, slot := range w.ordered {
+			if slot.replica != nil && slot.replica.Tick() {
+				w.activate(slot)
+			}
+		}
+	}
+	w.activateSynced()
+	w.advanceReplicas()
+	// Peers and the disk start their work before this node applies.
+	w.outbox.flush(w.store)
+	if w.commitBatch() {
+		w.finishReplicas()
+	}
+	w.startGets()
+}
+
+func (w *worker) dispatch(item input) {
+	if item.action != nil {
+		item.action()
+	}
+	for _, envelope := range item.envelopes {
+		w.deliver(envelope)
+	}
+	for _, call := range item.calls {
+		if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
+			slot.replica.Submit(call)
+			w.activate(slot)
+		} else {
+			call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT})
+		}
+	}
+}
+
+func (w *worker) activateSynced() {
+	w.waiting = slices.DeleteFunc(w.waiting, func(slot *slot) bool {
+		if slot.replica != nil {
+			if sequence, isWaiting := slot.replica.AwaitedSequence(); isWaiting && sequence > w.conditions.SyncedSequence {
+				return false
+			}
+			w.activate(slot)
+		}
+		slot.isWaiting = false
+		return true
+	})
+}
+
+func (w *worker) advanceReplicas() {
+	for _, slot := range w.active {
+		if slot.replica == nil || slot.replica.IsRemoved() {
+			continue
+		}
+		slot.replica.Advance()
+		if _, isWaiting := slot.replica.AwaitedSequence(); isWaiting && !slot.isWaiting {
+			slot.isWaiting = true
+			w.waiting = append(w.waiting, slot)
+		}
+	}
+	if len(w.waiting) > 0 && !w.awaitsSync.Swap(true) {
+		w.store.syncer.trigger.Fire()
+	}
+}
+
+func (w *worker) commitBatch() bool {
+	reader, batch := w.reader, w.batch
+	w.reader, w.batch = nil, nil
+	if reader != nil {
+		w.store.check(reader.Close())
+	}
+	// A failure during Advance may have left the batch incomplete.
+	return !w.store.isFailed.Load() && (batch == nil || w.store.check(batch.Commit()))
+}
+
+func (w *worker) finishReplicas() {
+	w.active = slices.DeleteFunc(w.active, func(slot *slot) bool {
+		if slot.replica != nil {
+			slot.replica.Finish()
+			if slot.replica.IsRemoved() {
+				w.destroyReplica(slot)
+			}
+		}
+		slot.isActive = slot.replica != nil && slot.replica.HasWork()
+		return !slot.isActive
+	})
+	for _, function := range w.afterCommit {
+		function()
+	}
+	w.afterCommit = nil
+	if len(w.active) > 0 {
+		w.trigger.Fire()
+	}
+}
+
+func (w *worker) closeReplicas(inbox []input) {
+	w.spareInbox = nil
+	for _, item := range inbox {
+		refuseCalls(item.calls)
+	}
+	for _, slot := range w.ordered {
+		w.closeReplica(slot)
+	}
+}
