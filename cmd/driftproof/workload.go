@@ -41,7 +41,7 @@ func newParcelCommand() *cobra.Command {
 	flags.IntVar(&c.BillingConcurrency, "billing-concurrency", c.BillingConcurrency, "billing scans in flight")
 	flags.IntVar(&c.BillingPageItems, "billing-page-items", c.BillingPageItems, "items in a billing page")
 	flags.DurationVar(&c.BillingInterval, "billing-interval", c.BillingInterval, "how long a billing snapshot takes new scans")
-	flags.DurationVar(&c.ChurnInterval, "churn-interval", c.ChurnInterval, "time between this process's tenant re-creations; 0 turns churn off")
+	flags.DurationVar(&c.ChurnInterval, "churn-interval", c.ChurnInterval, "time between tenant re-creations; 0 turns churn off")
 	flags.IntVar(&c.ChurnTenantCount, "churn-tenants", c.ChurnTenantCount, "extra tenants that are re-created in turn")
 	flags.Float64Var(&c.ChurnFraction, "churn-fraction", c.ChurnFraction, "fraction of operations on those tenants")
 	flags.DurationVar(&c.ChurnOverlap, "churn-overlap", c.ChurnOverlap, "how long the old handle stays in use after a re-creation")

@@ -38,13 +38,14 @@ func (p *parcelWorkload) createChurnedTenant(ctx context.Context, slot int) (*sh
 	})
 }
 
-// runChurn re-creates one tenant each interval until running ends.
+// runChurn re-creates one tenant each interval until running ends. The processes take turns.
 func (p *parcelWorkload) runChurn(ctx, running context.Context) error {
-	next := time.Now()
+	next := time.Now().Add(time.Duration(p.ProcessIndex+1) * p.config.ChurnInterval)
 	for slot := 0; len(p.churned) > 0; slot = (slot + 1) % len(p.churned) {
-		if next = next.Add(p.config.ChurnInterval); !sleep(running, time.Until(next)) {
+		if !sleep(running, time.Until(next)) {
 			return nil
 		}
+		next = next.Add(time.Duration(p.ProcessCount) * p.config.ChurnInterval)
 		if err := p.recreateTenant(ctx, running, slot); err != nil {
 			return fmt.Errorf("re-create a tenant: %w", err)
 		}

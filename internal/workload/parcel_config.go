@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// ParcelConfig describes the parcel workload. Billing, churn and audits apply to each process.
+// ParcelConfig describes the parcel workload. Billing and audits apply to each process.
 type ParcelConfig struct {
 	Config
 	TenantCount    int
@@ -93,7 +93,7 @@ func (c *ParcelConfig) validate() error {
 		checkRange("billing-concurrency", c.BillingConcurrency, 1, maxConcurrency),
 		checkRange("billing-page-items", c.BillingPageItems, 1, 1<<20),
 		checkRange("billing-interval", c.BillingInterval, time.Millisecond, time.Hour),
-		checkRange("churn-interval", c.ChurnInterval, 0, maxDuration),
+		checkRange("churn-interval", c.ChurnInterval, 0, 24*time.Hour),
 		checkRange("churn-tenants", c.ChurnTenantCount, 1, maxTenantCount),
 		checkFraction("churn-fraction", c.ChurnFraction),
 		checkRange("churn-overlap", c.ChurnOverlap, 0, time.Minute),
