@@ -115,3 +115,32 @@ func measureSyncs(b *testing.B, log benchmarkedLog, groupCount, entryCount int) 
 	b.ReportMetric(float64(endCPU-startCPU)/totalEntries, "cpu-ns/entry")
 	b.ReportMetric(float64(endBytes-startBytes)/totalEntries, "written-B/entry")
 }
+
+func BenchmarkOpenEmpty(b *testing.B) {
+	for b.Loop() {
+		log, err := Open(b.TempDir(), Options{})
+		require.NoError(b, err)
+		require.NoError(b, log.Close())
+	}
+}
+
+// BenchmarkRecovery opens a log of 4,000 groups with 64 entries each.
+func BenchmarkRecovery(b *testing.B) {
+	directory := b.TempDir()
+	log, err := Open(directory, Options{})
+	require.NoError(b, err)
+	for index := range uint64(64) {
+		entries := []*raftpb.Entry{makeEntry(index+1, 1, benchmarkEntryBytes)}
+		for shard := range keyspace.ShardID(4000) {
+			log.OpenGroup(GroupID{shard, 1}).Append(nil, entries)
+		}
+		syncLog(b, log)
+	}
+	b.SetBytes(64 * 4000 * benchmarkEntryBytes)
+	require.NoError(b, log.Close())
+	for b.Loop() {
+		log, err := Open(directory, Options{})
+		require.NoError(b, err)
+		require.NoError(b, log.Close())
+	}
+}

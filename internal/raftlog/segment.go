@@ -17,6 +17,9 @@ const (
 	// prewriteBytes is how many zeros follow a frame that reaches unallocated
 	// blocks. The syncs that then overwrite them change no file metadata.
 	prewriteBytes = 256 << 10
+	// maxPrewritingFrameBytes is the largest frame that zeros follow. After a larger
+	// one they would serve too few syncs to repay writing the blocks twice.
+	maxPrewritingFrameBytes = prewriteBytes / 4
 	// maxSpareCount bounds the files that wait to be recycled.
 	maxSpareCount = 8
 	// idleTruncateCount calls of Truncate with no segment switch reduce the spares to one.
@@ -63,14 +66,14 @@ func (s *segment) releaseReference() error {
 func (s *segment) writeFrame(padded *frame) error {
 	padded.seal(s.usedBytes)
 	frameEnd := s.usedBytes + int64(len(padded.data))
-	if frameEnd > s.allocatedBytes {
+	if frameEnd > s.allocatedBytes && len(padded.data) <= maxPrewritingFrameBytes {
 		s.allocatedBytes = min(frameEnd+prewriteBytes, s.fileBytes)
 		padded.data = append(padded.data, make([]byte, s.allocatedBytes-frameEnd)...)
 	}
 	if err := writeDurably(s.file, padded.data, s.usedBytes); err != nil {
 		return err
 	}
-	s.usedBytes = frameEnd
+	s.usedBytes, s.allocatedBytes = frameEnd, max(s.allocatedBytes, frameEnd)
 	return nil
 }
 
