@@ -50,8 +50,8 @@ type Catalog struct {
 	clusterID string
 	epoch     uint64
 	queue     updateQueue
-	// newestCommit is the timestamp of a committed transaction. Later ones read and commit above it.
-	newestCommit atomic.Uint64
+	// highWater is a timestamp that the catalog's shard has reached. Later transactions read and commit above it.
+	highWater atomic.Uint64
 }
 
 // Acquire takes over the catalog for the leader of term: once it returns, no earlier controller

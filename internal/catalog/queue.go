@@ -113,11 +113,18 @@ func (c *Catalog) submit(ctx context.Context, after hlc.Timestamp, apply func(*t
 // raiseHighWater makes all later timestamps of the catalog's shard higher than after. It runs
 // outside the batch, so that a timestamp in the future delays or fails only its own request (T7).
 func (c *Catalog) raiseHighWater(ctx context.Context, after hlc.Timestamp) error {
-	if uint64(after) <= c.newestCommit.Load() {
+	if uint64(after) <= c.highWater.Load() {
 		return nil
 	}
-	_, err := c.config.Router.ReadFreshTimestamp(ctx, keyspace.TenantSpan(keyspace.CatalogTenant), after)
+	reached, err := c.config.Router.ReadFreshTimestamp(ctx, keyspace.TenantSpan(keyspace.CatalogTenant), after)
+	c.observeTimestamp(reached)
 	return err
+}
+
+func (c *Catalog) observeTimestamp(reached hlc.Timestamp) {
+	for known := c.highWater.Load(); known < uint64(reached); known = c.highWater.Load() {
+		c.highWater.CompareAndSwap(known, uint64(reached))
+	}
 }
 
 func describeUnknownOutcome(cause error) error {

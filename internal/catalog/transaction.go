@@ -50,7 +50,7 @@ type transaction struct {
 }
 
 func (c *Catalog) beginTransaction(ctx context.Context) (*transaction, error) {
-	item, readAt, err := c.readItem(ctx, rootKey, 0, 0)
+	item, readAt, err := c.readItem(ctx, rootKey, 0, hlc.Timestamp(c.highWater.Load()))
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +174,6 @@ func (t *transaction) commit() (hlc.Timestamp, error) {
 	if err := response.Err(); err != nil {
 		return 0, err
 	}
-	t.catalog.newestCommit.Store(response.Timestamp)
+	t.catalog.observeTimestamp(hlc.Timestamp(response.Timestamp))
 	return hlc.Timestamp(response.Timestamp), nil
 }

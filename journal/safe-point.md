@@ -1,0 +1,46 @@
+# Advancing the safe point
+
+## Problem
+
+A version must stay readable for the retention, and a snapshot for its TTL, although clocks step, shards' clocks differ by up to
+`max_clock_skew`, and the catalog's leader may change every few seconds. Cleanup must still make progress.
+
+## Which timestamp
+
+The first four rows were tried by changing the finished code, and the named tests failed.
+
+| Option | Failure |
+| --- | --- |
+| Clock less retention | A step of one hour sweeps an hour of history (`TestForwardClockStepSweepsNothingEarly`) |
+| Samples of the catalog's timestamps | After a failover these are ahead of every clock, which shortens the retention by as much (`TestSafePointKeepsRetentionOnTheSlowestShard`) |
+| Samples of the controller's clock | A shard with a slower clock loses the difference (the same test) |
+| Samples of the clock less the skew bound | While clocks are stepped back, shards can issue timestamps below earlier samples (`TestWritesDuringABackwardClockStepKeepRetention`) |
+| Samples in memory only (not built) | The safe point never moves if leaders change more often than the retention |
+| Stored samples of the clock less the skew bound, lowered to every later sample (chosen) | |
+
+The safe point is the newest sample that is older than the retention in running time, and at most the clock less retention and
+skew. It trails the clock by the retention, plus the skew bound, plus up to two GC intervals.
+
+The retention counts from a write's timestamp, not from its acknowledgement. The two differ by the write's latency.
+
+## Running time
+
+Each transaction adds the monotonic time since the previous commit of the same epoch, and the controller commits at least once a
+second. The clock is read after the root and before the commit, so the intervals of two controllers cannot overlap. The time
+between controllers is not counted. One step adds at most 2 s: without that limit, a paused cluster would sweep its history on
+resuming (`TestDowntimeIsNotRunningTime`). The cost is one catalog entry a second in an idle cluster.
+
+A snapshot expires when its TTL has passed both in running time and on the clock less the skew bound.
+
+## Holds
+
+The obvious design sends every tenant snapshot to every node as a hold. With a snapshot for each of 9,000 tenants, every create would
+send that list to all nodes. A hold above the safe point has no effect, though, and a new snapshot is accepted only at or
+above what its tenant is already permitted. So the stored record has just the holds below the safe point, changes at most once
+a GC interval, and is not written by a create. A node can apply any committed version of it, however late.
+
+A snapshot at an explicit timestamp holds the tenant that had the name at that timestamp, because reads by name see that one
+(N3). Holding the current ID would let its predecessor be purged (`TestSnapshotBeforeRecreationHoldsThePredecessor`).
+
+A snapshot without a timestamp takes its transaction's read timestamp, which is above the fresh timestamp of its span (T9).
+Taking the fresh timestamp itself could fail forever where asking 4,000 shards takes longer than a short retention.
