@@ -1,0 +1,153 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The defaults of Config.
+const (
+	DefaultRetention    = 15 * time.Minute
+	DefaultGCInterval   = time.Minute
+	DefaultMaxClockSkew = 750 * time.Millisecond
+	DefaultRepairDelay  = time.Minute
+)
+
+const (
+	// leadershipPollInterval separates the checks of a local replica of the catalog.
+	leadershipPollInterval = 50 * time.Millisecond
+	// idlePollInterval replaces it on a node without such a replica, and after a failed start.
+	idlePollInterval = 500 * time.Millisecond
+)
+
+// Store is the part of store.Store that a Controller and an Agent use.
+type Store interface {
+	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
+	ListReplicas() []store.ReplicaStatus
+	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
+	ObserveDescriptor(*wire.Descriptor)
+	ClockStatus() (offset time.Duration, healthy bool)
+}
+
+// Config holds a Controller's dependencies and settings. A zero duration selects the default.
+type Config struct {
+	Node    keyspace.NodeID
+	Router  *router.Router
+	Store   Store
+	Runtime task.Runtime
+	Clock   hlc.Clock
+	// Retention is how long an overwritten version stays readable.
+	Retention time.Duration
+	// GCInterval is the time between advances of the safe point.
+	GCInterval time.Duration
+	// MaxClockSkew is the store's bound. The safe point stays that much further behind.
+	MaxClockSkew time.Duration
+	// RepairDelay is how long a node is not live before its replicas are rebuilt elsewhere.
+	RepairDelay time.Duration
+	// Plan is nil on a node that joined after the cluster was initialized.
+	Plan   *wire.BootstrapPlan
+	Logger *slog.Logger
+}
+
+// Controller runs on every node, and acts only while the local replica of the catalog leads.
+type Controller struct {
+	config Config
+	// session is nil unless this controller has taken over the catalog.
+	session atomic.Pointer[session]
+	// startError is set while the last attempt to take over has failed.
+	startError atomic.Pointer[error]
+}
+
+// New returns a controller that does nothing until Run is called.
+func New(config Config) *Controller {
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	config.GCInterval = cmp.Or(config.GCInterval, DefaultGCInterval)
+	config.MaxClockSkew = cmp.Or(config.MaxClockSkew, DefaultMaxClockSkew)
+	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return &Controller{config: config}
+}
+
+// Run returns when ctx is done and all of the controller's tasks have ended.
+func (c *Controller) Run(ctx context.Context) {
+	for {
+		replica, hasReplica := c.config.Store.GetReplica(keyspace.CatalogShard)
+		if replica.IsLeader {
+			c.runTerm(ctx, replica.Route.Term)
+		} else {
+			c.startError.Store(nil)
+		}
+		interval := leadershipPollInterval
+		if !hasReplica || c.startError.Load() != nil {
+			interval = idlePollInterval
+		}
+		if c.config.Runtime.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// runTerm runs one session, at most until the local replica ceases to lead in term.
+func (c *Controller) runTerm(ctx context.Context, term uint64) {
+	ctx, cancel := context.WithCancel(ctx)
+	group := task.NewGroup(c.config.Runtime)
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() {
+		defer cancel()
+		for c.config.Runtime.Sleep(ctx, leadershipPollInterval) == nil {
+			if replica, _ := c.config.Store.GetReplica(keyspace.CatalogShard); !replica.IsLeader || replica.Route.Term != term {
+				return
+			}
+		}
+	})
+
+	started, err := startSession(ctx, c.config, term)
+	if err != nil {
+		if ctx.Err() == nil && c.startError.Swap(&err) == nil {
+			c.config.Logger.Warn("the controller cannot start yet", "term", term, "error", err)
+		}
+		return
+	}
+	c.startError.Store(nil)
+	c.session.Store(started)
+	defer c.session.Store(nil)
+	c.config.Logger.Info("the controller started", "term", term, "epoch", started.catalog.Epoch())
+	c.config.Logger.Info("the controller stopped", "term", term, "cause", started.run(ctx))
+}
+
+// Handle executes an OPERATION_CONTROL request. It may block until ctx is done.
+func (c *Controller) Handle(ctx context.Context, request *wire.Request) *wire.Response {
+	current := c.session.Load()
+	if replica, _ := c.config.Store.GetReplica(keyspace.CatalogShard); current == nil || !replica.IsLeader {
+		response := wire.Refusef(wire.Code_CODE_REDIRECT, "node %d does not run the controller", c.config.Node)
+		if err := c.startError.Load(); err != nil && replica.IsLeader {
+			response = wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the controller on node %d cannot start: %v", c.config.Node, *err)
+		}
+		response.Route = replica.Route
+		return response
+	}
+	control := &wire.ControlRequest{}
+	if err := control.UnmarshalVT(request.Value); err != nil {
+		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decoding the control request: %v", err)
+	}
+	result, err := current.handleRequest(ctx, control)
+	if err != nil {
+		return wire.ErrorResponse(err)
+	}
+	value, err := result.MarshalVT()
+	if err != nil {
+		return wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN, "encoding the control response: %v", err)
+	}
+	return &wire.Response{Value: value}
+}

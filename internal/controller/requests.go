@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/catalog"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// statusPollInterval separates the checks for first reports while a status request waits.
+const statusPollInterval = 20 * time.Millisecond
+
+// handleRequest executes request. The response is meaningless if there is an error.
+func (s *session) handleRequest(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+	after := hlc.Timestamp(request.After)
+	switch operation := request.Operation.(type) {
+	case *wire.ControlRequest_ResolveTenant:
+		tenant, readAt, err := s.catalog.ResolveTenant(ctx, operation.ResolveTenant.Name, hlc.Timestamp(operation.ResolveTenant.At), after)
+		return &wire.ControlResponse{Tenant: tenant, Timestamp: uint64(readAt)}, err
+	case *wire.ControlRequest_ListTenants:
+		page, err := s.catalog.ListTenants(ctx, operation.ListTenants.StartName, hlc.Timestamp(operation.ListTenants.At), after)
+		return &wire.ControlResponse{Tenants: page.Tenants, ResumeName: page.ResumeName, Timestamp: uint64(page.Timestamp)}, err
+	case *wire.ControlRequest_ListSnapshots:
+		snapshots, readAt, err := s.catalog.ListSnapshots(ctx, keyspace.TenantID(operation.ListSnapshots.TenantId), after)
+		return &wire.ControlResponse{Snapshots: snapshots, Timestamp: uint64(readAt)}, err
+	case *wire.ControlRequest_GetSafePoint:
+		return s.getSafePoint(ctx, keyspace.TenantID(operation.GetSafePoint.TenantId), after)
+	case *wire.ControlRequest_GetStatus:
+		return &wire.ControlResponse{Status: s.getStatus(ctx)}, nil
+	case *wire.ControlRequest_ListShards:
+		return &wire.ControlResponse{Directory: s.cluster.getDirectory(true)}, nil
+	case *wire.ControlRequest_Join:
+		return s.joinNode(ctx, operation.Join.Node)
+	case *wire.ControlRequest_Report:
+		report, err := s.applyReport(ctx, operation.Report)
+		return &wire.ControlResponse{Report: report}, err
+	case nil:
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the control request has no operation that this node knows")
+	default:
+		return s.handleChange(ctx, request)
+	}
+}
+
+// handleChange executes the operations that are deduplicated by request ID.
+func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+	origin := catalog.Origin{After: hlc.Timestamp(request.After)}
+	if len(request.RequestId) != len(origin.Request) {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes; it must have %d", len(request.RequestId), len(origin.Request))
+	}
+	origin.Request = keyspace.RequestID(request.RequestId)
+	switch operation := request.Operation.(type) {
+	case *wire.ControlRequest_CreateTenant:
+		tenant, err := s.catalog.CreateTenant(ctx, origin, operation.CreateTenant.Name)
+		return &wire.ControlResponse{Tenant: tenant, Timestamp: tenant.GetCreatedAt()}, err
+	case *wire.ControlRequest_DeleteTenant:
+		deletedAt, err := s.catalog.DeleteTenant(ctx, origin, keyspace.TenantID(operation.DeleteTenant.Id), operation.DeleteTenant.Name)
+		return &wire.ControlResponse{Timestamp: uint64(deletedAt)}, err
+	case *wire.ControlRequest_CreateSnapshot:
+		snapshot, err := s.catalog.CreateSnapshot(ctx, origin, operation.CreateSnapshot)
+		return &wire.ControlResponse{Snapshot: snapshot, Timestamp: snapshot.GetTimestamp()}, err
+	case *wire.ControlRequest_DeleteSnapshot:
+		deletedAt, err := s.catalog.DeleteSnapshot(ctx, origin, operation.DeleteSnapshot)
+		return &wire.ControlResponse{Timestamp: uint64(deletedAt)}, err
+	default:
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the control operation %T is not supported", operation)
+	}
+}
+
+func (s *session) getSafePoint(ctx context.Context, tenant keyspace.TenantID, after hlc.Timestamp) (*wire.ControlResponse, error) {
+	safePoint, readAt, err := s.catalog.ReadSafePoint(ctx, after)
+	response := &wire.ControlResponse{SafePoint: safePoint.GetTimestamp(), Timestamp: uint64(readAt)}
+	if tenant != 0 {
+		response.SafePoint = uint64(catalog.GetTenantSafePoint(safePoint, tenant))
+	}
+	return response, err
+}
+
+// getStatus first gives the nodes time to find a new controller.
+func (s *session) getStatus(ctx context.Context) *wire.ClusterStatus {
+	runtime := s.config.Runtime
+	for s.cluster.isAwaitingReports(runtime.Now()) {
+		if runtime.Sleep(ctx, statusPollInterval) != nil {
+			break
+		}
+	}
+	return s.cluster.getStatus(runtime.Now())
+}
+
+func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlResponse, error) {
+	if err := catalog.ValidateNode(node); err != nil {
+		return nil, err
+	}
+	if err := s.cluster.admitJoin(node, s.config.Runtime.Now()); err != nil {
+		return nil, err
+	}
+	stored, err := s.registerNode(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	s.config.Logger.Info("a node joined", "node_id", stored.Node.Id, "address", node.Address, "replaced_node_id", stored.ReplacedNodeId)
+	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: s.cluster.getDirectory(false)}, nil
+}
+
+func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
+	stored, err := s.catalog.RegisterNode(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	s.cluster.mergeNode(stored, s.config.Runtime.Now())
+	if stored.Retired {
+		return nil, describeRetiredNode(stored.Node)
+	}
+	return stored, nil
+}
+
+func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wire.ReportResponse, error) {
+	if report.Node.GetId() == 0 {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the report has no node ID")
+	}
+	if !s.cluster.isRegistered(report.Node) {
+		if _, err := s.registerNode(ctx, report.Node); err != nil {
+			return nil, err
+		}
+	}
+	return s.cluster.applyReport(report, s.config.Runtime.Now())
+}
