@@ -3,11 +3,13 @@ package batchconn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -70,7 +72,8 @@ func (s *server) Stream(stream grpc.BidiStreamingServer[wire.RequestBatch, wire.
 		state.sendResponses(ctx, stream)
 	})
 	for state.awaitCapacity(ctx) {
-		batch, err := stream.Recv()
+		batch := &boundedBatch{}
+		err := stream.RecvMsg(batch)
 		if errors.Is(err, io.EOF) {
 			state.closeInput()
 			return nil
@@ -79,9 +82,20 @@ func (s *server) Stream(stream grpc.BidiStreamingServer[wire.RequestBatch, wire.
 			cancel()
 			return err
 		}
-		state.submitBatch(batch, s.submit)
+		state.submitBatch(&batch.RequestBatch, s.submit)
 	}
 	return ctx.Err()
+}
+
+// boundedBatch refuses a large batch of small requests, which would take a hundred times its size to decode.
+type boundedBatch struct{ wire.RequestBatch }
+
+// UnmarshalVTUnsafe is what wire.Codec calls.
+func (b *boundedBatch) UnmarshalVTUnsafe(data []byte) error {
+	if _, _, firstLength := protowire.ConsumeField(data); len(data) > 2*maxBatchBytes && firstLength != len(data) {
+		return fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
+	}
+	return b.RequestBatch.UnmarshalVTUnsafe(data)
 }
 
 // awaitCapacity blocks while the client does not read its responses. It returns false once ctx is done.

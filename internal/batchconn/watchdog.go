@@ -85,7 +85,13 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
 	}
-	return c.failure == nil && len(c.calls) == 0 && silentTicks == 0, nil
+	if isIdle = c.failure == nil && len(c.calls) == 0 && silentTicks == 0; isIdle {
+		select {
+		case <-c.watchdogWake: // Left by a call that has finished.
+		default:
+		}
+	}
+	return isIdle, nil
 }
 
 // findLargestRequest returns the size of the largest outstanding request. It requires c.mutex.
