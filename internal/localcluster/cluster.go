@@ -121,7 +121,8 @@ func startWatched(ctx context.Context, cancel context.CancelCauseFunc, node *Nod
 	return nil
 }
 
-// initialize runs the init command, which changes nothing in an initialized cluster.
+// initialize runs the init command on every start, since an earlier start may have been interrupted
+// before it. A refusal because the cluster exists changes nothing and is a success.
 func (c *Cluster) initialize(ctx context.Context) error {
 	command := exec.CommandContext(ctx, c.config.Binary, "init", "--endpoints", strings.Join(c.Endpoints(), ","),
 		"--shards", strconv.Itoa(c.config.ShardCount), "--nodes", strconv.Itoa(c.config.NodeCount))
@@ -129,7 +130,8 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	command.Stdout, command.Stderr = &output, &output
 	started, err := startProcess(command)
 	if err == nil {
-		if <-started.exited; !command.ProcessState.Success() {
+		<-started.exited
+		if !command.ProcessState.Success() && !strings.Contains(output.String(), "already initialized") {
 			err = fmt.Errorf("%s: %s", command.ProcessState, bytes.TrimSpace(output.Bytes()))
 		}
 	}
