@@ -41,6 +41,8 @@ type Directory struct {
 	lock       io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
+	// isTokenNew is set if this process made the disk token.
+	isTokenNew bool
 }
 
 // Open creates or locks the directory at path, checks that it is complete, and records this start.
@@ -151,6 +153,7 @@ func (d *Directory) update(modify func(*wire.Identity)) error {
 }
 
 func (d *Directory) generateToken() string {
+	d.isTokenNew = true
 	return fmt.Sprintf("%016x%016x", d.runtime.Uint64(), d.runtime.Uint64())
 }
 

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	config := node.Config{Memory: node.DefaultMemory}
+	var logFormat, logLevel string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: "Run one node until SIGINT or SIGTERM. A node with an empty data directory joins the cluster of its\n" +
+			"--join addresses, or waits for 'driftproof init' if they have none yet.",
+		Example: "  driftproof node --data-dir /var/lib/driftproof --zone a --listen 10.0.0.1:7400 --insecure \\\n" +
+			"    --join 10.0.0.1:7400,10.0.1.1:7400,10.0.2.1:7400",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Logger, err = createLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
+				return err
+			}
+			for index, seed := range config.Seeds {
+				config.Seeds[index] = strings.TrimSpace(seed)
+			}
+			return node.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the node's identity and data (required)")
+	flags.StringVar(&config.ListenAddress, "listen", node.DefaultListenAddress, "gRPC address for clients and other nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "gRPC address at which others reach this node (default: --listen)")
+	flags.StringVar(&config.HTTPAddress, "http", "", "HTTP address (default: --listen with the next port)")
+	flags.StringVar(&config.Zone, "zone", node.DefaultZone, "failure domain; a shard's replicas go to different zones")
+	flags.StringSliceVar(&config.Seeds, "join", nil, "comma-separated gRPC addresses of a few nodes, which may include this one")
+	flags.DurationVar(&config.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
+	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
+	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew, "clock difference between nodes above which writes are refused")
+	flags.Var(&config.Memory, "memory", "memory budget, half of it for the storage engine")
+	flags.BoolVar(&config.TrustCopiedData, "trust-copied-data", false,
+		"serve from a copied data directory without waiting for every peer to confirm that it is current")
+	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without encryption or authentication")
+	flags.StringVar(&logFormat, "log-format", "json", "json or text")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	return command
+}
+
+func createLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level %.64q is not debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %.64q is not json or text", format)
+}

@@ -1,0 +1,128 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxFieldBytes bounds each text field of a node's record.
+const maxFieldBytes = 512
+
+// answer is the result of one exchange: a valid announcement, or an error.
+type answer struct {
+	address      string
+	announcement *wire.Announcement
+	err          error
+}
+
+// HandleExchange answers another node's announcement. It does not block.
+func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement, error) {
+	if err := validateAnnouncement(request); err != nil {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	response := m.makeAnnouncement()
+	switch {
+	case response.ClusterId == "":
+		response.Contacts = m.recordCaller(request)
+	case request.ClusterId == "":
+		if plan := m.config.Storage.Identity().Plan; containsToken(plan.GetNodes(), request.Sender.DiskToken) {
+			response.Plan = plan
+		}
+	case !m.mergeAnnouncement(response.ClusterId, request):
+		response.Nodes = nil // The cluster ID alone lets the caller report the mismatch too.
+	}
+	return response, nil
+}
+
+func (m *Member) makeAnnouncement() *wire.Announcement {
+	// The flag is read before the identity and includes a decision that is not durable yet, so an
+	// initializing node never appears idle and uninitialized.
+	m.mutex.Lock()
+	isInitializing := m.isInitializing || m.decision != nil
+	m.mutex.Unlock()
+	identity := m.config.Storage.Identity()
+	announcement := &wire.Announcement{
+		Version:        protocolVersion,
+		Sender:         m.describeIdentity(identity),
+		ClusterId:      identity.ClusterId,
+		IsInitializing: isInitializing && identity.ClusterId == "",
+		IsFounder:      identity.Plan != nil,
+	}
+	if identity.ClusterId != "" {
+		announcement.Nodes = m.config.Router.Directory().Nodes
+	}
+	return announcement
+}
+
+// mergeAnnouncement learns the address book of a node of clusterID. It reports false for another cluster.
+func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announcement) bool {
+	if announcement.ClusterId != clusterID {
+		m.warn("refusing a node of another cluster: check --join, or empty the data directory of the misplaced node",
+			"address", announcement.Sender.Address, "peer_cluster_id", announcement.ClusterId, "cluster_id", clusterID)
+		return false
+	}
+	m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
+	return true
+}
+
+// exchangeWith exchanges with each address in parallel, and returns the answers in the same order.
+func (m *Member) exchangeWith(ctx context.Context, addresses []string) []answer {
+	request := m.makeAnnouncement()
+	answers := make([]answer, len(addresses))
+	task.RunParallel(m.config.Runtime, len(addresses), maxConcurrentExchanges, func(index int) {
+		answers[index] = m.exchangeOnce(ctx, addresses[index], request)
+	})
+	return answers
+}
+
+func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire.Announcement) answer {
+	ctx, cancel := m.config.Runtime.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	response, err := m.config.Exchanger.Exchange(ctx, address, request)
+	if err == nil {
+		err = validateAnnouncement(response)
+	}
+	if err != nil {
+		m.config.Logger.Debug("exchange failed", "address", address, "error", err)
+		return answer{address: address, err: err}
+	}
+	if response.Sender.DiskToken == request.Sender.DiskToken && response.Sender.Address == request.Sender.Address {
+		m.mutex.Lock()
+		m.ownAddresses.add(address)
+		m.mutex.Unlock()
+	}
+	return answer{address: address, announcement: response}
+}
+
+// selectTargets returns the addresses of one round: the seeds, the priority addresses and a sample of known.
+func (m *Member) selectTargets(known addressSet) []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var targets addressSet
+	targets.add(m.config.Seeds...)
+	targets.add(m.priorityAddresses.sample(m.config.Runtime, maxConcurrentExchanges/2)...)
+	targets.add(slices.DeleteFunc(slices.Clone(known), m.ownAddresses.contains).sample(m.config.Runtime, sampleSize)...)
+	m.priorityAddresses = nil
+	return slices.DeleteFunc(targets, m.ownAddresses.contains)
+}
+
+func validateAnnouncement(announcement *wire.Announcement) error {
+	if announcement.GetVersion() != protocolVersion {
+		return fmt.Errorf("membership protocol version is %d, but this binary supports only version %d",
+			announcement.GetVersion(), protocolVersion)
+	}
+	for _, node := range slices.Concat([]*wire.Node{announcement.Sender}, announcement.Nodes) {
+		if node.GetAddress() == "" || node.GetDiskToken() == "" {
+			return errors.New("a node in the announcement has no address or no disk_token")
+		}
+		if length := max(len(node.Address), len(node.HttpAddress), len(node.Zone), len(node.DiskToken)); length > maxFieldBytes {
+			return fmt.Errorf("a node in the announcement has a field of %d bytes, above the limit of %d", length, maxFieldBytes)
+		}
+	}
+	return nil
+}

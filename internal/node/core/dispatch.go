@@ -1,0 +1,112 @@
+package core
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxDirectoryTasks = 1024
+	// maxControlTasks leaves room for a request by every tenant and a report by every node.
+	maxControlTasks = 1 << 16
+)
+
+// taskLimit bounds the concurrent requests of one kind.
+type taskLimit struct {
+	limit int64
+	count atomic.Int64
+}
+
+// Submit executes a batch of requests. It never blocks. respond is called exactly once for each
+// request, on any task, and must not block.
+func (n *Node) Submit(requests []*wire.Request, respond func(*wire.Response)) {
+	current := n.current.Load()
+	if slices.ContainsFunc(requests, isNodeRequest) {
+		shardRequests := make([]*wire.Request, 0, len(requests))
+		for _, request := range requests {
+			if isNodeRequest(request) {
+				n.submitToNode(current, request, respond)
+			} else {
+				shardRequests = append(shardRequests, request)
+			}
+		}
+		requests = shardRequests
+	}
+	if len(requests) == 0 {
+		return
+	}
+	if current != nil {
+		current.store.Submit(requests, respond)
+		return
+	}
+	err := n.describeUnavailable()
+	for _, request := range requests {
+		respond(setRequestID(wire.ErrorResponse(err), request))
+	}
+}
+
+func isNodeRequest(request *wire.Request) bool {
+	switch request.Operation {
+	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_CONTROL:
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond func(*wire.Response)) {
+	switch request.Operation {
+	case wire.Operation_OPERATION_DIRECTORY:
+		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return n.encodeDirectory(current) })
+	case wire.Operation_OPERATION_CONTROL:
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return n.handleControl(current, request) })
+	default:
+		respond(&wire.Response{Id: request.Id})
+	}
+}
+
+// startTask answers request with handle, on a task of its own during which current stays open.
+func (n *Node) startTask(current *incarnation, tasks *taskLimit, request *wire.Request, respond func(*wire.Response), handle func() *wire.Response) {
+	finish := func(response *wire.Response) {
+		tasks.count.Add(-1)
+		respond(setRequestID(response, request))
+	}
+	if tasks.count.Add(1) > tasks.limit {
+		finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
+			"the node at %s is at its limit of %d concurrent %s requests", n.config.Address, tasks.limit, request.Operation))
+	} else if current == nil || !current.tasks.group.Go(func() { finish(handle()) }) {
+		finish(wire.ErrorResponse(n.describeUnavailable()))
+	}
+}
+
+func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
+	local := &wire.Directory{}
+	for _, replica := range current.store.ListReplicas() {
+		local.Routes = append(local.Routes, replica.Route)
+	}
+	n.router.Learn(local)
+	value, err := n.router.Directory().MarshalVT()
+	if err != nil {
+		return wire.ErrorResponse(err)
+	}
+	return &wire.Response{Value: value}
+}
+
+func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.Response {
+	timeout := router.DefaultTimeout
+	if request.TimeoutMs > 0 {
+		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
+	}
+	ctx, cancel := n.config.Runtime.WithTimeout(current.tasks.ctx, timeout)
+	defer cancel()
+	return current.controller.Handle(ctx, request)
+}
+
+func setRequestID(response *wire.Response, request *wire.Request) *wire.Response {
+	response.Id = request.Id
+	return response
+}

@@ -1,0 +1,237 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/controller"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// closeTimeout bounds closing the storage, so that a failed disk cannot keep the process alive.
+	closeTimeout        = 30 * time.Second
+	maintenanceInterval = 100 * time.Millisecond
+)
+
+var errRetired = errors.New("the cluster has retired this node's ID")
+
+// incarnation is everything that lives as long as one node ID does within a process.
+type incarnation struct {
+	node   *Node
+	id     keyspace.NodeID
+	logger *slog.Logger
+	// tasks holds every user of the engine and the log but the store. Its first failure ends the incarnation.
+	tasks *supervisor
+
+	// These are set in this order. After a failed open, the later ones are nil.
+	engine     *mvcc.Engine
+	log        *raftlog.Log
+	network    Network
+	store      *store.Store
+	controller *controller.Controller
+
+	// emptyNodeID is a quarantined ID that holds no replica any more, or 0.
+	emptyNodeID atomic.Uint64
+}
+
+// runIncarnation serves under the identity's node ID, and returns why it stopped: nil after ctx is done.
+// The storage is closed if the result is nil or isIdentityLost.
+func (n *Node) runIncarnation(ctx context.Context) error {
+	id := keyspace.NodeID(n.directory.Identity().NodeId)
+	current := &incarnation{node: n, id: id, logger: n.config.Logger.With("node_id", id), tasks: newSupervisor(ctx, n.config.Runtime)}
+	if err := current.open(); err != nil {
+		current.tasks.fail(err)
+	} else {
+		n.current.Store(current)
+		current.logger.Info("serving", "cluster_id", n.ClusterID(), "replica_count", len(current.store.ListReplicas()))
+		_ = n.config.Runtime.NewSignal().Wait(current.tasks.ctx) // Nothing sets the signal.
+		n.current.Store(nil)
+	}
+
+	var closeErr error
+	closed := n.config.Runtime.NewSignal()
+	n.config.Runtime.Go(func() {
+		closeErr = current.close()
+		closed.Set()
+	})
+	closeContext, cancel := n.config.Runtime.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	err := fmt.Errorf("the storage did not close within %s", closeTimeout)
+	if closed.Wait(closeContext) == nil {
+		err = closeErr
+	}
+	// A disk error is the cause of any error in closing.
+	if cause := current.tasks.getFailure(); err == nil || (cause != nil && !isIdentityLost(cause)) {
+		return cause
+	}
+	return err
+}
+
+func (c *incarnation) open() (err error) {
+	config, directory := &c.node.config, c.node.directory
+	if err := directory.CreateStorage(c.bootstrapEngine); err != nil {
+		return fmt.Errorf("create the storage in %s: %w", config.DataDirectory, err)
+	}
+	fingerprint, mayBeCopy, err := directory.CheckFingerprint(config.FingerprintFile)
+	if err != nil {
+		return err
+	}
+	isCopied := mayBeCopy && !config.TrustCopiedData
+	if isCopied {
+		c.logger.Warn("the data directory may be a copy: each replica waits until all of its peers confirm that it is current; " +
+			"if a peer is lost for good and this is the newest copy, restart with --trust-copied-data")
+	}
+	if c.engine, err = c.openEngine(directory.EnginePath()); err != nil {
+		return err
+	}
+	if c.log, err = raftlog.Open(directory.LogPath(), raftlog.Options{FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger}); err != nil {
+		return err
+	}
+	c.network = config.OpenNetwork(NetworkConfig{
+		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
+	})
+	c.store, err = store.Open(store.Config{
+		Node:         c.id,
+		Engine:       c.engine,
+		Log:          c.log,
+		Clock:        config.Clock,
+		Runtime:      config.Runtime,
+		Network:      c.network,
+		WorkerCount:  config.WorkerCount,
+		MaxClockSkew: config.MaxClockSkew,
+		GCInterval:   config.GCInterval,
+		LogKeepBytes: config.LogKeepBytes,
+		IsDiskCopied: isCopied,
+		IsDiskFull:   c.node.isDiskFull.Load,
+		Logger:       c.logger,
+		OnFatal:      c.tasks.fail,
+	})
+	if err != nil {
+		return err
+	}
+	c.startControl()
+	c.tasks.start(func(ctx context.Context) error { return c.maintainDirectory(ctx, fingerprint) })
+	return nil
+}
+
+func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
+	config := &c.node.config
+	return mvcc.Open(path, mvcc.Options{
+		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, ManualFlush: config.ManualFlush, Logger: c.logger, OnFatal: c.tasks.fail,
+	})
+}
+
+// bootstrapEngine creates an engine with the node's initial replicas. Only a founder has any.
+func (c *incarnation) bootstrapEngine(path string) error {
+	engine, err := c.openEngine(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.Bootstrap(engine, c.id, c.node.directory.Identity().Plan.GetShards()), engine.Close())
+}
+
+func (c *incarnation) startControl() {
+	config := &c.node.config
+	c.controller = controller.New(controller.Config{
+		Node:         c.id,
+		Router:       c.node.router,
+		Store:        c.store,
+		Runtime:      config.Runtime,
+		Clock:        config.Clock,
+		Retention:    config.Retention,
+		GCInterval:   config.GCInterval,
+		MaxClockSkew: config.MaxClockSkew,
+		RepairDelay:  config.RepairDelay,
+		Plan:         c.node.directory.Identity().Plan,
+		Logger:       c.logger,
+	})
+	agent := controller.NewAgent(controller.AgentConfig{
+		Node:               c.node.member.DescribeSelf(),
+		Router:             c.node.router,
+		Store:              c.store,
+		Runtime:            config.Runtime,
+		Logger:             c.logger,
+		RetiredNodes:       c.listQuarantined,
+		OnRetiredNodeEmpty: func(id keyspace.NodeID) { c.emptyNodeID.Store(uint64(id)) },
+		OnRetired:          func() { c.tasks.fail(errRetired) },
+	})
+	c.tasks.group.Go(func() { c.controller.Run(c.tasks.ctx) })
+	c.tasks.group.Go(func() { agent.Run(c.tasks.ctx) })
+}
+
+func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
+	for _, id := range c.node.directory.Identity().QuarantinedNodeIds {
+		ids = append(ids, keyspace.NodeID(id))
+	}
+	return ids
+}
+
+// maintainDirectory records fingerprint once the peers have confirmed the storage, and deletes
+// quarantined data that no shard needs. It is the only task that changes the identity while the store is open.
+func (c *incarnation) maintainDirectory(ctx context.Context, fingerprint string) error {
+	directory := c.node.directory
+	isPending := func(identity *wire.Identity) bool {
+		return identity.StorageFingerprint != fingerprint || len(identity.QuarantinedNodeIds) > 0
+	}
+	for isPending(directory.Identity()) {
+		if err := c.node.config.Runtime.Sleep(ctx, maintenanceInterval); err != nil {
+			return err
+		}
+		if directory.Identity().StorageFingerprint != fingerprint && c.store.IsAwake() && ctx.Err() == nil {
+			if err := directory.SaveFingerprint(fingerprint); err != nil {
+				return err
+			}
+			c.logger.Info("accepted the data directory as current")
+		}
+		if id := c.emptyNodeID.Swap(0); slices.Contains(directory.Identity().QuarantinedNodeIds, id) {
+			if err := directory.DeleteQuarantined(id); err != nil {
+				return fmt.Errorf("delete the data of former node %d: %w", id, err)
+			}
+			c.logger.Info("deleted the data of a former node ID", "old_node_id", id)
+		}
+	}
+	return nil
+}
+
+// close requires that tasks.ctx is done.
+func (c *incarnation) close() (err error) {
+	if c.store != nil {
+		c.store.Close()
+	}
+	if c.network != nil {
+		c.network.Close()
+	}
+	c.tasks.group.Wait()
+	if c.log != nil {
+		err = c.log.Close()
+	}
+	if c.engine != nil {
+		err = errors.Join(err, c.engine.Close())
+	}
+	return err
+}
+
+// HandleFrame implements PeerHandler. It drops the frames that arrive while the store is not open.
+func (c *incarnation) HandleFrame(from keyspace.NodeID, frame []byte) {
+	if c.node.current.Load() == c {
+		c.store.HandleFrame(from, frame)
+	}
+}
+
+// HandleCall implements PeerHandler.
+func (c *incarnation) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
+	if c.node.current.Load() != c {
+		return nil, c.node.describeUnavailable()
+	}
+	return c.store.HandleCall(ctx, from, payload)
+}

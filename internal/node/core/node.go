@@ -1,0 +1,218 @@
+// Package core is a node without its sockets: the data directory, membership, the store, the router,
+// the controller and its agent, and the dispatch of requests among them.
+//
+// It gets its disk, clock, scheduler and network from the caller and is deterministic (see package
+// task), so the simulator runs the same code as a real process.
+package core
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/node/datadir"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const diskPollInterval = 250 * time.Millisecond
+
+// Network carries one identity's traffic to its peers: the methods of transport.Transport.
+type Network interface {
+	store.Network
+	Close()
+}
+
+// PeerHandler receives one identity's traffic from its peers: the methods of transport.Handler.
+type PeerHandler interface {
+	HandleFrame(from keyspace.NodeID, frame []byte)
+	HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error)
+}
+
+// NetworkConfig describes the identity that a Network is opened for.
+type NetworkConfig struct {
+	Self           keyspace.NodeID
+	ClusterID      string
+	ResolveAddress func(keyspace.NodeID) (string, bool)
+	Handler        PeerHandler
+	Logger         *slog.Logger
+}
+
+// Config holds a Node's settings and its environment.
+type Config struct {
+	DataDirectory string
+	// Address and HTTPAddress are advertised to other nodes and to clients.
+	Address, HTTPAddress, Zone string
+	Seeds                      []string
+
+	Retention, GCInterval, MaxClockSkew time.Duration
+	WorkerCount                         int
+	// TrustCopiedData starts a copied data directory as if it were the original.
+	TrustCopiedData bool
+	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
+	EngineMemoryBytes          int64
+	ManualFlush                bool
+	SegmentBytes, LogKeepBytes int64
+	RepairDelay                time.Duration
+
+	FS              vfs.FS
+	FingerprintFile datadir.FingerprintFunction
+	Clock           hlc.Clock
+	Runtime         task.Runtime
+	// Caller delivers a request to the Submit method of the node at an address, this node included.
+	Caller router.Caller
+	// Exchanger delivers an announcement to the Member of the node at an address.
+	Exchanger membership.Exchanger
+	// OpenNetwork is called for each identity, after the Network of the previous one is closed.
+	OpenNetwork func(NetworkConfig) Network
+	Logger      *slog.Logger
+}
+
+// Node is one process's share of the cluster. Its methods are safe for concurrent use, also before and after Run.
+type Node struct {
+	config    Config
+	directory *datadir.Directory
+	router    *router.Router
+	member    *membership.Member
+
+	// current is nil unless the store is open.
+	current    atomic.Pointer[incarnation]
+	isDiskFull atomic.Bool
+	space      atomic.Pointer[datadir.Space]
+
+	directoryTasks, controlTasks taskLimit
+}
+
+// Open locks the data directory. The caller must call Run, which releases it.
+func Open(config Config) (*Node, error) {
+	directory, err := datadir.Open(config.FS, config.DataDirectory, config.Runtime, config.Clock.Read().Wall)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:         config,
+		directory:      directory,
+		directoryTasks: taskLimit{limit: maxDirectoryTasks},
+		controlTasks:   taskLimit{limit: maxControlTasks},
+	}
+	n.space.Store(&datadir.Space{})
+	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds})
+	n.member = membership.New(membership.Config{
+		Address:     config.Address,
+		HTTPAddress: config.HTTPAddress,
+		Zone:        config.Zone,
+		Seeds:       config.Seeds,
+		Storage:     directory,
+		Router:      n.router,
+		Exchanger:   config.Exchanger,
+		Runtime:     config.Runtime,
+		Logger:      config.Logger,
+	})
+	return n, nil
+}
+
+// Router returns the router, which outlives a change of identity.
+func (n *Node) Router() *router.Router { return n.router }
+
+// Member returns the handler of exchanges and of init.
+func (n *Node) Member() *membership.Member { return n.member }
+
+// ClusterID returns the ID of the node's cluster, or "" while it is uninitialized.
+func (n *Node) ClusterID() string { return n.directory.Identity().ClusterId }
+
+// Run finds the cluster and serves. It returns nil after ctx is done, or the error that stopped the node (S6).
+func (n *Node) Run(ctx context.Context) error {
+	tasks := newSupervisor(ctx, n.config.Runtime)
+	tasks.start(n.monitorDisk)
+	err := n.member.Discover(tasks.ctx)
+	if err == nil {
+		tasks.start(n.member.Run)
+		err = n.serve(tasks.ctx)
+	}
+	tasks.fail(err)
+	tasks.group.Wait()
+	return errors.Join(tasks.getFailure(), n.directory.Close())
+}
+
+// serve runs one identity after another: a rolled-back or retired node rejoins under a new one (S4).
+func (n *Node) serve(ctx context.Context) error {
+	for {
+		if err := n.member.Join(ctx); err != nil {
+			return err
+		}
+		cause := n.runIncarnation(ctx)
+		if !isIdentityLost(cause) {
+			return cause
+		}
+		n.config.Logger.Warn("moving the data aside and rejoining under a new node ID",
+			"old_node_id", n.directory.Identity().NodeId, "cause", cause)
+		if err := n.directory.Quarantine(); err != nil {
+			return fmt.Errorf("move the old data aside: %w", err)
+		}
+	}
+}
+
+// isIdentityLost reports whether err ends only the node's ID, and not the process.
+func isIdentityLost(err error) bool {
+	return errors.Is(err, store.ErrRolledBack) || errors.Is(err, errRetired)
+}
+
+// CheckReady returns nil while the store is open, and otherwise a *wire.Error that says why it is not.
+func (n *Node) CheckReady() error {
+	if n.current.Load() != nil {
+		return nil
+	}
+	return n.describeUnavailable()
+}
+
+func (n *Node) describeUnavailable() error {
+	reason := "is starting or stopping"
+	if identity := n.directory.Identity(); identity.ClusterId == "" {
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE,
+			"not initialized: the node at %s is waiting for 'driftproof init' or for an initialized --join address", n.config.Address)
+	} else if identity.NodeId == 0 {
+		reason = "is joining cluster " + identity.ClusterId
+	}
+	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node at %s %s", n.config.Address, reason)
+}
+
+// monitorDisk keeps isDiskFull current (S6).
+func (n *Node) monitorDisk(ctx context.Context) error {
+	for {
+		space, err := n.directory.ReadSpace()
+		if err != nil {
+			return fmt.Errorf("read the free space of %s: %w", n.config.DataDirectory, err)
+		}
+		n.space.Store(&space)
+		if isFull := space.IsFull(n.isDiskFull.Load()); n.isDiskFull.Swap(isFull) != isFull {
+			message := "the disk has space again: accepting puts"
+			if isFull {
+				message = "the disk is nearly full: refusing puts"
+			}
+			n.config.Logger.Warn(message, "available_bytes", space.AvailableBytes, "reserve_bytes", space.ReserveBytes())
+		}
+		if err := n.config.Runtime.Sleep(ctx, diskPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// memberCaller sends nothing before the node has a cluster, so the router cannot learn another one first.
+type memberCaller struct{ node *Node }
+
+func (c memberCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if c.node.ClusterID() == "" {
+		return nil, fmt.Errorf("%w: %w", router.ErrNotSent, c.node.describeUnavailable())
+	}
+	return c.node.config.Caller.Call(ctx, address, request)
+}

@@ -1,0 +1,50 @@
+package core
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/node/datadir"
+	"github.com/driftproof/driftproof/internal/store"
+)
+
+// Stats is a sample of a node's state. All but Space and IsDiskFull are zero while the store is not
+// open, and the counters restart with each node ID.
+type Stats struct {
+	store.Stats
+	datadir.Space
+	IsDiskFull bool
+
+	IsReady                   bool
+	ReplicaCount, LeaderCount int
+	ClockOffset               time.Duration
+	IsClockHealthy            bool
+
+	LogBytes                         int64
+	EngineBytes, CompactionDebtBytes uint64
+	ReadAmplification                int
+	CacheHits, CacheMisses           int64
+}
+
+// ReadStats returns the present values.
+func (n *Node) ReadStats() Stats {
+	stats := Stats{Space: *n.space.Load(), IsDiskFull: n.isDiskFull.Load()}
+	if current := n.current.Load(); current != nil {
+		current.tasks.group.Run(func() { current.fillStats(&stats) })
+	}
+	return stats
+}
+
+func (c *incarnation) fillStats(stats *Stats) {
+	stats.IsReady, stats.Stats, stats.LogBytes = true, c.store.Stats(), c.log.Size()
+	stats.ClockOffset, stats.IsClockHealthy = c.store.ClockStatus()
+	for _, replica := range c.store.ListReplicas() {
+		stats.ReplicaCount++
+		if replica.IsLeader {
+			stats.LeaderCount++
+		}
+	}
+	engine := c.engine.Metrics()
+	stats.EngineBytes, stats.CompactionDebtBytes = engine.DiskSpaceUsage(), engine.Compact.EstimatedDebt
+	stats.ReadAmplification = engine.ReadAmp()
+	stats.CacheHits, stats.CacheMisses = engine.BlockCache.Hits, engine.BlockCache.Misses
+}

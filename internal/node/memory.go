@@ -1,0 +1,26 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+// garbagePercent lets the heap grow to five times its live size between collections. The soft
+// memory limit takes over when that would exceed the budget.
+const garbagePercent = 400
+
+// getEngineShare returns the part of the budget for the engine's block cache and memtables.
+func getEngineShare(budget ByteSize) ByteSize { return budget / 2 }
+
+// configureGarbageCollector fits the Go heap into budget. GOGC and GOMEMLIMIT take precedence.
+func configureGarbageCollector(budget ByteSize) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+	if !isEngineOnGoHeap {
+		budget -= getEngineShare(budget)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(budget))
+	}
+}

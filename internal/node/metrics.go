@@ -1,0 +1,84 @@
+package node
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/driftproof/driftproof/internal/node/core"
+	"github.com/driftproof/driftproof/internal/transport"
+)
+
+// sample holds the values of one scrape.
+type sample struct {
+	node    core.Stats
+	network transport.Stats
+}
+
+// statsCollector exports a sample. Every metric is present from the start of the process.
+type statsCollector struct{ readSample func() sample }
+
+func newRegistry(readSample func() sample) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(statsCollector{readSample},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+func (c statsCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
+	current := c.readSample()
+	node, network := current.node, current.network
+	for _, metric := range []struct {
+		name  string
+		value float64
+		help  string
+	}{
+		{"ready", encodeBool(node.IsReady), "1 while the node's store is open."},
+		{"replicas", float64(node.ReplicaCount), "Replicas on this node."},
+		{"leaders", float64(node.LeaderCount), "Shards that this node leads."},
+		{"requests_total", float64(node.Requests), "Shard operations received."},
+		{"requests_overloaded_total", float64(node.OverloadedRequests), "Shard operations refused for lack of capacity."},
+		{"clock_offset_seconds", node.ClockOffset.Seconds(), "Offset of the local clock from the median of the peers."},
+		{"clock_healthy", encodeBool(node.IsClockHealthy), "1 while most peers accept the local clock."},
+		{"ceiling_renewals_total", float64(node.CeilingRenewals), "Raft entries proposed only to raise a timestamp ceiling."},
+		{"raft_entries_proposed_total", float64(node.EntriesProposed), "Raft entries proposed."},
+		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},
+		{"raft_handoffs_total", float64(node.Handoffs), "Planned transfers of leadership."},
+		{"raft_messages_sent_total", float64(node.MessagesSent), "Raft messages sent."},
+		{"raft_snapshots_sent_total", float64(node.SnapshotsSent), "Raft snapshots sent."},
+		{"raft_snapshots_installed_total", float64(node.SnapshotsInstalled), "Raft snapshots installed."},
+		{"raft_log_syncs_total", float64(node.LogSyncs), "Syncs of the Raft log."},
+		{"raft_log_size_bytes", float64(node.LogBytes), "Disk space of the Raft log."},
+		{"gc_versions_removed_total", float64(node.VersionsRemoved), "Versions and tombstones removed by sweeps."},
+		{"gc_backlog_writes", float64(node.GarbageBacklog), "Writes that no sweep has visited."},
+		{"engine_size_bytes", float64(node.EngineBytes), "Disk space of the storage engine."},
+		{"engine_compaction_debt_bytes", float64(node.CompactionDebtBytes), "Estimated bytes that the engine has yet to compact."},
+		{"engine_read_amplification", float64(node.ReadAmplification), "Sorted runs on disk that a read may consult."},
+		{"engine_cache_hits_total", float64(node.CacheHits), "Hits in the block cache."},
+		{"engine_cache_misses_total", float64(node.CacheMisses), "Misses in the block cache."},
+		{"disk_available_bytes", float64(node.AvailableBytes), "Free space on the volume of the data directory."},
+		{"disk_reserve_bytes", float64(node.ReserveBytes()), "Free space below which puts are refused."},
+		{"disk_full", encodeBool(node.IsDiskFull), "1 while puts are refused for lack of disk space."},
+		{"transport_messages_sent_total", float64(network.MessagesSent), "Network messages sent to peers."},
+		{"transport_frames_sent_total", float64(network.FramesSent), "Frames sent to peers, several to a network message."},
+		{"transport_frames_dropped_total", float64(network.FramesDropped), "Frames dropped because a peer was unreachable or slow."},
+	} {
+		valueType := prometheus.GaugeValue
+		if strings.HasSuffix(metric.name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("driftproof_"+metric.name, metric.help, nil, nil), valueType, metric.value)
+	}
+}
+
+func encodeBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

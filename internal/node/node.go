@@ -1,0 +1,203 @@
+// Package node runs a node as a real process: it gives package core the operating system's disk,
+// clock and sockets, and serves gRPC, HTTP and the metrics.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+
+	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/node/core"
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// httpShutdownTimeout is how long HTTP requests in progress may take to finish at shutdown.
+const httpShutdownTimeout = time.Second
+
+// process connects a core.Node to the operating system.
+type process struct {
+	config    Config
+	endpoints endpoints
+	clock     *hlc.SystemClock
+	// These four apply the injected faults if config.FaultInjection is set.
+	fileSystem    vfs.FS
+	dialOptions   []grpc.DialOption
+	serverOptions []grpc.ServerOption
+	setFaults     func(faults.Settings) error
+
+	node        *core.Node
+	peerService transport.Service
+	// transport is that of the latest node ID, or nil.
+	transport atomic.Pointer[transport.Transport]
+}
+
+// Run runs a node until ctx is done, and then returns nil. It returns earlier, with an error, if config
+// is invalid or the node cannot continue safely (S6). It changes the process's garbage collector settings.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	endpoints, err := config.resolveEndpoints()
+	if err != nil {
+		return err
+	}
+	grpcListener, err := net.ListenTCP("tcp", endpoints.grpcListen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer grpcListener.Close()
+	httpListener, err := net.ListenTCP("tcp", endpoints.httpListen)
+	if err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	defer httpListener.Close()
+	configureGarbageCollector(config.Memory)
+
+	p := newProcess(config, endpoints)
+	pool := batchconn.NewPool(batchconn.Config{
+		DialOptions:  append(slices.Clone(p.dialOptions), sendClusterID(p.getClusterID)),
+		LocalAddress: endpoints.grpcAdvertised,
+		Local:        func(requests []*wire.Request, respond func(*wire.Response)) { p.node.Submit(requests, respond) },
+	})
+	defer pool.Close()
+	if p.node, err = core.Open(p.makeCoreConfig(pool)); err != nil {
+		return err
+	}
+	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
+		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection)
+	if err := p.serve(ctx, grpcListener, httpListener); err != nil {
+		config.Logger.Error("the node failed", "error", err)
+		return err
+	}
+	config.Logger.Info("stopped")
+	return nil
+}
+
+func newProcess(config Config, endpoints endpoints) *process {
+	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: vfs.Default}
+	if config.FaultInjection {
+		injector := faults.NewInjector(p.clock)
+		p.fileSystem, p.setFaults = injector.WrapFS(p.fileSystem), injector.Apply
+		p.dialOptions, p.serverOptions = injector.DialOptions(endpoints.grpcAdvertised), injector.ServerOptions()
+	}
+	return p
+}
+
+func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
+	return core.Config{
+		DataDirectory:     p.config.DataDirectory,
+		Address:           p.endpoints.grpcAdvertised,
+		HTTPAddress:       p.endpoints.httpAdvertised,
+		Zone:              p.config.Zone,
+		Seeds:             p.config.Seeds,
+		Retention:         p.config.Retention,
+		GCInterval:        p.config.GCInterval,
+		MaxClockSkew:      p.config.MaxClockSkew,
+		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
+		TrustCopiedData:   p.config.TrustCopiedData,
+		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
+		FS:                p.fileSystem,
+		FingerprintFile:   fingerprintFile,
+		Clock:             p.clock,
+		Runtime:           task.System{},
+		Caller:            pool,
+		Exchanger:         exchanger{dialOptions: p.dialOptions},
+		OpenNetwork:       p.openNetwork,
+		Logger:            p.config.Logger,
+	}
+}
+
+// fingerprintFile returns the inode number and the change time, which no tool that copies files can preserve.
+func fingerprintFile(path string) (string, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return "", fmt.Errorf("stat %s: %w", path, err)
+	}
+	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), nil
+}
+
+func (p *process) getClusterID() string { return p.node.ClusterID() }
+
+func (p *process) openNetwork(config core.NetworkConfig) core.Network {
+	opened := transport.New(transport.Config{
+		Self:           config.Self,
+		ClusterID:      config.ClusterID,
+		ResolveAddress: config.ResolveAddress,
+		DialOptions:    p.dialOptions,
+		Handler:        config.Handler,
+		Logger:         config.Logger,
+	})
+	p.transport.Store(opened)
+	p.peerService.Attach(opened)
+	return opened
+}
+
+func (p *process) readSample() sample {
+	current := sample{node: p.node.ReadStats()}
+	if latest := p.transport.Load(); latest != nil {
+		current.network = latest.Stats()
+	}
+	return current
+}
+
+func (p *process) createServers() (*grpc.Server, *http.Server) {
+	db := kv.New(p.node.Router(), task.System{})
+	api := server.Config{
+		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
+		CheckReady: p.node.CheckReady,
+		Metrics:    newRegistry(p.readSample),
+		SetFaults:  p.setFaults,
+		Logger:     p.config.Logger,
+	}
+	grpcServer := grpc.NewServer(slices.Concat(transport.ServerOptions(), p.serverOptions, []grpc.ServerOption{checkClusterID(p.getClusterID)})...)
+	p.peerService.Register(grpcServer)
+	wire.RegisterShardsServer(grpcServer, batchconn.NewServer(p.node.Submit))
+	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
+	server.RegisterGRPC(grpcServer, api)
+	return grpcServer, server.NewHTTPServer(api)
+}
+
+// serve runs the node and both servers until ctx is done or one of them fails.
+func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	grpcServer, httpServer := p.createServers()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
+	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
+	group.Go(func() error {
+		// The servers outlive the store, so that they deliver its answers to the requests in progress.
+		err := p.node.Run(ctx)
+		shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
+		defer cancel()
+		grpcServer.Stop() // The streams of peers and clients never end by themselves.
+		if httpServer.Shutdown(shutdownContext) != nil {
+			_ = httpServer.Close()
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+func ignoreError(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}
