@@ -32,10 +32,20 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newNodeCommand(),
+		newInitCommand(),
 		newLocalCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),
 		newVerifyCommand(),
+		newPutCommand(),
+		newGetCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
+		newHistoryCommand(),
+		newTenantCommand(),
+		newSnapshotCommand(),
+		newClusterCommand(),
 		newVersionCommand(),
 	)
 	return root

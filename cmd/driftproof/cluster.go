@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
+)
+
+func newClusterCommand() *cobra.Command {
+	return newGroupCommand("cluster", "Inspect the cluster", newClusterStatusCommand(), newClusterCheckCommand())
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the nodes and the health of the shards", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			status, err := cluster.Status(ctx)
+			if err != nil {
+				return err
+			}
+			return cluster.printResult(newStatusDocument(status), formatStatus(status))
+		})
+	}
+	return command
+}
+
+func newStatusDocument(status client.Status) apijson.Status {
+	document := apijson.Status{
+		ClusterID:                 status.ClusterID,
+		Nodes:                     make([]apijson.Node, len(status.Nodes)),
+		ShardCount:                uint64(status.ShardCount),
+		UnavailableShardCount:     uint64(status.UnavailableShardCount),
+		UnderReplicatedShardCount: uint64(status.UnderReplicatedShardCount),
+		SafePoint:                 status.SafePoint,
+	}
+	for index, node := range status.Nodes {
+		document.Nodes[index] = apijson.Node{
+			ID: node.ID, Address: node.Address, HTTPAddress: node.HTTPAddress, Zone: node.Zone,
+			IsLive: node.IsLive, ClockOffsetMS: node.ClockOffset.Milliseconds(), IsClockHealthy: node.IsClockHealthy,
+			ReplicaCount: uint64(node.ReplicaCount), LeaderCount: uint64(node.LeaderCount), IsRetired: node.IsRetired,
+		}
+	}
+	return document
+}
+
+func formatStatus(status client.Status) table {
+	rows := table{
+		{"Cluster:", formatText(status.ClusterID)},
+		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
+		{"Safe point:", fmt.Sprintf("%s (%s)", status.SafePoint, formatTime(status.SafePoint))},
+		{},
+		{"ID", "ADDRESS", "HTTP", "ZONE", "STATE", "CLOCK_OFFSET", "REPLICAS", "LEADERS"},
+	}
+	for _, node := range status.Nodes {
+		rows.addRow(node.ID, formatText(node.Address), formatText(node.HTTPAddress), formatText(node.Zone),
+			describeNodeState(node), node.ClockOffset, node.ReplicaCount, node.LeaderCount)
+	}
+	return rows
+}
+
+func describeNodeState(node client.NodeStatus) string {
+	switch {
+	case node.IsRetired:
+		return "retired"
+	case !node.IsLive:
+		return "down"
+	case !node.IsClockHealthy:
+		return "clock_skew"
+	}
+	return "live"
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+// clientFlags are the flags of every command that calls a cluster.
+type clientFlags struct {
+	endpoints *endpointsFlag
+	output    *outputFormat
+	timeout   *time.Duration
+}
+
+// connection is a command's client, with its output and the deadline of each request.
+type connection struct {
+	*client.Client
+	printer
+	timeout time.Duration
+}
+
+func addClientFlags(command *cobra.Command, timeout time.Duration) *clientFlags {
+	return &clientFlags{endpoints: addEndpointsFlag(command), output: addOutputFlag(command), timeout: addTimeoutFlag(command, timeout)}
+}
+
+// runConnected connects and calls run. Its context has the deadline of one request.
+func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Context, *connection) error) error {
+	addresses, err := f.endpoints.resolveAddresses()
+	if err != nil {
+		return err
+	}
+	connectCtx, cancelConnect := context.WithTimeout(command.Context(), min(*f.timeout, defaultTimeout))
+	defer cancelConnect()
+	cluster, err := client.Connect(connectCtx, addresses)
+	if err != nil {
+		return fmt.Errorf("cannot reach a cluster at %s: %w\nSet --endpoints or $%s to a node's gRPC address, or start a cluster with 'driftproof local'",
+			strings.Join(addresses, ","), err, endpointsVariable)
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), *f.timeout)
+	defer cancel()
+	return run(ctx, &connection{Client: cluster, printer: printer{writer: command.OutOrStdout(), format: *f.output}, timeout: *f.timeout})
+}
+
+// tenantFlags select a tenant.
+type tenantFlags struct {
+	command *cobra.Command
+	name    string
+	id      uint64
+}
+
+func addTenantFlags(command *cobra.Command, usage string) *tenantFlags {
+	flags := &tenantFlags{command: command}
+	command.Flags().StringVarP(&flags.name, "tenant", "t", "", usage)
+	command.Flags().Uint64Var(&flags.id, "tenant-id", 0, "fail rather than reach a tenant with another ID")
+	return flags
+}
+
+// isGiven is true for an empty --tenant too, so that an unset shell variable does not select the whole cluster.
+func (f *tenantFlags) isGiven() bool {
+	return f.command.Flags().Changed("tenant") || f.command.Flags().Changed("tenant-id")
+}
+
+func (f *tenantFlags) requireName() error {
+	if f.name == "" {
+		return errors.New("--tenant is required; 'driftproof tenant list' shows the names, and 'driftproof tenant create NAME' adds one")
+	}
+	return nil
+}
+
+// openTenant returns the tenant that had the name at timestamp at, or has it now if at is 0.
+func (f *tenantFlags) openTenant(ctx context.Context, cluster *client.Client, at client.Timestamp) (tenant *client.Tenant, err error) {
+	if at == 0 {
+		tenant, err = cluster.Tenant(ctx, f.name)
+	} else {
+		tenant, err = cluster.TenantAt(ctx, f.name, at)
+	}
+	if err == nil && f.command.Flags().Changed("tenant-id") && uint64(tenant.Info().ID) != f.id {
+		return nil, fmt.Errorf("%w: tenant %q has ID %d, but --tenant-id is %d", client.ErrTenantNotFound, f.name, tenant.Info().ID, f.id)
+	}
+	return tenant, err
+}
+
+// requireArguments accepts the arguments that the command's Use line names: required ones and [optional] ones.
+func requireArguments(command *cobra.Command, arguments []string) error {
+	maximum := len(strings.Fields(command.Use)) - 1
+	if minimum := maximum - strings.Count(command.Use, "["); len(arguments) < minimum || len(arguments) > maximum {
+		return fmt.Errorf("got %d arguments, expected '%s'", len(arguments), command.UseLine())
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+// itemFormat is how a command prints the items of its pages.
+type itemFormat struct {
+	header      []string
+	formatRow   func(kv.Item) []string
+	newDocument func(kv.Item) any
+}
+
+var scanFormat = itemFormat{
+	header: []string{"KEY", "TIMESTAMP", "VALUE"},
+	formatRow: func(item kv.Item) []string {
+		return []string{formatText(string(item.Key)), item.Timestamp.String(), formatValue(item.Value)}
+	},
+	newDocument: func(item kv.Item) any { return apijson.NewItem(item) },
+}
+
+var historyFormat = itemFormat{
+	header: []string{"TIMESTAMP", "TIME", "OPERATION", "VALUE"},
+	formatRow: func(item kv.Item) []string {
+		if item.IsDeleted {
+			return []string{item.Timestamp.String(), formatTime(item.Timestamp), "delete", ""}
+		}
+		return []string{item.Timestamp.String(), formatTime(item.Timestamp), "put", formatValue(item.Value)}
+	},
+	newDocument: func(item kv.Item) any { return apijson.NewVersion(item) },
+}
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "scan",
+		Short:   "List keys and values in order, at one timestamp",
+		Example: "  driftproof scan --tenant acme --prefix parcel/ --limit 20",
+	}
+	flags := addPageFlags(command)
+	prefix := command.Flags().String("prefix", "", "only keys that start with this")
+	start := command.Flags().String("start", "", "first key, inclusive")
+	end := command.Flags().String("end", "", "last key, exclusive")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prefixKey, prefixErr := flags.decodeKey(*prefix)
+		startKey, startErr := flags.decodeKey(*start)
+		endKey, endErr := flags.decodeKey(*end)
+		if err := errors.Join(prefixErr, startErr, endErr); err != nil {
+			return err
+		}
+		return flags.printPages(command, scanFormat, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
+			query := client.ScanQuery{Prefix: prefixKey, Start: startKey, End: endKey, Limit: limit, PageToken: token}
+			return tenant.ScanPage(ctx, query, flags.listOptions()...)
+		})
+	}
+	return command
+}
+
+func newHistoryCommand() *cobra.Command {
+	command := &cobra.Command{Use: "history KEY", Short: "List the retained versions of a key, newest first"}
+	flags := addPageFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		key, err := flags.decodeKey(arguments[0])
+		if err != nil {
+			return err
+		}
+		return flags.printPages(command, historyFormat, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
+			return tenant.History(ctx, client.HistoryQuery{Key: key, Limit: limit, PageToken: token}, flags.listOptions()...)
+		})
+	}
+	return command
+}
+
+// pageFlags are the flags of scan and history.
+type pageFlags struct {
+	*readFlags
+	limit     uint32
+	pageToken string
+}
+
+func addPageFlags(command *cobra.Command) *pageFlags {
+	flags := &pageFlags{readFlags: addReadFlags(command)}
+	command.Flags().Uint32Var(&flags.limit, "limit", 0, "stop after this many items (default: no limit)")
+	command.Flags().StringVar(&flags.pageToken, "page-token", "", "continue where --limit stopped, from next_page_token in the JSON output")
+	return flags
+}
+
+type readPageFunction func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error)
+
+// printPages prints each page as it arrives, so that memory does not grow with the result.
+func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPage readPageFunction) error {
+	return f.runOnTenant(command, *f.at, func(_ context.Context, cluster *connection, tenant *client.Tenant) error {
+		remaining := math.MaxInt
+		if f.limit > 0 {
+			remaining = int(f.limit)
+		}
+		output := pagePrinter{printer: cluster.printer, itemFormat: format}
+		for token := f.pageToken; ; {
+			ctx, cancel := context.WithTimeout(command.Context(), cluster.timeout)
+			page, err := readPage(ctx, tenant, remaining, token)
+			cancel()
+			if err != nil {
+				return err
+			}
+			token, remaining = page.NextPageToken, remaining-len(page.Items)
+			isLast := token == "" || remaining <= 0
+			if err := output.printPage(page, isLast); err != nil || isLast {
+				return err
+			}
+		}
+	})
+}
+
+// pagePrinter joins pages into one table, or into one JSON document in the form of apijson.Page.
+// After an error that document stays unterminated, so it cannot be taken for a complete result.
+type pagePrinter struct {
+	printer
+	itemFormat
+	hasStarted, hasItems bool
+	buffer               bytes.Buffer
+}
+
+func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
+	isFirst := !p.hasStarted
+	p.hasStarted = true
+	if p.format == outputJSON {
+		return p.printJSONPage(page, isFirst, isLast)
+	}
+	var rows table
+	if isFirst {
+		rows = append(rows, p.header)
+	}
+	for _, item := range page.Items {
+		rows = append(rows, p.formatRow(kv.Item(item)))
+	}
+	return p.printTable(rows)
+}
+
+func (p *pagePrinter) printJSONPage(page client.Page, isFirst, isLast bool) error {
+	if isFirst {
+		fmt.Fprintf(&p.buffer, `{"timestamp":"%s","items":[`+"\n", page.Timestamp)
+	}
+	encoder := json.NewEncoder(&p.buffer)
+	for _, item := range page.Items {
+		if p.hasItems {
+			p.buffer.WriteByte(',')
+		}
+		p.hasItems = true
+		if err := encoder.Encode(p.newDocument(kv.Item(item))); err != nil {
+			return err
+		}
+	}
+	if isLast {
+		fmt.Fprintf(&p.buffer, `],"next_page_token":%q}`+"\n", page.NextPageToken)
+	}
+	_, err := p.buffer.WriteTo(p.writer)
+	return err
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/kv"
+)
+
+func newTenantCommand() *cobra.Command {
+	return newGroupCommand("tenant", "Create, delete and list tenants",
+		newTenantCreateCommand(), newTenantDeleteCommand(), newTenantListCommand())
+}
+
+func formatTenants(tenants ...kv.TenantInfo) table {
+	rows := table{{"NAME", "ID", "CREATED_AT", "CREATED", "STATE"}}
+	for _, tenant := range tenants {
+		state := "active"
+		if tenant.IsDeleting {
+			state = "deleting"
+		}
+		rows.addRow(formatText(tenant.Name), tenant.ID, tenant.CreatedAt, formatTime(tenant.CreatedAt), state)
+	}
+	return rows
+}
+
+func newTenantCreateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "create NAME", Short: "Create a tenant with a new ID", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			tenant, err := cluster.CreateTenant(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			info := kv.TenantInfo(tenant.Info())
+			return cluster.printResult(apijson.NewTenant(info), formatTenants(info))
+		})
+	}
+	return command
+}
+
+func newTenantDeleteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "delete NAME", Short: "Delete a tenant with all its data", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	idFlag := command.Flags().Uint64("id", 0, "delete only the tenant with this ID (default: the one that has NAME now)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			name, id := arguments[0], client.TenantID(*idFlag)
+			if !command.Flags().Changed("id") {
+				tenant, err := cluster.Tenant(ctx, name)
+				if err != nil {
+					return err
+				}
+				id = tenant.Info().ID
+			}
+			deletedAt, err := cluster.DeleteTenant(ctx, name, id)
+			if err != nil {
+				return err
+			}
+			rows := table{{"NAME", "ID", "DELETED_AT"}}
+			rows.addRow(name, id, deletedAt)
+			return cluster.printResult(apijson.TenantDeletion{DeletedAt: deletedAt}, rows)
+		})
+	}
+	return command
+}
+
+func newTenantListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List tenants by name", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			listed, err := cluster.ListTenants(ctx)
+			if err != nil {
+				return err
+			}
+			tenants := make([]kv.TenantInfo, len(listed))
+			for index, info := range listed {
+				tenants[index] = kv.TenantInfo(info)
+			}
+			return cluster.printResult(apijson.NewTenantList(tenants), formatTenants(tenants...))
+		})
+	}
+	return command
+}
