@@ -61,6 +61,9 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	return binary, nil
 })
 
+// GetBinary is BuildBinary for examples, which have no testing.TB.
+func GetBinary() (string, error) { return buildOnce() }
+
 // BuildBinary returns the path of the driftproof binary, which is built once per test process.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
