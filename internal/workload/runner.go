@@ -78,7 +78,7 @@ func (r *runner) measure(ctx context.Context, execute operation) time.Duration {
 func (r *runner) scheduleArrivals(ctx context.Context, arrivals chan<- time.Time, start, end time.Time) {
 	defer close(arrivals)
 	random, now := r.newRandom(), time.Now()
-	origin, seconds := now, 0.0
+	origin, seconds := start.Add(-r.Warmup), 0.0
 	for {
 		seconds = min(seconds+random.ExpFloat64()/r.Rate, end.Sub(origin).Seconds()+1)
 		scheduled := origin.Add(time.Duration(seconds * float64(time.Second)))
