@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,7 +80,7 @@ func (c *connection) runStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	tasks.Go(func() { cancel(c.runWatchdog(ctx)) })
 	stream, err := wire.NewShardsClient(channel).Stream(ctx,
-		grpc.ForceCodecV2(copyingCodec{}), grpc.MaxCallRecvMsgSize(wire.MaxMessageBytes))
+		grpc.ForceCodecV2(&copyingCodec{}), grpc.MaxCallRecvMsgSize(wire.MaxMessageBytes))
 	if err == nil {
 		tasks.Go(func() { c.sendBatches(ctx, stream) })
 		err = c.receiveBatches(stream)
@@ -126,17 +127,25 @@ func (c *connection) receiveBatches(stream grpc.ClientStream) error {
 }
 
 // copyingCodec gives each decoded value its own allocation, so that a caller who keeps one does not pin a whole batch.
-type copyingCodec struct{ wire.Codec }
+// It serves one stream.
+type copyingCodec struct {
+	wire.Codec
+	// buffer is reused for each message. gRPC's pool would zero 1 MiB for any message above 32 KiB.
+	buffer []byte
+}
 
-func (copyingCodec) Unmarshal(data mem.BufferSlice, value any) error {
+func (c *copyingCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	batch, ok := value.(*wire.ResponseBatch)
 	if !ok {
 		return fmt.Errorf("cannot unmarshal into %T, expected a ResponseBatch", value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
+	buffer := slices.Grow(c.buffer, data.Len())[:data.Len()]
+	data.CopyTo(buffer)
+	if cap(buffer) <= 2*maxBatchBytes {
+		c.buffer = buffer[:0]
+	}
 	*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
-	return batch.UnmarshalVT(buffer.ReadOnlyData())
+	return batch.UnmarshalVT(buffer)
 }
 
 func (c *connection) dial(ctx context.Context, address string) (net.Conn, error) {

@@ -33,6 +33,9 @@ func (c *clusterClock) observe(timestamp hlc.Timestamp, readNow func() time.Time
 	}
 }
 
+// reset forgets all observations.
+func (c *clusterClock) reset() { c.newest.Store(0) }
+
 // estimate returns 0 before the first observation.
 func (c *clusterClock) estimate(now time.Time) hlc.Timestamp {
 	if c.newest.Load() == 0 {

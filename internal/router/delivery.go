@@ -154,6 +154,16 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 			return true
 		}
 		d.request.FirstAttempt = max(d.request.FirstAttempt, response.Timestamp)
+	case wire.Code_CODE_FUTURE_TIMESTAMP:
+		if d.request.FirstAttempt <= d.request.After {
+			return true
+		}
+		// The estimate may be the cause: the cluster's clocks have stepped back since it was observed.
+		d.router.clock.reset()
+		if d.isUnresolved {
+			return true
+		}
+		d.request.FirstAttempt = d.request.After
 	case wire.Code_CODE_OUTCOME_UNKNOWN:
 		d.isUnresolved = true
 		if d.class == classUnrepeatable {
@@ -169,15 +179,24 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 	return false
 }
 
-// rankRefusal orders retried codes by how much they say about the cause of a timeout.
-func rankRefusal(code wire.Code) int {
+// refusalRank orders retried codes by how much they say about the cause of a timeout.
+type refusalRank uint8
+
+const (
+	rankRedirect refusalRank = iota
+	rankGeneric
+	// rankSpecific codes are reported in place of CODE_UNAVAILABLE.
+	rankSpecific
+)
+
+func rankRefusal(code wire.Code) refusalRank {
 	switch code {
-	case wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_CEILING_EXHAUSTED:
-		return 2
+	case wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_CEILING_EXHAUSTED, wire.Code_CODE_FUTURE_TIMESTAMP:
+		return rankSpecific
 	case wire.Code_CODE_REDIRECT:
-		return 0
+		return rankRedirect
 	default:
-		return 1
+		return rankGeneric
 	}
 }
 
@@ -187,7 +206,7 @@ func (d *delivery) describeFailure(ctx context.Context) *wire.Response {
 	switch refusal := d.refusal; {
 	case refusal != nil && refusal.Code != wire.Code_CODE_REDIRECT:
 		cause = refusal.Message
-		if refusal.Code == wire.Code_CODE_CLOCK_SKEW || refusal.Code == wire.Code_CODE_CEILING_EXHAUSTED {
+		if rankRefusal(refusal.Code) == rankSpecific {
 			code = refusal.Code
 		}
 	case d.callError != nil && refusal != nil:

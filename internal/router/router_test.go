@@ -122,6 +122,17 @@ func TestFirstAttemptFollowsObservedTimestamps(t *testing.T) {
 	})
 }
 
+func TestWriteSurvivesAnEstimateThatIsInTheFuture(t *testing.T) {
+	const future = wire.Code_CODE_FUTURE_TIMESTAMP
+	router, caller := newTestRouter(playScript(&wire.Response{Timestamp: uint64(hlc.FromTime(time.Now()))}, future, ok, future))
+	for _, expected := range []wire.Code{ok, ok, future} {
+		require.Equal(t, expected, router.Do(t.Context(), newRequest(put, "k")).Code)
+	}
+	require.Len(t, caller.requests, 4)
+	require.NotZero(t, caller.requests[1].FirstAttempt)
+	require.Zero(t, caller.requests[2].FirstAttempt)
+}
+
 func TestNodeTimeoutEndsBeforeTheDeadline(t *testing.T) {
 	runWithFakeTime(t, func(t *testing.T) {
 		router, caller := newTestRouter(func(_ string, request *wire.Request) (*wire.Response, error) {

@@ -65,7 +65,8 @@ func (s *leaderSearch) claimNode(node keyspace.NodeID) bool {
 // observeRefusal takes the hint from the response of the node that was selected last. response may be nil.
 func (s *leaderSearch) observeRefusal(node keyspace.NodeID, response *wire.Response) {
 	s.hint = keyspace.NodeID(response.GetRoute().GetLeaderNodeId())
-	if response.GetCode() == wire.Code_CODE_STALE_ATTEMPT && !s.hasRepeated {
+	// After these two codes the leader is right, and the request has a corrected first_attempt.
+	if code := response.GetCode(); (code == wire.Code_CODE_STALE_ATTEMPT || code == wire.Code_CODE_FUTURE_TIMESTAMP) && !s.hasRepeated {
 		s.hint, s.hasRepeated = node, true
 		s.triedCount--
 	}
