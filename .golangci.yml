@@ -108,7 +108,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(catalog|controller|kv|lease|mvcc|raftlog|router|shard|store)/
+        path-except: ^internal/(catalog|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

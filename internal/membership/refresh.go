@@ -54,7 +54,7 @@ func (m *Member) Run(ctx context.Context) error {
 	found := m.decision
 	m.mutex.Unlock()
 	if found != nil && found.isOwnPlan {
-		m.exchangeWith(ctx, collectAddresses(found.plan.Nodes))
+		m.exchangeWith(ctx, slices.DeleteFunc(collectAddresses(found.plan.Nodes), func(address string) bool { return address == m.config.Address }))
 	}
 	for interval := minRefreshInterval; ; {
 		m.mutex.Lock()

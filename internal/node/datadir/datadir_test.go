@@ -91,6 +91,28 @@ func TestStartCountRisesAfterRollback(t *testing.T) {
 	require.Greater(t, restored.Identity().StartCount, original.Identity().StartCount)
 }
 
+func TestCopyIsSuspectUntilAccepted(t *testing.T) {
+	checkMayBeCopy := func(directory *Directory, fingerprint string) bool {
+		_, mayBeCopy, err := directory.CheckFingerprint(func(string) (string, error) { return fingerprint, nil })
+		require.NoError(t, err)
+		return mayBeCopy
+	}
+	memory := vfs.NewCrashableMem()
+	require.NoError(t, openDirectory(t, memory).Close())
+	require.True(t, checkMayBeCopy(createMember(t, memory), "original"), "the disk token is from an earlier run")
+
+	memory = vfs.NewCrashableMem()
+	require.False(t, checkMayBeCopy(createMember(t, memory), "original"))
+	require.False(t, checkMayBeCopy(openDirectory(t, loseUnsynced(memory)), "original"))
+	for range 2 {
+		memory = loseUnsynced(memory)
+		require.True(t, checkMayBeCopy(openDirectory(t, memory), "copy"))
+	}
+	memory = loseUnsynced(memory)
+	require.NoError(t, openDirectory(t, memory).SaveFingerprint("copy"))
+	require.False(t, checkMayBeCopy(openDirectory(t, loseUnsynced(memory)), "copy"))
+}
+
 func TestWipedDirectoryHasNewToken(t *testing.T) {
 	memory := vfs.NewMem()
 	directory := createMember(t, memory)
