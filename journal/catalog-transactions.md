@@ -19,6 +19,8 @@ Only the last option was built. The others were rejected by reasoning.
 | Every transaction rewrites one root record, and one task commits them in batches (chosen) | Serializable with a single condition. A delayed attempt fails after any later commit |
 
 - 3,000 concurrent creates take fewer than 10 transactions (`TestConcurrentCreatesShareTransactions`).
+- On six real nodes that shared 4 cores of a busy machine, in two runs, 9,000 concurrent creates took 1.2 and 0.5 s, as many
+  resolves 0.25 and 0.14 s, snapshots 1.8 and 0.9 s, and deletes 4.4 and 1.8 s.
 - The root holds an epoch that each new controller raises. After that, the old one cannot commit, so the nodes that the new one
   loads stay current without polling.
 - A session timestamp in the future would have failed a whole batch. Each request first makes its own read above that timestamp.

@@ -36,7 +36,8 @@ One node of 60 died, with 200 of 4,000 shards:
 | The same, but an existing peer may have an eighth of the mean more (chosen) | 9 | 200 to 226 |
 
 - A shard waits if its best target is at the rate limit. Taking the next best would scatter a wiped node's shards, which should
-  all return to its successor.
+  all return to its successor. It also waits up to 5 s for a target's first report. Without that, on six real nodes, a pass
+  between the successor's join and its report gave 16 of 33 replicas to the zone's other node, which then had 49.
 - A dead node's replica moves within its zone, or to a zone that the shard does not use. With three zones, a lost zone causes no move.
 - Silence is counted in planning passes, so a paused controller does not find every node dead when it resumes. The count starts
   again with each controller, so repair of a dead node needs one catalog leader to last for the repair delay.

@@ -255,8 +255,8 @@ func TestDeadNodeIsRepairedAfterTheDelay(t *testing.T) {
 
 func TestWipedNodeIsReplacedAtOnce(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
-		c.getStatus()
 		old := c.getNode(c.getCatalogLeader()).node
+		replicaCount := c.getStatus().Nodes[old.Id-1].ReplicaCount
 		c.stopNode(old.Id)
 		wiped := &wire.Node{Address: old.Address, Zone: old.Zone, DiskToken: "wiped", StartCount: 1}
 		c.losesResponse.Store(true)
@@ -266,6 +266,7 @@ func TestWipedNodeIsReplacedAtOnce(t *testing.T) {
 		require.Equal(c, c.plan.ClusterId, joined.Directory.ClusterId)
 		require.True(c, c.getStatus().Nodes[old.Id-1].Retired)
 		wiped.Id = joined.NodeId
+		time.Sleep(2 * planInterval) // The repair must wait for the successor's first report.
 		successor := c.startNode(wiped, nil, keyspace.NodeID(old.Id))
 		time.Sleep(10 * time.Second)
 		require.True(c, successor.isPredecessorEmpty.Load())
@@ -281,6 +282,7 @@ func TestWipedNodeIsReplacedAtOnce(t *testing.T) {
 		requireShardCounts(c.T, status, 0, 0)
 		require.Len(c, status.Nodes, 6)
 		require.True(c, status.Nodes[5].Live)
+		require.Equal(c, replicaCount, status.Nodes[5].ReplicaCount)
 		require.NotZero(c, status.Nodes[5].LeaderCount)
 
 		successor.stop()

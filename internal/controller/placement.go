@@ -15,6 +15,8 @@ const (
 	planInterval = time.Second
 	// leaderDelay is how long a node must have been live with a healthy clock before it is given leaders.
 	leaderDelay = 5 * time.Second
+	// startTimeout is how long a repair waits for the first report of its best target.
+	startTimeout = 5 * time.Second
 	// pendingTimeout is how long an action is assumed to succeed, and so also the delay before a failed one is repeated.
 	pendingTimeout    = 5 * time.Second
 	actionTimeout     = time.Second
@@ -98,6 +100,8 @@ func (n *nodeEntry) buildView(now time.Time, elapsed, repairDelay time.Duration)
 		view.state = nodeRetired
 	case n.silentFor >= repairDelay:
 		view.state = nodeDead
+	case n.report == nil && n.silentFor < startTimeout:
+		view.state = nodeStarting
 	default:
 		view.state = nodeSilent
 	}

@@ -11,7 +11,9 @@ type nodeState uint8
 const (
 	// nodeLive has reported within nodeTimeout.
 	nodeLive nodeState = iota
-	// nodeSilent has not, but is expected to return.
+	// nodeStarting has just joined, or the controller is new, and its first report is expected.
+	nodeStarting
+	// nodeSilent has not reported within nodeTimeout, but is expected to return.
 	nodeSilent
 	// nodeDead has been silent for the repair delay.
 	nodeDead
@@ -78,8 +80,10 @@ type planner struct {
 }
 
 type zoneNodes struct {
-	name      string
-	all, live []*nodeLoad
+	name string
+	all  []*nodeLoad
+	// targets are the nodes that are live or starting.
+	targets []*nodeLoad
 }
 
 // planActions returns the next actions, at most one for each shard. It has no other effect than on the elements of shards.
@@ -106,8 +110,8 @@ func newPlanner(nodes []nodeView, shards []shardView) *planner {
 			p.zones, zonesByName[view.zone] = append(p.zones, zone), zone
 		}
 		zone.all = append(zone.all, node)
-		if view.state == nodeLive {
-			zone.live = append(zone.live, node)
+		if view.state == nodeLive || view.state == nodeStarting {
+			zone.targets = append(zone.targets, node)
 		}
 	}
 	for index := range shards {

@@ -100,13 +100,13 @@ func (p *planner) countVoters(descriptor *wire.Descriptor, zone string, excluded
 }
 
 // moveReplica plans a new voter in place of the one on source, whose ID is 0 for none, and reports whether
-// it did. If the best target is at its rate limit the shard waits, so that the limit does not affect placement.
+// it did. If the best target is starting or at its rate limit the shard waits, so that timing does not affect placement.
 func (p *planner) moveReplica(shard *shardView, source *nodeLoad, accepts zoneFilter) bool {
 	if p.moveCount >= maxClusterMoves || p.getNode(shard.leader).moveCount >= maxNodeMoves {
 		return false
 	}
 	target := p.selectTarget(shard.descriptor, source, accepts)
-	if target == nil || target.moveCount >= maxNodeMoves {
+	if target == nil || target.state == nodeStarting || target.moveCount >= maxNodeMoves {
 		return false
 	}
 	target.replicaCount++
@@ -130,7 +130,7 @@ func (p *planner) selectTarget(descriptor *wire.Descriptor, source *nodeLoad, ac
 		if zone.name == source.zone {
 			rank[1] = 0
 		}
-		for _, node := range zone.live {
+		for _, node := range zone.targets {
 			if descriptor.FindByNode(node.id) != nil {
 				continue
 			}
