@@ -109,7 +109,7 @@ type versionCursor struct {
 }
 
 func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, error) {
-	c := &versionCursor{limit: make([]byte, 1)}
+	c := &versionCursor{limit: makeMetadataKey(0)}
 	options := keys.makeIteratorOptions()
 	options.SkipPoint = func(key []byte) bool {
 		c.key = append(c.key[:0], key...)
