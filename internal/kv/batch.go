@@ -90,7 +90,7 @@ func (t *Tenant) readKeys(ctx context.Context, view readView, keys [][]byte, res
 		if refusal.Load() != nil {
 			return
 		}
-		response := t.session.db.router.Do(ctx, view.newRequest(wire.Operation_OPERATION_GET, keys[index]))
+		response := t.session.db.sendRequest(ctx, view.newRequest(wire.Operation_OPERATION_GET, keys[index]))
 		if total := valueBytes.Add(int64(len(response.Value))); total > MaxBatchBytes {
 			response = wire.Refusef(wire.Code_CODE_TOO_LARGE, "the values have at least %d bytes; the limit is %d", total, MaxBatchBytes)
 		}

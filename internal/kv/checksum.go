@@ -168,7 +168,7 @@ func (c *replicaChecker) hashVoters(ctx context.Context, position keyspace.Key, 
 	check = ShardCheck{ShardID: route.Shard.ShardId, Timestamp: hlc.Timestamp(current.Timestamp + 1)}
 	nodes := []keyspace.NodeID{keyspace.NodeID(route.LeaderNodeId)}
 	for _, replica := range route.Shard.Replicas {
-		if replica.Role != wire.Role_ROLE_LEARNER && replica.Node() != nodes[0] {
+		if replica.IsVoter() && replica.Node() != nodes[0] {
 			nodes = append(nodes, replica.Node())
 		}
 	}

@@ -59,7 +59,7 @@ func (t *Tenant) Locate(ctx context.Context, key []byte) (Location, error) {
 		return t.probeKey(ctx, view, key)
 	})
 	if response.Code == wire.Code_CODE_OK {
-		response = router.Do(ctx, readView{tenant: tenant}.newRequest(wire.Operation_OPERATION_READ_TIMESTAMP, key))
+		response = t.session.db.sendRequest(ctx, readView{tenant: tenant}.newRequest(wire.Operation_OPERATION_READ_TIMESTAMP, key))
 	}
 	if err := response.Err(); err != nil {
 		return Location{}, err

@@ -8,6 +8,7 @@ package kv
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -26,6 +27,17 @@ type DB struct {
 // New returns a DB that sends its requests through router.
 func New(router *router.Router, runtime task.Runtime) *DB {
 	return &DB{router: router, runtime: runtime}
+}
+
+// requestPool recycles requests, which are otherwise half of the bytes that a put allocates.
+var requestPool = sync.Pool{New: func() any { return &wire.Request{} }}
+
+// sendRequest routes a request from requestPool, and returns it to the pool.
+func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Response {
+	response := db.router.Do(ctx, request)
+	*request = wire.Request{}
+	requestPool.Put(request)
+	return response
 }
 
 // Session orders operations: each write and current read gets a timestamp above

@@ -37,7 +37,9 @@ type readView struct {
 }
 
 func (v readView) newRequest(operation wire.Operation, key []byte) *wire.Request {
-	request := &wire.Request{Operation: operation, TenantId: uint64(v.tenant), Key: key, At: uint64(v.at), Resolved: v.isResolved}
+	request := requestPool.Get().(*wire.Request)
+	request.Operation, request.TenantId, request.Key = operation, uint64(v.tenant), key
+	request.At, request.Resolved = uint64(v.at), v.isResolved
 	if v.at == 0 {
 		request.After, request.RequireQuorum = uint64(v.after), v.requireQuorum
 	}
@@ -71,7 +73,15 @@ func isFenced(response *wire.Response) bool { return response.Code == wire.Code_
 func (t *Tenant) readAt(ctx context.Context, key []byte, at hlc.Timestamp, execute readFunction) (*wire.Response, keyspace.TenantID) {
 	known := t.findKnown()
 	if known.ID != 0 && at >= known.CreatedAt {
-		if response := execute(ctx, readView{tenant: known.ID, at: at}); !isFenced(response) {
+		response := execute(ctx, readView{tenant: known.ID, at: at})
+		if response.Code == wire.Code_CODE_BELOW_WATERMARK && t.pinnedID == 0 {
+			// The watermark is final only if the cached tenant still has the name. A successor
+			// may be on other shards, which a snapshot holds back. A current read shows a fence.
+			if probe := t.probeKey(ctx, readView{tenant: known.ID}, key); probe.Code != wire.Code_CODE_OK {
+				response = probe
+			}
+		}
+		if !isFenced(response) {
 			return response, known.ID
 		}
 	}
@@ -131,7 +141,7 @@ func (t *Tenant) probeKey(ctx context.Context, view readView, key []byte) *wire.
 	if len(key) == 0 {
 		key = []byte{0}
 	}
-	response := t.session.db.router.Do(ctx, view.newRequest(wire.Operation_OPERATION_GET, key[:min(len(key), keyspace.MaxKeyBytes)]))
+	response := t.session.db.sendRequest(ctx, view.newRequest(wire.Operation_OPERATION_GET, key[:min(len(key), keyspace.MaxKeyBytes)]))
 	if isReadComplete(response) {
 		return &wire.Response{Timestamp: response.Timestamp}
 	}
@@ -144,7 +154,7 @@ func (t *Tenant) Get(ctx context.Context, key []byte, options ReadOptions) (Resu
 		return Result{}, err
 	}
 	response, _ := t.read(ctx, key, options, func(ctx context.Context, view readView) *wire.Response {
-		return t.session.db.router.Do(ctx, view.newRequest(wire.Operation_OPERATION_GET, key))
+		return t.session.db.sendRequest(ctx, view.newRequest(wire.Operation_OPERATION_GET, key))
 	})
 	if !isReadComplete(response) {
 		return Result{}, response.Err()

@@ -142,14 +142,14 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, keys keyRange, li
 	if keys.isEmpty() {
 		return t.probeKey(ctx, view, keys.start)
 	}
-	router := t.session.db.router
+	db := t.session.db
 	scanShard := func(ctx context.Context, view readView, start []byte) *wire.Response {
 		request := view.newRequest(wire.Operation_OPERATION_SCAN, start)
 		request.EndKey, request.Limit = keys.end, limit
-		return router.Do(ctx, request)
+		return db.sendRequest(ctx, request)
 	}
 	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
-	if view.at == 0 && len(router.SplitByShard(span)) == 1 {
+	if view.at == 0 && len(db.router.SplitByShard(span)) == 1 {
 		// One shard's current read is fresh only if that shard still holds the whole span: it may have split.
 		response := scanShard(ctx, view, keys.start)
 		if !isFenced(response) && (len(response.ResumeKey) == 0 || routeReaches(response.Route, span.End)) {
@@ -194,7 +194,7 @@ func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ReadOp
 	response, tenant := t.read(ctx, query.Key, options, func(ctx context.Context, view readView) *wire.Response {
 		request := view.newRequest(wire.Operation_OPERATION_HISTORY, query.Key)
 		request.Limit = limit
-		return t.session.db.router.Do(ctx, request)
+		return t.session.db.sendRequest(ctx, request)
 	})
 	if err := response.Err(); err != nil {
 		return Page{}, err

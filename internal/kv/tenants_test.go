@@ -103,6 +103,28 @@ func TestReadBelowTheWatermarkOutranksAMissingTenant(t *testing.T) {
 	require.Equal(t, "below_watermark", getOutcome(t, cluster.newSession().Tenant("acme", 0), "k", readAt(written)))
 }
 
+func TestStaleCacheDoesNotApplyThePredecessorsWatermark(t *testing.T) {
+	cluster := newFakeCluster()
+	admin := cluster.newSession()
+	first := createTenant(t, admin, "acme")
+	stale := cluster.newSession().Tenant("acme", 0)
+	putValue(t, stale, "k", "old")
+	_, err := admin.DeleteTenant(t.Context(), "acme", first.ID)
+	require.NoError(t, err)
+	second := createTenant(t, admin, "acme")
+	written := putValue(t, admin.PinTenant(second), "k", "new")
+	// A snapshot of the second tenant holds back only its own shard.
+	predecessorShard := cluster.splitShard(first.ID, "")
+	require.NotSame(t, predecessorShard, cluster.findShard(second.ID, "k"))
+	predecessorShard.fences, predecessorShard.watermark = cluster.shards[1].fences, uint64(written+1)
+	require.Equal(t, "new", getOutcome(t, stale, "k", readAt(written)))
+
+	cluster.shards[1].watermark = uint64(written + 1)
+	cluster.takeOperations()
+	require.Equal(t, "below_watermark", getOutcome(t, stale, "k", readAt(written)))
+	require.NotContains(t, cluster.takeOperations(), wire.Operation_OPERATION_CONTROL)
+}
+
 func TestKnownTenantNeedsNoCatalogAndAbsenceIsNotCached(t *testing.T) {
 	cluster := newFakeCluster()
 	tenant := cluster.newSession().Tenant("acme", 0)

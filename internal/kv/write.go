@@ -32,13 +32,9 @@ func (w *Write) validate() error {
 }
 
 func (w *Write) newRequest(tenant TenantInfo, after hlc.Timestamp) *wire.Request {
-	request := &wire.Request{
-		Operation: wire.Operation_OPERATION_PUT,
-		TenantId:  uint64(tenant.ID),
-		Key:       w.Key,
-		Value:     w.Value,
-		After:     uint64(max(after, tenant.CreatedAt)),
-	}
+	request := requestPool.Get().(*wire.Request)
+	request.Operation, request.TenantId = wire.Operation_OPERATION_PUT, uint64(tenant.ID)
+	request.Key, request.Value, request.After = w.Key, w.Value, uint64(max(after, tenant.CreatedAt))
 	if w.IsDelete {
 		request.Operation = wire.Operation_OPERATION_DELETE
 	}
@@ -60,15 +56,15 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 	if err := write.validate(); err != nil {
 		return 0, err
 	}
-	router, after := t.session.db.router, t.session.Timestamp()
+	db, after := t.session.db, t.session.Timestamp()
 	info := t.findKnown()
 	if info.ID != 0 {
-		response := router.Do(ctx, write.newRequest(info, after))
+		response := db.sendRequest(ctx, write.newRequest(info, after))
 		if !isFenced(response) || t.pinnedID != 0 {
 			return t.finishWrite(response)
 		}
 	}
-	ctx, cancel := router.WithDefaultTimeout(ctx)
+	ctx, cancel := db.router.WithDefaultTimeout(ctx)
 	defer cancel()
 	// info is zero or fenced. No attempt was applied to a fenced tenant, so the write may go to its successor.
 	for {
@@ -80,7 +76,7 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 			return 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q with ID %d is being deleted", t.name, info.ID)
 		}
 		info = current
-		if response := router.Do(ctx, write.newRequest(info, after)); !isFenced(response) || t.pinnedID != 0 {
+		if response := db.sendRequest(ctx, write.newRequest(info, after)); !isFenced(response) || t.pinnedID != 0 {
 			return t.finishWrite(response)
 		}
 	}

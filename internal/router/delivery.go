@@ -150,6 +150,7 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 		}
 		return true
 	case wire.Code_CODE_STALE_ATTEMPT:
+		response.Message = fmt.Sprintf("the first attempt, at timestamp %d, is below the watermark", d.request.FirstAttempt)
 		if d.isUnresolved {
 			return true
 		}
