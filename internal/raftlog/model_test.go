@@ -148,7 +148,9 @@ func (m *modelMachine) crash() {
 		}
 	}
 	m.remainingOperations = 0
-	require.Error(m.t, m.log.Close())
+	if m.log.Close() == nil {
+		require.Zero(m.t, m.log.SyncedSequence(), "only an empty log closes without I/O")
+	}
 	m.restart()
 }
 

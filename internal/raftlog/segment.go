@@ -20,8 +20,8 @@ const (
 	// maxPrewritingFrameBytes is the largest frame that zeros follow. After a larger
 	// one they would serve too few syncs to repay writing the blocks twice.
 	maxPrewritingFrameBytes = prewriteBytes / 4
-	// maxSpareCount bounds the files that wait to be recycled.
-	maxSpareCount = 8
+	// maxSpareCount bounds the files that wait to be recycled: over 2 s of writes at 100 MB/s by default.
+	maxSpareCount = 16
 	// idleTruncateCount calls of Truncate with no segment switch reduce the spares to one.
 	idleTruncateCount = 16
 )

@@ -124,3 +124,33 @@ func TestFileIsNotRecycledUnderARead(t *testing.T) {
 	firstIndex, _ := group.FirstIndex()
 	require.EqualValues(t, 9, firstIndex)
 }
+
+func TestTruncateDoesNotRestoreAGroupRemovedMeanwhile(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := openLog(t, fs)
+	syncEntries(t, log.OpenGroup(firstGroup), 9, 10)
+	truncateLog(t, log, func(id GroupID) uint64 {
+		log.RemoveGroup(id)
+		return 0
+	}, 0)
+	require.Empty(t, openLog(t, simulatePowerLoss(fs)).ListGroups())
+}
+
+// The kill leaves the new manifest only in the page cache, and the next Open deletes segment 1.
+func TestPowerLossAfterAnInterruptedTruncate(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	failure := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && fs.PathBase(operation.Path) == manifestName {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})}
+	log := openLog(t, errorfs.Wrap(fs, failure))
+	entries := syncEntries(t, log.OpenGroup(firstGroup), 9, 10)
+	failure.On()
+	_, err := log.Truncate(allowAll, 0)
+	require.ErrorIs(t, err, errorfs.ErrInjected)
+	require.Error(t, log.Close())
+	requireContents(t, entries[8:], openLog(t, fs).OpenGroup(firstGroup))
+	requireContents(t, entries[8:], openLog(t, simulatePowerLoss(fs)).OpenGroup(firstGroup))
+}
