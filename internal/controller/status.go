@@ -53,13 +53,21 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	return status
 }
 
-// isUnderReplicated counts the live voters that the shard will keep.
+// isUnderReplicated counts the live voters that the shard will keep. A dead voter counts against the
+// shard until it is removed: before that, a replica may still need a majority of the old configuration.
 func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) bool {
 	liveCount := 0
 	for _, replica := range descriptor.Replicas {
-		isVoter := replica.Role == wire.Role_ROLE_VOTER || replica.Role == wire.Role_ROLE_INCOMING
-		if isVoter && c.nodesByID[replica.Node()].isLive(now) {
-			liveCount++
+		isLive := c.nodesByID[replica.Node()].isLive(now)
+		switch replica.Role {
+		case wire.Role_ROLE_VOTER, wire.Role_ROLE_INCOMING:
+			if isLive {
+				liveCount++
+			}
+		case wire.Role_ROLE_OUTGOING, wire.Role_ROLE_DEPARTING:
+			if !isLive {
+				return true
+			}
 		}
 	}
 	return liveCount < getReplicationFactor(descriptor.ID(), c.nodeCount)
