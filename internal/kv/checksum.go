@@ -138,15 +138,21 @@ func (c *replicaChecker) checkShard(ctx context.Context, position keyspace.Key) 
 		if next.Code == wire.Code_CODE_OK {
 			isStale = isStale || hasMoved(current.Route, next.Route) || (check.HasMismatch() && next.Watermark != current.Watermark)
 		}
-		if !isStale {
+		if !isStale && (check.HasMismatch() || c.hasUnreachableNode(check)) {
 			return check, current.Route.Shard
 		}
 		if next.Code != wire.Code_CODE_OK || c.db.runtime.Sleep(ctx, checkRetryDelay) != nil {
-			check.Err = wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the descriptor or the watermark changed during every attempt within %s", c.timeout)
+			if isStale {
+				check.Err = wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the descriptor or the watermark was still changing after %s", c.timeout)
+			}
 			return check, current.Route.Shard
 		}
 		current = next
 	}
+}
+
+func (c *replicaChecker) hasUnreachableNode(check ShardCheck) bool {
+	return slices.ContainsFunc(check.Replicas, func(replica ReplicaChecksum) bool { return c.pingErrors[keyspace.NodeID(replica.NodeID)] != nil })
 }
 
 func (c *replicaChecker) readTimestamp(ctx context.Context, position keyspace.Key) *wire.Response {

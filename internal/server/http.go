@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -146,11 +147,11 @@ func convertToHTTPError(err error) response {
 func writeResponse(writer http.ResponseWriter, result response) {
 	body, contentType := result.value, "application/octet-stream"
 	if result.document != nil {
-		encoded, err := json.Marshal(result.document)
-		if err != nil {
+		var encoded bytes.Buffer
+		if err := json.NewEncoder(&encoded).Encode(result.document); err != nil {
 			panic(fmt.Sprintf("encode %T: %v", result.document, err)) // Every document type is encodable.
 		}
-		body, contentType = append(encoded, '\n'), "application/json"
+		body, contentType = encoded.Bytes(), "application/json"
 	}
 	header := writer.Header()
 	header.Set("Content-Type", contentType)
