@@ -41,7 +41,9 @@ func TestDemoKeepsEveryPromise(t *testing.T) {
 		Summary struct {
 			RecreationCount int `json:"tenant_recreation_count"`
 		}
-		Report struct{ Results []struct{ Promise, Verdict string } }
+		Report struct {
+			Results []struct{ Promise, Verdict string }
+		}
 	}
 	require.NoError(t, json.Unmarshal(output, &result))
 	require.Positive(t, result.Summary.RecreationCount)

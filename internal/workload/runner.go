@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ const (
 	// retryTimeout bounds the retries of one call in the load phase or the read-back.
 	retryTimeout = time.Minute
 	retryDelay   = 100 * time.Millisecond
+	// garbagePercent replaces GOGC while measuring. The live heap is small and every value is garbage,
+	// so the default costs about 20 µs more for each operation: see journal/load-generator.md.
+	garbagePercent = 800
 )
 
 // operation makes one foreground call, chosen with random, and checks its answer.
@@ -45,6 +49,7 @@ func (r *runner) measure(ctx context.Context, execute operation) time.Duration {
 	if r.OnStart != nil {
 		r.OnStart()
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
 	begin := time.Now()
 	start := begin.Add(r.Warmup)
 	end := start.Add(r.Duration)
