@@ -12,6 +12,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -109,20 +110,25 @@ func (e *Engine) Flush() error {
 	return e.getFailure()
 }
 
-// EstimateSize returns the approximate disk space of span's flushed data, garbage included.
+// EstimateSize returns the approximate size of span's flushed data before compression, garbage included.
 func (e *Engine) EstimateSize(span keyspace.Span) (uint64, error) {
 	if span.IsEmpty() {
 		return 0, nil
 	}
-	var totalBytes uint64
+	var totalBytes float64
 	for _, keys := range makeDataRanges(span) {
-		size, err := e.db.EstimateDiskUsage(keys.start, keys.end)
+		// EstimateDiskUsage has a data race with the compaction picker in Pebble 2.1.7.
+		levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(keys.start, keys.end), pebble.WithApproximateSpanBytes(), pebble.WithProperties())
 		if err != nil {
 			return 0, e.fail(err)
 		}
-		totalBytes += size
+		for _, table := range slices.Concat(levels...) {
+			// RawValueSize includes the values in blob files.
+			rawBytes := table.Properties.RawKeySize + table.Properties.RawValueSize
+			totalBytes += float64(rawBytes) * float64(table.ApproximateSpanBytes) / float64(table.Size)
+		}
 	}
-	return totalBytes, nil
+	return uint64(totalBytes), nil
 }
 
 // Metrics returns Pebble's metrics.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"slices"
@@ -297,6 +298,14 @@ func (n *modelNode) checkNoGarbageRemains() {
 	require.Equal(n.t, liveCount, n.countKeys(makeTagRange(tagVersion)))
 	require.Zero(n.t, n.countKeys(makeTagRange(tagRetry)))
 	require.Zero(n.t, n.countKeys(makeTagRange(tagGarbage)))
+}
+
+// TestMain lowers the default of -rapid.checks, since each check takes about 2 s under the race detector.
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.checks", "12"); err != nil {
+		panic(err)
+	}
+	m.Run()
 }
 
 func TestPermittedReadsAgreeWithModel(t *testing.T) {

@@ -46,7 +46,7 @@ func (o Options) withDefaults() Options {
 
 // makePebbleOptions returns the settings that journal/storage-tuning.md measures.
 func (e *Engine) makePebbleOptions() *pebble.Options {
-	memtableBytes := min(max(e.options.MemoryBytes/8, 1<<20), 128<<20)
+	memtableBytes := min(max(e.options.MemoryBytes/8, 256<<10), 128<<20)
 	options := &pebble.Options{
 		FS:                          e.options.FS,
 		Comparer:                    comparer,
@@ -85,12 +85,9 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		options.DisableTableStats = true
 		options.Experimental.FileCacheShards = 1
 	}
-	tune(options)
 	options.EnsureDefaults()
 	return options
 }
-
-var tune = func(*pebble.Options) {}
 
 // getValueSeparationPolicy keeps large values in blob files, which compactions of keys do not rewrite.
 func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
