@@ -1,0 +1,30 @@
+// Command bench measures clusters of real processes on one Linux machine. Start it through run.sh.
+// docs/performance.md describes the methods.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	root := &cobra.Command{Use: "bench", Short: "Measure Driftproof on this machine", SilenceUsage: true, SilenceErrors: true}
+	root.CompletionOptions.DisableDefaultCmd = true
+	root.AddCommand(newKVCommand(), newParcelCommand(), newLoadCommand())
+	err := root.ExecuteContext(ctx)
+	if ctx.Err() != nil {
+		err = errors.New("interrupted by a signal")
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "bench:", err)
+		os.Exit(1)
+	}
+}

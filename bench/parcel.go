@@ -1,0 +1,199 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/workload"
+)
+
+const (
+	// minRetentionPeriods is the least length of a run that counts.
+	minRetentionPeriods = 3
+	// dataBytesPerNode is the default size of the live data of one node's replicas. It exceeds the
+	// storage engine's half of the default memory budget, of which the cache is a part.
+	dataBytesPerNode = 160 << 20
+	screeningStep    = 2
+	// A full-length run that misses a limit is repeated at backoffFactor times its rate.
+	backoffFactor = 0.8
+	maxRunCount   = 3
+
+	backlogSampleInterval = 2 * time.Second
+	// maxBacklogGrowth allows for the sawtooth of cleanup intervals and held snapshots.
+	maxBacklogGrowth = 1.2
+)
+
+type parcelBenchmark struct {
+	*rig
+	// spec.Rate is 0 for a search.
+	spec                  loadSpec
+	startRatePerCore      float64
+	probeCount            int
+	probeDuration         time.Duration
+	peerDelayMilliseconds int64
+}
+
+func newParcelCommand() *cobra.Command {
+	config := workload.DefaultParcelConfig()
+	b := &parcelBenchmark{rig: newDenseRig(), spec: loadSpec{
+		IsParcel: true, Duration: minRetentionPeriods * defaultRetention, Warmup: 3 * time.Second,
+		Concurrency: 2 * config.Concurrency, TenantCount: config.TenantCount, ValueBytes: config.MeanValueBytes,
+	}}
+	b.nodeCount, b.coresPerNode, b.shardCount, b.memory, b.needsFaults = 18, 1, 120, "256MiB", true
+	command := b.newCommand("parcel", "Highest open-loop rate within the latency limits on the fleet-density rig", b.run)
+	command.Example = "  bench/run.sh parcel --rate 50000 --duration 8s --keys 100000 --profile cpu.pprof"
+	addLoadFlags(command, &b.spec)
+	flags := command.Flags()
+	flags.Lookup("keys").Usage = "number of keys (default: 160 MiB of replicas for each node)"
+	flags.Float64Var(&b.spec.Rate, "rate", 0, "operations a second in one run (default: a search)")
+	flags.Float64Var(&b.startRatePerCore, "start-rate-per-core", 2000, "first rate of the search, for each server core")
+	flags.IntVar(&b.probeCount, "probes", 5, "short runs that choose the rate of the full-length run")
+	flags.DurationVar(&b.probeDuration, "probe-duration", 8*time.Second, "measured time of a short run")
+	flags.DurationVar(&b.spec.ClockOffset, "clock-offset", 300*time.Millisecond, "clocks are spread from minus to plus this")
+	flags.Int64Var(&b.peerDelayMilliseconds, "peer-delay-ms", 1, "half the round trip between a leader and its nearest follower")
+	return command
+}
+
+func (b *parcelBenchmark) run(ctx context.Context) error {
+	err := errors.Join(checkPositive("value-bytes", b.spec.ValueBytes), checkPositive("probes", b.probeCount),
+		checkPositive("start-rate-per-core", b.startRatePerCore))
+	if err != nil {
+		return err
+	}
+	if b.spec.KeyCount == 0 {
+		b.spec.KeyCount = b.nodeCount * dataBytesPerNode / replicaCount / b.spec.ValueBytes
+	}
+	fmt.Printf("data: %d keys, %d MiB of replicas for each node, memory budget %s\n",
+		b.spec.KeyCount, b.spec.KeyCount*b.spec.ValueBytes*replicaCount/b.nodeCount>>20, b.memory)
+	if !b.isFullLength(b.spec.Duration) {
+		fmt.Printf("WARNING: --duration %s is below %d retention periods. The backlog is not judged, and the figure is not comparable.\n",
+			b.spec.Duration, minRetentionPeriods)
+	}
+	rate, runCount := b.spec.Rate, 1
+	if rate == 0 {
+		if rate, err = b.screenRates(ctx); err != nil {
+			return err
+		}
+		runCount = maxRunCount
+	}
+	throughput := 0.0
+	for run := 0; run < runCount && throughput == 0; run, rate = run+1, rate*backoffFactor {
+		result, err := b.runAtRate(ctx, rate, b.spec.Duration)
+		if err != nil {
+			return err
+		}
+		if len(result.missedLimits) == 0 {
+			throughput = result.throughput
+		}
+	}
+	if throughput == 0 {
+		fmt.Println("no run met the limits")
+	}
+	fmt.Printf("ops_per_second=%.0f\nops_per_core=%.0f\n", throughput, throughput/float64(b.cores.serverCoreCount))
+	return nil
+}
+
+func (b *parcelBenchmark) isFullLength(duration time.Duration) bool {
+	return duration >= minRetentionPeriods*b.retention
+}
+
+// screenRates returns the highest rate that met the limits in a short run or, if none did, a lower one.
+func (b *parcelBenchmark) screenRates(ctx context.Context) (float64, error) {
+	rates := search{next: b.startRatePerCore * float64(b.cores.serverCoreCount), step: screeningStep}
+	for range b.probeCount {
+		result, err := b.runAtRate(ctx, rates.next, b.probeDuration)
+		if err != nil {
+			return 0, err
+		}
+		rates.record(len(result.missedLimits) == 0)
+	}
+	if rates.highestMet == 0 {
+		return rates.next, nil
+	}
+	return rates.highestMet, nil
+}
+
+// runAtRate runs on a new cluster and prints the result.
+func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, duration time.Duration) (*runResult, error) {
+	target, err := b.startServers(ctx, storeDriftproof)
+	if err != nil {
+		return nil, err
+	}
+	defer target.discard()
+	if err := b.delayZones(ctx, target); err != nil {
+		return nil, err
+	}
+	spec := b.spec
+	spec.Rate, spec.Duration = math.Ceil(rate), duration
+	var backlogs []float64
+	var observers []observer
+	if b.isFullLength(duration) {
+		observers = append(observers, func(ctx context.Context) (err error) {
+			backlogs, err = sampleBacklog(ctx, target, duration)
+			return err
+		})
+	}
+	result, err := b.runLoad(ctx, target, spec, observers...)
+	if err != nil {
+		return nil, fmt.Errorf("rate %.0f: %w", spec.Rate, err)
+	}
+	if b.isFullLength(duration) {
+		retainedWriteCount := replicaCount * float64(result.classes["write"].Count) * b.retention.Seconds() / duration.Seconds()
+		if err := checkBacklog(backlogs, retainedWriteCount); err != nil {
+			result.missedLimits = append(result.missedLimits, err.Error())
+		}
+	}
+	fmt.Printf("rate %.0f for %s: %s\n", spec.Rate, duration, result)
+	if len(backlogs) > 0 {
+		fmt.Printf("    garbage backlog over time, in writes: %.0f\n", backlogs)
+	}
+	return result, nil
+}
+
+// delayZones delays every zone but the first. A node delays both directions, and the delays of two nodes
+// add up, so no setting in whole milliseconds gives all three pairs of zones 2 ms. This one gives two
+// pairs 2 ms and the third 4 ms: every leader has its nearest follower 2 ms away.
+func (b *parcelBenchmark) delayZones(ctx context.Context, target *servers) (err error) {
+	for _, node := range target.cluster.Nodes {
+		if node.Zone != target.cluster.Nodes[0].Zone {
+			err = errors.Join(err, node.SetFaults(ctx, faults.Settings{PeerDelayMS: &b.peerDelayMilliseconds}))
+		}
+	}
+	return err
+}
+
+// sampleBacklog returns at least minRetentionPeriods evenly spaced samples.
+func sampleBacklog(ctx context.Context, target *servers, duration time.Duration) ([]float64, error) {
+	samples, start := make([]float64, max(int(duration/backlogSampleInterval), minRetentionPeriods)), time.Now()
+	for index := range samples {
+		err := sleep(ctx, duration*time.Duration(index+1)/time.Duration(len(samples))-time.Since(start))
+		if err != nil {
+			return nil, err
+		}
+		if samples[index], err = target.sumMetric(ctx, "gc_backlog_writes"); err != nil {
+			return nil, err
+		}
+	}
+	return samples, nil
+}
+
+// checkBacklog compares the last third of a run with the middle third, since the first still holds the
+// loaded keys. retainedWriteCount is what the replicas apply in one retention period. The absolute bound
+// catches a backlog whose growth is small only beside unswept loaded keys.
+func checkBacklog(samples []float64, retainedWriteCount float64) error {
+	third := len(samples) / 3
+	middle, last := computeMedian(samples[third:2*third]), computeMedian(samples[2*third:])
+	switch {
+	case last > maxBacklogGrowth*middle:
+		return fmt.Errorf("garbage backlog grew from %.0f to %.0f writes", middle, last)
+	case last > 2*retainedWriteCount:
+		return fmt.Errorf("garbage backlog of %.0f writes exceeds the %.0f of two retention periods", last, 2*retainedWriteCount)
+	}
+	return nil
+}

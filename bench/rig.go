@@ -1,0 +1,192 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/localcluster"
+)
+
+const (
+	replicaCount      = 3
+	defaultRetention  = 20 * time.Second
+	defaultGCInterval = 2 * time.Second
+)
+
+// rig describes the machines that a benchmark emulates. Each command sets its own defaults.
+type rig struct {
+	nodeCount, coresPerNode, shardCount int
+	loadProcessCount                    int
+	retention, gcInterval               time.Duration
+	// memory is each node's --memory. Empty selects the node's default.
+	memory string
+	// profilePath receives a CPU profile of the first node during each run. Empty turns profiling off.
+	profilePath     string
+	binary          string
+	parentDirectory string
+	needsFaults     bool
+
+	// The remaining fields are set by open.
+	executable string
+	directory  string
+	basePort   int
+	cores      corePlan
+}
+
+// newDenseRig returns 3 nodes of 4 cores.
+func newDenseRig() *rig {
+	return &rig{nodeCount: 3, coresPerNode: 4, shardCount: 16, loadProcessCount: 2, retention: defaultRetention, gcInterval: defaultGCInterval}
+}
+
+// newCommand returns a command with the rig's flags, which calls run on the open rig.
+func (r *rig) newCommand(name, summary string, run func(context.Context) error) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
+	flags := command.Flags()
+	flags.IntVar(&r.nodeCount, "nodes", r.nodeCount, "number of nodes")
+	flags.IntVar(&r.coresPerNode, "cores-per-node", r.coresPerNode, "cores that each node is pinned to")
+	flags.IntVar(&r.shardCount, "shards", r.shardCount, "number of shards")
+	flags.IntVar(&r.loadProcessCount, "load-processes", r.loadProcessCount, "load generators, which divide the remaining cores")
+	flags.DurationVar(&r.retention, "retention", r.retention, "retention of old versions")
+	flags.DurationVar(&r.gcInterval, "gc-interval", r.gcInterval, "cleanup interval")
+	flags.StringVar(&r.memory, "memory", r.memory, "each Driftproof node's memory budget (empty: the node's default)")
+	flags.StringVar(&r.profilePath, "profile", "", "file for a CPU profile of node 1 under load; each run overwrites it")
+	flags.StringVar(&r.binary, "binary", "", "driftproof executable (default: the one that run.sh built)")
+	flags.StringVar(&r.parentDirectory, "directory", os.TempDir(), "directory on the disk under test, for temporary data")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ports, err := r.open()
+		if err != nil {
+			return err
+		}
+		defer ports.Close()
+		if r.directory, err = os.MkdirTemp(r.parentDirectory, "driftproof-bench-"); err != nil {
+			return err
+		}
+		return errors.Join(run(command.Context()), os.RemoveAll(r.directory))
+	}
+	return command
+}
+
+// open validates the flags, assigns cores and reserves ports.
+func (r *rig) open() (ports io.Closer, err error) {
+	if r.nodeCount < replicaCount || r.nodeCount > localcluster.MaxReservedNodes {
+		return nil, fmt.Errorf("--nodes is %d, outside the range %d to %d", r.nodeCount, replicaCount, localcluster.MaxReservedNodes)
+	}
+	err = errors.Join(checkPositive("cores-per-node", r.coresPerNode), checkPositive("shards", r.shardCount),
+		checkPositive("load-processes", r.loadProcessCount), checkPositive("retention", r.retention),
+		checkPositive("gc-interval", r.gcInterval), checkRealDisk(r.parentDirectory))
+	if err != nil {
+		return nil, err
+	}
+	if r.executable, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if r.binary == "" {
+		r.binary = r.findSibling("driftproof")
+	}
+	available, err := listAvailableCores()
+	if err != nil {
+		return nil, err
+	}
+	r.cores = planCores(available, r.nodeCount, r.coresPerNode, r.loadProcessCount)
+	if r.cores.isScaledDown {
+		fmt.Printf("WARNING: %d cores are too few for %d nodes of %d cores and the load. The rig is scaled down, and its figures are not comparable.\n",
+			len(available), r.nodeCount, r.coresPerNode)
+	}
+	r.nodeCount = len(r.cores.nodes)
+	fmt.Printf("rig: %d nodes on cores %v, %d shards, load on cores %v\n", r.nodeCount, r.cores.nodes, r.shardCount, r.cores.load)
+	r.basePort, ports, err = localcluster.ReservePorts()
+	return ports, err
+}
+
+func (r *rig) findSibling(name string) string { return filepath.Join(filepath.Dir(r.executable), name) }
+
+func checkPositive[T int | float64 | time.Duration](flag string, value T) error {
+	if value > 0 {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, expected a value above 0", flag, value)
+}
+
+func checkRealDisk(directory string) error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(directory, &fileSystem); err != nil {
+		return fmt.Errorf("--directory %s: %w", directory, err)
+	}
+	if fileSystem.Type == unix.TMPFS_MAGIC {
+		return fmt.Errorf("--directory %s is on tmpfs, where a sync does nothing; choose a directory on a disk", directory)
+	}
+	return nil
+}
+
+// servers is a running cluster of either store.
+type servers struct {
+	store     storeName
+	endpoints []string
+	// cluster is nil for etcd.
+	cluster  *localcluster.Cluster
+	listPIDs func() []int
+	// discard kills the processes and removes their data.
+	discard func()
+}
+
+// startServers starts a new cluster. The rig holds one at a time.
+func (r *rig) startServers(ctx context.Context, store storeName) (*servers, error) {
+	directory, err := os.MkdirTemp(r.directory, string(store))
+	if err != nil {
+		return nil, err
+	}
+	if store == storeEtcd {
+		return r.startEtcd(ctx, directory)
+	}
+	cluster, err := localcluster.Start(ctx, localcluster.Config{
+		Binary: r.binary, Directory: directory, NodeCount: r.nodeCount, ShardCount: r.shardCount, BasePort: r.basePort,
+		Retention: r.retention, GCInterval: r.gcInterval, Memory: r.memory, CPULists: r.cores.nodes,
+		FaultInjection: r.needsFaults || r.profilePath != "", Logger: slog.Default(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &servers{
+		store: store, endpoints: cluster.Endpoints(), cluster: cluster,
+		listPIDs: func() (pids []int) {
+			for _, node := range cluster.Nodes {
+				pids = append(pids, node.PID())
+			}
+			return pids
+		},
+		discard: func() {
+			cluster.Kill()
+			_ = os.RemoveAll(directory) // The removal of rig.directory reports what is left.
+		},
+	}, nil
+}
+
+// setFaults applies settings to every Driftproof node.
+func (s *servers) setFaults(ctx context.Context, settings faults.Settings) (err error) {
+	for _, node := range s.cluster.Nodes {
+		err = errors.Join(err, node.SetFaults(ctx, settings))
+	}
+	return err
+}
+
+// sumMetric adds the metric driftproof_NAME over all nodes.
+func (s *servers) sumMetric(ctx context.Context, name string) (sum float64, err error) {
+	for _, node := range s.cluster.Nodes {
+		value, err := node.ReadMetric(ctx, "driftproof_"+name)
+		if err != nil {
+			return 0, err
+		}
+		sum += value
+	}
+	return sum, nil
+}
