@@ -65,7 +65,7 @@ func (r *Replica) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 // issueTimestamp stamps a write (T1).
 func (r *Replica) issueTimestamp(call *Call) (hlc.Timestamp, bool) {
 	after := hlc.Timestamp(max(call.Request.After, call.Request.FirstAttempt, call.Request.At))
-	timestamp := max(r.readClock(), r.leader.highWater+1, after+1)
+	timestamp := max(r.readClockFor(call), r.leader.highWater+1, after+1)
 	return timestamp, r.acquire(call, after, timestamp)
 }
 
@@ -155,4 +155,17 @@ func (r *Replica) describeClockSkew() *wire.Response {
 	return wire.Refusef(wire.Code_CODE_CLOCK_SKEW,
 		"the clock of node %d is not within max_clock_skew (%s) of a majority of shard %d's replicas; its offset from the median is %s",
 		r.config.Node, r.config.MaxClockSkew, r.state.Shard.ShardId, offset)
+}
+
+// readClockFor returns the clock, lowered toward the call's first reading as far as the ceiling
+// requires. Otherwise a call would never pass while a commit takes longer than ceilingWindow.
+func (r *Replica) readClockFor(call *Call) hlc.Timestamp {
+	clock := r.readClock()
+	if call.firstClock == 0 {
+		call.firstClock = clock
+	}
+	if clock > r.getTimestampLimit() {
+		return min(clock, call.firstClock)
+	}
+	return clock
 }

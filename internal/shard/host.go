@@ -94,6 +94,8 @@ type Call struct {
 	// Respond is called exactly once, on any task.
 	Respond func(*Call, *wire.Response)
 
+	// firstClock is the clock when the call was first stamped, or 0.
+	firstClock hlc.Timestamp
 	// parkedUntil limits the wait for a leader to emerge; it is 0 before the first wait.
 	parkedUntil time.Duration
 	isFinished  bool

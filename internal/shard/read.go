@@ -89,7 +89,7 @@ func (r *Replica) admitRead(call *Call) {
 	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
 	if request.At == 0 {
 		given = hlc.Timestamp(request.After)
-		timestamp = max(r.readClock(), l.highWater, given+1)
+		timestamp = max(r.readClockFor(call), l.highWater, given+1)
 	}
 	if !r.acquire(call, given, timestamp) {
 		return
