@@ -13,8 +13,12 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-// maxCellValueBytes is how much of a value a table shows.
-const maxCellValueBytes = 256
+const (
+	// maxCellValueBytes is the longest value that a table shows in full.
+	maxCellValueBytes = 256
+	// valuePreviewBytes is how much of a longer value it shows.
+	valuePreviewBytes = 48
+)
 
 // printer writes a command's result in the format of --output.
 type printer struct {
@@ -71,7 +75,7 @@ func formatValue(value []byte) string {
 	if len(value) <= maxCellValueBytes {
 		return formatText(string(value))
 	}
-	return fmt.Sprintf("%q... (%d bytes)", value[:maxCellValueBytes], len(value))
+	return fmt.Sprintf("%q... (%d bytes)", value[:valuePreviewBytes], len(value))
 }
 
 func formatTime(timestamp client.Timestamp) string {

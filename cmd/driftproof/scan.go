@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/apijson"
@@ -97,7 +98,7 @@ func addPageFlags(command *cobra.Command) *pageFlags {
 
 type readPageFunction func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error)
 
-// printPages prints each page as it arrives, so that memory does not grow with the result.
+// printPages prints each page while it reads the next, so at most two are in memory.
 func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPage readPageFunction) error {
 	return f.runOnTenant(command, *f.at, func(_ context.Context, cluster *connection, tenant *client.Tenant) error {
 		remaining := math.MaxInt
@@ -105,18 +106,19 @@ func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPa
 			remaining = int(f.limit)
 		}
 		output := pagePrinter{printer: cluster.printer, itemFormat: format}
+		var printing errgroup.Group
 		for token := f.pageToken; ; {
 			ctx, cancel := context.WithTimeout(command.Context(), cluster.timeout)
 			page, err := readPage(ctx, tenant, remaining, token)
 			cancel()
-			if err != nil {
+			if err := errors.Join(printing.Wait(), err); err != nil {
 				return err
 			}
 			token, remaining = page.NextPageToken, remaining-len(page.Items)
-			isLast := token == "" || remaining <= 0
-			if err := output.printPage(page, isLast); err != nil || isLast {
-				return err
+			if token == "" || remaining <= 0 {
+				return output.printPage(page, true)
 			}
+			printing.Go(func() error { return output.printPage(page, false) })
 		}
 	})
 }
