@@ -135,7 +135,7 @@ func (b *Batch) purgeSpan(span keyspace.Span) {
 // Commit applies the batch atomically, without a sync. The batch must not be used afterwards.
 func (b *Batch) Commit() error {
 	defer b.release()
-	if b.writes == nil {
+	if b.writes == nil && len(b.garbage.records) == 0 {
 		return b.err
 	}
 	for _, span := range b.purged {

@@ -18,8 +18,13 @@ import (
 //
 //	key    'g' shard, sequence number of the first write
 //	value  highest timestamp, then for each write its length-prefixed seek key
+//
+// A rescan record replaces the writes that a split or merge left in another shard's queue. It counts as one write:
+//
+//	value  highest timestamp, rescanMarker, length-prefixed start and end of the stored keys still to visit
 const (
-	recordHeaderBytes = 8
+	rescanMarker      byte = 0
+	recordHeaderBytes      = 8
 	// maxRecordBytes ends a record, so that a large batch is swept in several steps.
 	maxRecordBytes = 8 << 10
 )
@@ -94,11 +99,11 @@ func (e *Engine) loadGarbageIndexes(keys keyRange) error {
 			if err != nil {
 				return err
 			}
-			_, seekKeys, err := decodeRecord(value, nil)
+			record, err := decodeRecord(value, nil)
 			if err != nil {
 				return err
 			}
-			tail := decodeMetadataField(iterator.Key(), 1) + uint64(len(seekKeys))
+			tail := decodeMetadataField(iterator.Key(), 1) + uint64(max(len(record.seekKeys), 1))
 			index := e.garbage.getOrCreate(shard)
 			index.reserved.Store(tail)
 			index.head.Store(head)
@@ -108,23 +113,40 @@ func (e *Engine) loadGarbageIndexes(keys keyRange) error {
 	})
 }
 
-// decodeRecord returns a record's highest timestamp, and appends its seek keys, which alias value, to seekKeys.
-func decodeRecord(value []byte, seekKeys [][]byte) (hlc.Timestamp, [][]byte, error) {
+// garbageRecord is a decoded record. It has either seekKeys or rescan.
+type garbageRecord struct {
+	highest  hlc.Timestamp
+	seekKeys [][]byte
+	rescan   *keyRange
+}
+
+// decodeRecord returns a record that aliases value. Its own seek keys are appended to seekKeys.
+func decodeRecord(value []byte, seekKeys [][]byte) (garbageRecord, error) {
 	if len(value) <= recordHeaderBytes {
-		return 0, nil, fmt.Errorf("garbage index record has %d bytes, expected more than %d", len(value), recordHeaderBytes)
+		return garbageRecord{}, fmt.Errorf("garbage index record has %d bytes, expected more than %d", len(value), recordHeaderBytes)
 	}
-	highest := hlc.Timestamp(binary.BigEndian.Uint64(value))
-	for rest := value[recordHeaderBytes:]; len(rest) > 0; {
+	record := garbageRecord{highest: hlc.Timestamp(binary.BigEndian.Uint64(value)), seekKeys: seekKeys}
+	rest := value[recordHeaderBytes:]
+	if rest[0] == rescanMarker {
+		start, afterStart, _ := cutField(rest[1:])
+		end, _, _ := cutField(afterStart)
+		if !isValidPrefix(getPrefix(start)) || len(end) == 0 {
+			return garbageRecord{}, fmt.Errorf("garbage index record has the malformed range [%.64q, %.64q)", start, end)
+		}
+		record.rescan = &keyRange{start, end}
+		return record, nil
+	}
+	for len(rest) > 0 {
 		key, remainder, isComplete := cutField(rest)
 		prefix := getPrefix(key)
 		// A timestamp above highest would let a sweep pass the watermark.
 		if !isComplete || len(key)-len(prefix) != seekSuffixBytes || !isValidPrefix(prefix) ||
-			hlc.Timestamp(^binary.BigEndian.Uint64(key[len(prefix):])) > highest {
-			return 0, nil, fmt.Errorf("garbage index record has a malformed entry at offset %d", len(value)-len(rest))
+			hlc.Timestamp(^binary.BigEndian.Uint64(key[len(prefix):])) > record.highest {
+			return garbageRecord{}, fmt.Errorf("garbage index record has a malformed entry at offset %d", len(value)-len(rest))
 		}
-		seekKeys, rest = append(seekKeys, key), remainder
+		record.seekKeys, rest = append(record.seekKeys, key), remainder
 	}
-	return highest, seekKeys, nil
+	return record, nil
 }
 
 // garbageBuilder collects the index records of one Batch.
@@ -138,6 +160,7 @@ type pendingRecord struct {
 	shard      keyspace.ShardID
 	start, end int
 	writeCount uint64
+	isRescan   bool
 	// index and tail are set by writeRecords.
 	index *garbageIndex
 	tail  uint64
@@ -145,7 +168,7 @@ type pendingRecord struct {
 
 func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hlc.Timestamp) {
 	last := len(g.records) - 1
-	if last < 0 || g.records[last].shard != shard || len(g.values)-g.records[last].start >= maxRecordBytes {
+	if last < 0 || g.records[last].shard != shard || g.records[last].isRescan || len(g.values)-g.records[last].start >= maxRecordBytes {
 		g.records = append(g.records, pendingRecord{shard: shard, start: len(g.values)})
 		g.values = binary.BigEndian.AppendUint64(g.values, 0)
 		last++

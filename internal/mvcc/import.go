@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -148,7 +149,7 @@ func (i *Import) validateEntry(key, value []byte) error {
 	if len(key) != len(makeRecordKey(0, 0)) || splitKey(key) != len(key) {
 		return fmt.Errorf("garbage index key %.64q is malformed", key)
 	}
-	_, _, err := decodeRecord(value, nil)
+	_, err := decodeRecord(value, nil)
 	return err
 }
 
@@ -175,18 +176,22 @@ func (i *Import) Finish() error {
 }
 
 // Install atomically and durably replaces the data in the shard's span, and its state, fences and garbage index.
+// It also clears the part of replaced, a span with the same start, that lies beyond the shard's end.
 //
 // The staged tables clear the old data with range deletions. An excise would cover only one of the
 // five ranges, and would take effect for a new Reader before the ingested keys do.
-func (i *Import) Install() error {
+func (i *Import) Install(replaced keyspace.Span) error {
 	return i.runStep(phaseStaged, func() error {
 		e := i.engine
+		if err := i.stageExcess(replaced); err != nil {
+			return err
+		}
 		// An ingestion that overlaps a memtable blocks all commits during the flush. One that does not
 		// would be durable without the batches before it.
 		if err := e.Flush(); err != nil {
 			return err
 		}
-		if err := e.recordRemovedSpan(i.shard.Span()); err != nil {
+		if err := e.recordRemovedSpan(cloneSpan(replaced)); err != nil {
 			return err
 		}
 		e.garbage.remove(i.shard.ID())
@@ -196,6 +201,24 @@ func (i *Import) Install() error {
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
 		return e.loadGarbageIndexes(makeShardRange(tagGarbage, i.shard.ID()))
 	})
+}
+
+// stageExcess stages the deletion of replaced's data beyond the shard's end.
+func (i *Import) stageExcess(replaced keyspace.Span) error {
+	span := i.shard.Span()
+	if !bytes.Equal(replaced.Start, span.Start) {
+		return fmt.Errorf("the replaced span starts at %.64q, expected %.64q", replaced.Start, span.Start)
+	}
+	excess := keyspace.Span{Start: span.End, End: replaced.End}
+	if len(span.End) == 0 || excess.IsEmpty() {
+		return nil
+	}
+	for _, keys := range makeDataRanges(excess) {
+		if err := i.tables.startRange(keys); err != nil {
+			return err
+		}
+	}
+	return i.tables.finishRange()
 }
 
 // Abort removes the staged files. It does nothing after Install or another Abort.

@@ -58,7 +58,7 @@ func TestImportOfSeveralTablesReplacesShardDurably(t *testing.T) {
 
 	staged := target.stageShard(shard, chunks)
 	target.requireContent(oldShard, oldChunks)
-	require.NoError(t, staged.Install())
+	require.NoError(t, staged.Install(shard.State.Shard.Span()))
 	staged.Abort()
 	require.Equal(t, oldChunks, readChunks(t, pinned))
 	require.Equal(t, source.EstimateBacklog(testShard), target.EstimateBacklog(testShard))
@@ -98,7 +98,7 @@ func TestCrashAtAnySyncOfInstallKeepsOldOrNewShard(t *testing.T) {
 	require.NoError(t, target.Flush())
 	oldShard, oldChunks := target.exportShard(testShard)
 	isRecording.Store(true)
-	require.NoError(t, target.stageShard(shard, chunks).Install())
+	require.NoError(t, target.stageShard(shard, chunks).Install(shard.State.Shard.Span()))
 	isRecording.Store(false)
 	survivors <- fs.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, target.Close())
@@ -138,7 +138,7 @@ func TestReadersNeverSeePartialInstall(t *testing.T) {
 		return nil
 	})
 	for range 100 {
-		require.NoError(t, f.stageShard(shard, chunks).Install())
+		require.NoError(t, f.stageShard(shard, chunks).Install(shard.State.Shard.Span()))
 	}
 	isDone.Store(true)
 	require.NoError(t, group.Wait())
@@ -161,7 +161,7 @@ func importChunks(engine *Engine, shard StoredShard, chunks ...[]byte) error {
 	if err := staged.Finish(); err != nil {
 		return err
 	}
-	return staged.Install()
+	return staged.Install(shard.State.Shard.Span())
 }
 
 func TestImportRefusesInvalidInputAndChangesNothing(t *testing.T) {

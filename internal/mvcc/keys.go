@@ -209,6 +209,18 @@ func (r keyRange) contains(key []byte) bool {
 	return bytes.Compare(r.start, key) <= 0 && bytes.Compare(key, r.end) < 0
 }
 
+func (r keyRange) isEmpty() bool { return bytes.Compare(r.start, r.end) >= 0 }
+
+func (r keyRange) intersect(other keyRange) keyRange {
+	if bytes.Compare(other.start, r.start) > 0 {
+		r.start = other.start
+	}
+	if bytes.Compare(other.end, r.end) < 0 {
+		r.end = other.end
+	}
+	return r
+}
+
 func (r keyRange) makeIteratorOptions() *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: r.start, UpperBound: r.end}
 }

@@ -158,7 +158,7 @@ func (m *modelMachine) transferShard(t *rapid.T) {
 		target.crashAndRollBack()
 		return
 	}
-	require.NoError(t, staged.Install())
+	require.NoError(t, staged.Install(modelSpans[shard]))
 	target.current[shard] = exported
 	target.durable = target.current
 }

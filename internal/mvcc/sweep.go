@@ -19,7 +19,8 @@ const maxSweepWrites = 1024
 // Sweeps consume a shard's garbage index in order, which maintains this invariant: a key keeps at
 // most one of the versions whose records were consumed. If a Sweep consumes n writes of a key, the
 // garbage is therefore the next n versions below the newest of them. Stopping there avoids the Pebble
-// tombstones of earlier sweeps, and bounds the step for a key with any number of versions.
+// tombstones of earlier sweeps, and bounds the step for a key with any number of versions. A rescan
+// record restores the invariant for a span that came from another shard, before its later writes are consumed.
 //
 // Safety does not depend on that invariant. A version is deleted only below one that is at or below
 // the watermark, and a tombstone only together with all older versions (G3).
@@ -49,39 +50,44 @@ func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark
 	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), deletions: e.db.NewBatch(), index: index, head: head, newHead: head}
 	records := keyRange{makeRecordKey(shard, head), makeRecordKey(shard, tail)}
 	err := e.withIterator(records.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
-		seekKeys, err := s.consumeRecords(iterator, watermark)
-		if err != nil {
-			return err
-		}
-		iterator.SetBounds(nil, nil)
-		return s.planKeys(iterator, seekKeys)
+		return s.planRecords(iterator, watermark)
 	})
-	if err != nil || s.newHead == head {
+	if err != nil || s.deletions.Empty() {
 		s.Discard()
 		return nil, err
 	}
 	return s, nil
 }
 
-// consumeRecords deletes the first records that are wholly at or below watermark, and returns their seek keys.
-func (s *Sweep) consumeRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) ([][]byte, error) {
+// planRecords consumes the first records that are wholly at or below watermark. A rescan record has steps of its own.
+func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) error {
 	var seekKeys [][]byte
 	for isValid := iterator.First(); isValid && len(seekKeys) < maxSweepWrites; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		highest, extended, err := decodeRecord(bytes.Clone(value), seekKeys)
-		if err != nil || highest > watermark {
-			return seekKeys, err
+		record, err := decodeRecord(bytes.Clone(value), seekKeys)
+		if err != nil {
+			return err
 		}
-		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(extended)-len(seekKeys))
-		seekKeys = extended
+		if record.highest > watermark || (record.rescan != nil && len(seekKeys) > 0) {
+			break
+		}
+		if record.rescan != nil {
+			return s.planRescan(iterator, record)
+		}
+		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(record.seekKeys)-len(seekKeys))
+		seekKeys = record.seekKeys
 		if err := s.deleteEntry(iterator); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return seekKeys, iterator.Error()
+	if err := iterator.Error(); err != nil {
+		return err
+	}
+	iterator.SetBounds(nil, nil)
+	return s.planKeys(iterator, seekKeys)
 }
 
 func (s *Sweep) planKeys(iterator *pebble.Iterator, seekKeys [][]byte) error {
@@ -142,12 +148,16 @@ func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
 
 // deleteEntry deletes the current entry without fetching its value.
 func (s *Sweep) deleteEntry(iterator *pebble.Iterator) error {
-	key, value := iterator.Key(), iterator.LazyValue()
+	value := iterator.LazyValue()
+	return s.deleteKey(iterator.Key(), value.Len())
+}
+
+func (s *Sweep) deleteKey(key []byte, valueBytes int) error {
 	if key[0] == tagVersion {
 		s.versionCount++
 	}
-	s.removedBytes += uint64(len(key) + value.Len())
-	return s.deletions.DeleteSized(key, uint32(value.Len()), nil)
+	s.removedBytes += uint64(len(key) + valueBytes)
+	return s.deletions.DeleteSized(key, uint32(valueBytes), nil)
 }
 
 // Commit applies the step, without a sync. It does nothing if an import, a removal or another sweep

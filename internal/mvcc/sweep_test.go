@@ -180,7 +180,7 @@ func TestSweepPlannedBeforeImportIsDropped(t *testing.T) {
 	shard, chunks := f.exportShard(testShard)
 	f.put("key", 2, nil)
 	sweep := f.planSweep(2)
-	require.NoError(t, f.stageShard(shard, chunks).Install())
+	require.NoError(t, f.stageShard(shard, chunks).Install(shard.State.Shard.Span()))
 	require.Zero(t, f.commitSweep(sweep))
 	require.Equal(t, testValue, f.get("key", 2))
 }

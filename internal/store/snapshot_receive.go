@@ -156,7 +156,7 @@ func (s *Store) installSnapshot(from keyspace.NodeID, t *transfer) error {
 		return refusal
 	}
 	if target != nil {
-		if err := t.staged.Install(); !s.check(err) {
+		if err := t.staged.Install(t.header.State.Shard.Span()); !s.check(err) {
 			return err
 		}
 		s.counters.snapshotsInstalled.Add(1)

@@ -1,0 +1,59 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// tenantBoundaryShare is how far from the middle, as a share of the span's size, a tenant boundary is preferred.
+const tenantBoundaryShare = 0.15
+
+// FindSplitKey returns a key near the middle of span by size, with stored keys on both sides of it,
+// or nil if span has fewer than two keys. It reads span's keys twice, and none of its separated values.
+func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err error) {
+	if span.IsEmpty() {
+		return nil, nil
+	}
+	err = e.withIterator(makeSpanRange(tagVersion, span).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+		totalBytes := visitBoundaries(iterator, func(_, _ []byte, _ int) {})
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+		lowestCost := 1.0
+		visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
+			share := float64(precedingBytes) / float64(totalBytes)
+			cost := max(share-0.5, 0.5-share)
+			isTenantBoundary := !bytes.Equal(previous[:userKeyOffset], prefix[:userKeyOffset])
+			if !isTenantBoundary {
+				cost += tenantBoundaryShare
+			}
+			if cost < lowestCost {
+				lowestCost, splitKey = cost, append(splitKey[:0], prefix[1:userKeyOffset]...)
+				if !isTenantBoundary {
+					splitKey = appendUserKey(splitKey, prefix)
+				}
+			}
+		})
+		return iterator.Error()
+	})
+	return splitKey, err
+}
+
+// visitBoundaries calls visit between each two adjacent prefixes, and returns the size of all entries.
+func visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
+	var previous []byte
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		key, value := iterator.Key(), iterator.LazyValue()
+		if prefix := getPrefix(key); !bytes.Equal(prefix, previous) {
+			if previous != nil {
+				visit(previous, prefix, totalBytes)
+			}
+			previous = append(previous[:0], prefix...)
+		}
+		totalBytes += len(key) + value.Len()
+	}
+	return totalBytes
+}
