@@ -3,6 +3,8 @@ package hlc
 import (
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Reading is one simultaneous sample of a node's two clocks.
@@ -23,18 +25,20 @@ type Clock interface {
 
 // SystemClock is the operating system's clock plus an adjustable wall offset for fault injection.
 type SystemClock struct {
-	origin time.Time
 	offset atomic.Int64
 }
 
 // NewSystemClock returns a clock with no offset.
-func NewSystemClock() *SystemClock { return &SystemClock{origin: time.Now()} }
+func NewSystemClock() *SystemClock { return &SystemClock{} }
 
 // SetOffset steps the wall clock to the operating system's time plus offset.
 func (c *SystemClock) SetOffset(offset time.Duration) { c.offset.Store(int64(offset)) }
 
 // Read implements Clock.
 func (c *SystemClock) Read() Reading {
-	now := time.Now()
-	return Reading{Wall: time.Duration(now.UnixNano() + c.offset.Load()), Monotonic: now.Sub(c.origin)}
+	var monotonic unix.Timespec
+	if err := unix.ClockGettime(monotonicClockID, &monotonic); err != nil {
+		panic("read the monotonic clock: " + err.Error())
+	}
+	return Reading{Wall: time.Duration(time.Now().UnixNano() + c.offset.Load()), Monotonic: time.Duration(monotonic.Nano())}
 }

@@ -29,14 +29,16 @@ type clockEstimate struct {
 	low, high time.Duration
 }
 
-// update uses that the peer read its clock after it had held the echoed heartbeat, and before now.
-func (e *clockEstimate) update(heartbeat *wire.Heartbeat, now hlc.Reading) {
+// measure uses that the peer read its clock after it had held the echoed heartbeat, and before now.
+func (p *Peer) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
 	wall := time.Duration(heartbeat.Wall)
-	earliest := min(time.Duration(heartbeat.EchoMonotonic+heartbeat.EchoAge), now.Monotonic)
-	sample := clockEstimate{isKnown: true, low: wall - now.Monotonic, high: wall - earliest}
-	contradicts := sample.low > e.high || sample.high < e.low
-	if !e.isKnown || contradicts || sample.high-sample.low <= max(e.high-e.low, preciseEstimateWidth) {
-		*e = sample
+	roundTrip := max(now.Monotonic-time.Duration(heartbeat.EchoMonotonic+heartbeat.EchoAge), 0)
+	// A moving average, so that the one slow sample after a pause hardly counts.
+	p.roundTrip += (min(roundTrip, maxRoundTrip) - p.roundTrip) / 4
+	sample := clockEstimate{isKnown: true, low: wall - now.Monotonic, high: wall - now.Monotonic + roundTrip}
+	contradicts := sample.low > p.clock.high || sample.high < p.clock.low
+	if !p.clock.isKnown || contradicts || roundTrip <= max(p.clock.high-p.clock.low, preciseEstimateWidth) {
+		p.clock = sample
 	}
 }
 
@@ -46,34 +48,35 @@ func (e clockEstimate) agrees(now hlc.Reading, maxClockSkew time.Duration) bool 
 	return own >= e.low-maxClockSkew && own <= e.high+maxClockSkew
 }
 
-func (p Peer) hasRecentClock(now hlc.Reading) bool {
-	return p.clock.isKnown && p.IsHeardWithin(estimateLifetime, now)
+func (p *Peer) hasRecentClock(now hlc.Reading) bool {
+	return p.clock.isKnown && now.Monotonic-p.heartbeatAt < estimateLifetime
 }
 
 // AgreesWithClock reports whether node's clock was recently measured and is within the bound of now.
-func (t *Table) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
-	peer := t.GetPeer(node)
-	return peer.hasRecentClock(now) && peer.clock.agrees(now, t.maxClockSkew)
+func (s *Snapshot) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
+	peer := s.GetPeer(node)
+	return peer.hasRecentClock(now) && peer.clock.agrees(now, s.maxClockSkew)
 }
 
+// clockVerdict caches IsClockHealthy.
 type clockVerdict struct {
+	snapshot  *Snapshot
 	reading   hlc.Reading
 	isHealthy bool
 }
 
 // IsClockHealthy is false while the local clock is outside the bound from most measured peers.
 func (t *Table) IsClockHealthy(now hlc.Reading) bool {
-	if verdict := t.verdict.Load(); verdict != nil {
+	snapshot := t.Snapshot()
+	if verdict := t.verdict.Load(); verdict != nil && verdict.snapshot == snapshot {
 		elapsed := now.Monotonic - verdict.reading.Monotonic
 		if step := now.Wall - verdict.reading.Wall - elapsed; step.Abs() < verdictTolerance && elapsed < HeartbeatInterval {
 			return verdict.isHealthy
 		}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	margin := 0
-	for _, peer := range t.peers {
-		switch {
+	for index := range snapshot.peers {
+		switch peer := &snapshot.peers[index]; {
 		case !peer.hasRecentClock(now):
 		case peer.clock.agrees(now, t.maxClockSkew):
 			margin++
@@ -81,17 +84,15 @@ func (t *Table) IsClockHealthy(now hlc.Reading) bool {
 			margin--
 		}
 	}
-	t.verdict.Store(&clockVerdict{reading: now, isHealthy: margin >= 0})
+	t.verdict.Store(&clockVerdict{snapshot: snapshot, reading: now, isHealthy: margin >= 0})
 	return margin >= 0
 }
 
 // EstimateClockOffset returns how far the local clock is ahead of the median of its own and its peers' clocks.
-func (t *Table) EstimateClockOffset(now hlc.Reading) time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (s *Snapshot) EstimateClockOffset(now hlc.Reading) time.Duration {
 	offsets := []time.Duration{0}
-	for _, peer := range t.peers {
-		if peer.hasRecentClock(now) {
+	for index := range s.peers {
+		if peer := &s.peers[index]; peer.hasRecentClock(now) {
 			offsets = append(offsets, now.Wall-now.Monotonic-peer.clock.low-(peer.clock.high-peer.clock.low)/2)
 		}
 	}

@@ -1,12 +1,18 @@
-// Package lease tracks what a node knows about its peers from one heartbeat per
-// node pair: whether they are alive, whether their clocks agree with its own
-// (T6), and whether their disks went back in time (S4).
+// Package lease renews the ceilings and leases of all shards that two nodes
+// share with one heartbeat between them. The same heartbeat detects failure,
+// clock skew (T6) and rolled-back disks (S4).
 //
-// It is a state machine: its caller supplies time and carries its messages.
+// A node grants each peer an epoch. The grant promises two things. The epoch
+// lasts for a lease period after the peer's heartbeat was sent, and when it ends,
+// the node's votes carry a floor at or above every ceiling granted in it, also
+// after a crash. Package shard binds replicas to epochs, which turns these
+// promises between nodes into a lease and a ceiling for each shard.
+//
+// It is a state machine: its caller supplies time, and carries and stores its messages.
 package lease
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,34 +23,29 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// HeartbeatInterval is the time between two heartbeats to one peer.
-const HeartbeatInterval = 100 * time.Millisecond
+const (
+	// HeartbeatInterval is the time between two heartbeats to one peer.
+	HeartbeatInterval = 100 * time.Millisecond
+	// Period is the silence that ends an epoch, and the time after a start in which a node must not vote.
+	Period = 400 * time.Millisecond
+	// heldPeriod is the part of Period that a holder relies on. It tolerates monotonic clocks whose rates differ by 5%.
+	heldPeriod = Period * 95 / 100
+)
 
 // BootID is a random, non-zero number that identifies one run of a node.
 type BootID uint64
 
-// Peer is what is known about one other node. The zero value describes a node that was never heard.
-type Peer struct {
-	// Boot is the run that frames are admitted from.
-	Boot BootID
-	// HasVouched is set once the peer has compared this run's starting sequence number with its memory and accepted it.
-	HasVouched bool
-	// DiskSlow, DiskFull and ClockUnhealthy are the peer's own reports.
-	DiskSlow, DiskFull, ClockUnhealthy bool
-
-	isHeard bool
+// peerState is the table's record of one other node.
+type peerState struct {
+	Peer
 	heardAt time.Duration
 	// sequence is the highest log sequence number that the peer has advertised.
 	sequence uint64
-	// heartbeatAt is when the newest heartbeat of Boot arrived, and heartbeatSentAt the peer's monotonic time in it.
-	hasHeartbeat                 bool
-	heartbeatAt, heartbeatSentAt time.Duration
-	clock                        clockEstimate
-}
-
-// IsHeardWithin reports whether a frame from the peer arrived in the period before now.
-func (p Peer) IsHeardWithin(period time.Duration, now hlc.Reading) bool {
-	return p.isHeard && now.Monotonic-p.heardAt < period
+	// heartbeatSentAt is the peer's monotonic time in its newest heartbeat.
+	heartbeatSentAt time.Duration
+	// requested is the highest ceiling that this node accepted in Epoch. granted <= min(requested, maxGranted).
+	requested, granted hlc.Timestamp
+	isReplyDue         bool
 }
 
 // Table holds a node's peers. It is safe for concurrent use.
@@ -52,29 +53,47 @@ type Table struct {
 	boot         BootID
 	maxClockSkew time.Duration
 
+	snapshot atomic.Pointer[Snapshot]
+	verdict  atomic.Pointer[clockVerdict]
+	// demand is the highest timestamp that a local leader has used or waits for.
+	demand atomic.Uint64
+	// lastRequested is the ceiling that the newest heartbeat asked for, before its allowance for the round trip.
+	lastRequested atomic.Uint64
+
 	mutex sync.Mutex
-	peers map[keyspace.NodeID]*Peer
-
-	verdict atomic.Pointer[clockVerdict]
+	// peers is in node order.
+	peers     []*peerState
+	lastEpoch Epoch
+	// endedFloor <= maxGranted, which is durable. maxGranted rises to cover nextMaxGranted at the next sync.
+	endedFloor, maxGranted, nextMaxGranted hlc.Timestamp
+	version                                uint64
 }
 
-// NewTable returns a table that remembers witnesses from earlier runs.
-func NewTable(boot BootID, maxClockSkew time.Duration, witnesses *wire.Witnesses) *Table {
-	table := &Table{boot: boot, maxClockSkew: maxClockSkew, peers: map[keyspace.NodeID]*Peer{}}
-	for _, witness := range witnesses.GetPeers() {
-		table.peers[keyspace.NodeID(witness.NodeId)] = &Peer{Boot: BootID(witness.BootId), sequence: witness.Sequence}
+// NewTable returns the table of a new run. All epochs of earlier runs have ended.
+func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) *Table {
+	maxGranted := hlc.Timestamp(record.MaxGranted)
+	t := &Table{
+		boot: boot, maxClockSkew: maxClockSkew,
+		// Epochs count up from a random number, so they do not repeat across runs.
+		lastEpoch:  Epoch(boot >> 1),
+		endedFloor: maxGranted, maxGranted: maxGranted,
 	}
-	return table
+	for _, witness := range record.Witnesses {
+		peer := t.getPeer(keyspace.NodeID(witness.NodeId))
+		peer.Boot, peer.sequence = BootID(witness.BootId), witness.Sequence
+	}
+	t.publish()
+	return t
 }
 
-// GetPeer returns a copy of node's state.
-func (t *Table) GetPeer(node keyspace.NodeID) Peer {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if peer := t.peers[node]; peer != nil {
-		return *peer
+func (t *Table) getPeer(node keyspace.NodeID) *peerState {
+	index, isFound := slices.BinarySearchFunc(t.peers, node, func(peer *peerState, node keyspace.NodeID) int {
+		return cmp.Compare(peer.Node, node)
+	})
+	if !isFound {
+		t.peers = slices.Insert(t.peers, index, &peerState{Peer: Peer{Node: node}})
 	}
-	return Peer{}
+	return t.peers[index]
 }
 
 // Origin is the part of every frame that identifies the state of the sender's disk.
@@ -92,67 +111,63 @@ type Origin struct {
 func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (remembered uint64, admitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	peer := t.peers[node]
-	if peer == nil {
-		peer = &Peer{}
-		t.peers[node] = peer
-	}
+	peer := t.getPeer(node)
 	if origin.Boot != peer.Boot {
 		if origin.StartSequence < peer.sequence {
 			return peer.sequence, false
 		}
-		*peer = Peer{Boot: origin.Boot, HasVouched: peer.HasVouched}
+		t.endEpoch(peer)
+		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, HasVouched: peer.HasVouched}}
+		t.publish()
 	}
-	peer.sequence = max(peer.sequence, origin.Sequence)
-	peer.isHeard, peer.heardAt = true, max(peer.heardAt, now.Monotonic)
+	peer.sequence, peer.heardAt = max(peer.sequence, origin.Sequence), max(peer.heardAt, now.Monotonic)
 	return peer.sequence, true
 }
 
-// ListWitnesses returns the sequence numbers to persist, in node order.
-func (t *Table) ListWitnesses() *wire.Witnesses {
+// EndSilentEpochs ends the epoch of each peer that has sent nothing for Period (B4).
+func (t *Table) EndSilentEpochs(now hlc.Reading) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	witnesses := &wire.Witnesses{}
-	for _, node := range slices.Sorted(maps.Keys(t.peers)) {
-		peer := t.peers[node]
-		witnesses.Peers = append(witnesses.Peers,
-			&wire.Witness{NodeId: uint64(node), BootId: uint64(peer.Boot), Sequence: peer.sequence})
+	version := t.version
+	for _, peer := range t.peers {
+		if peer.Epoch != 0 && now.Monotonic-peer.heardAt >= Period {
+			t.endEpoch(peer)
+		}
 	}
-	return witnesses
+	if t.version != version {
+		t.publish()
+	}
 }
 
-// MakeHeartbeat returns the next heartbeat for node. The caller fills in the disk flags.
-func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heartbeat {
-	heartbeat := &wire.Heartbeat{
-		Wall:           int64(now.Wall),
-		Monotonic:      int64(now.Monotonic),
-		ClockUnhealthy: !t.IsClockHealthy(now),
-	}
-	if peer := t.GetPeer(node); peer.hasHeartbeat {
-		heartbeat.EchoBootId = uint64(peer.Boot)
-		heartbeat.EchoMonotonic = int64(peer.heartbeatSentAt)
-		heartbeat.EchoAge = int64(now.Monotonic - peer.heartbeatAt)
-	}
-	return heartbeat
+func (t *Table) endEpoch(peer *peerState) {
+	t.endedFloor = max(t.endedFloor, peer.granted)
+	peer.Epoch, peer.requested, peer.granted = 0, 0, 0
+	t.version++
 }
 
-// ReceiveHeartbeat records a heartbeat from an admitted frame of boot. It reports whether
-// this is the first one of that run; an immediate reply then shortens the peer's start.
-func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *wire.Heartbeat, now hlc.Reading) (isFirst bool) {
+// MakeRecord returns the state to persist. The caller passes it to MarkDurable after the sync.
+func (t *Table) MakeRecord() *wire.PeerRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	peer := t.peers[node]
-	sentAt := time.Duration(heartbeat.Monotonic)
-	if peer.Boot != boot || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
-		return false
+	record := &wire.PeerRecord{MaxGranted: uint64(max(t.maxGranted, t.nextMaxGranted.Add(grantSlack)))}
+	for _, peer := range t.peers {
+		record.Witnesses = append(record.Witnesses,
+			&wire.Witness{NodeId: uint64(peer.Node), BootId: uint64(peer.Boot), Sequence: peer.sequence})
 	}
-	isFirst = !peer.hasHeartbeat
-	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
-	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
-	if BootID(heartbeat.EchoBootId) == t.boot {
-		peer.HasVouched = true
-		peer.clock.update(heartbeat, now)
-		t.verdict.Store(nil)
+	return record
+}
+
+// MarkDurable allows grants up to record's max_granted. It returns the peers that wait for one.
+func (t *Table) MarkDurable(record *wire.PeerRecord) (waiting []keyspace.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.maxGranted = hlc.Timestamp(record.MaxGranted)
+	for _, peer := range t.peers {
+		if peer.isReplyDue && peer.requested <= t.maxGranted {
+			peer.isReplyDue = false
+			waiting = append(waiting, peer.Node)
+		}
 	}
-	return isFirst
+	t.publish()
+	return waiting
 }

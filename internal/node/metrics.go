@@ -45,7 +45,6 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"requests_overloaded_total", float64(node.OverloadedRequests), "Shard operations refused for lack of capacity."},
 		{"clock_offset_seconds", node.ClockOffset.Seconds(), "Offset of the local clock from the median of the peers."},
 		{"clock_healthy", encodeBool(node.IsClockHealthy), "1 while most peers accept the local clock."},
-		{"ceiling_renewals_total", float64(node.CeilingRenewals), "Raft entries proposed only to raise a timestamp ceiling."},
 		{"raft_entries_proposed_total", float64(node.EntriesProposed), "Raft entries proposed."},
 		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},
 		{"raft_handoffs_total", float64(node.Handoffs), "Planned transfers of leadership."},

@@ -52,15 +52,11 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		}
 	}
 	for _, mutation := range command.Mutations {
-		if err := r.applyMutation(mutation); err != nil {
+		if err := r.applyMutation(mutation, command.Ceiling); err != nil {
 			return err
 		}
 	}
 	r.state.Stamp = max(r.state.Stamp, command.Stamp)
-	r.state.Ceiling = max(r.state.Ceiling, command.Ceiling)
-	if command.Handoff {
-		r.state.Ceiling = r.state.Stamp
-	}
 	if command.Fence != nil {
 		r.applyFence(command.Fence)
 	}
@@ -74,11 +70,11 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 }
 
 // applyMutation checks T1 and T2 a second time, on every replica.
-func (r *Replica) applyMutation(mutation *wire.Mutation) error {
+func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
 	isOrdered := mutation.Timestamp > r.state.Stamp || (mutation.ContinuesTransaction && mutation.Timestamp == r.state.Stamp)
-	if !isOrdered || mutation.Timestamp > r.state.Ceiling {
+	if !isOrdered || mutation.Timestamp > ceiling {
 		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d",
-			mutation.Timestamp, r.state.Stamp, r.state.Ceiling)
+			mutation.Timestamp, r.state.Stamp, ceiling)
 	}
 	r.state.Stamp = mutation.Timestamp
 	batch, shard, tenant := r.host.Batch(), r.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)

@@ -31,9 +31,15 @@ func (r *Replica) Advance() {
 	if r.leader != nil {
 		r.advanceLeader()
 	}
-	if !r.raft.HasReady() {
-		return
+	if r.raft.HasReady() {
+		r.handleReady()
 	}
+	if r.leader != nil {
+		r.sendBinds()
+	}
+}
+
+func (r *Replica) handleReady() {
 	ready := r.raft.Ready()
 	if r.leader != nil {
 		r.leader.confirmReads(ready.ReadStates)
@@ -93,6 +99,9 @@ func (r *Replica) deliverSynced() {
 }
 
 func (r *Replica) send(message *raftpb.Message) {
+	if kind := message.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
+		r.completeVote(message)
+	}
 	if node := r.findNode(keyspace.ReplicaID(message.GetTo())); node != 0 {
 		r.host.SendMessage(node, r.state.Shard.ID(), message)
 	}
@@ -109,6 +118,7 @@ func (r *Replica) findNode(id keyspace.ReplicaID) keyspace.NodeID {
 func (r *Replica) observeRole() {
 	status := r.raft.BasicStatus()
 	term, leaderID := status.GetTerm(), keyspace.ReplicaID(status.Lead)
+	r.commitIndex = status.GetCommit()
 	if term == r.term && status.RaftState == r.role && leaderID == r.leaderID {
 		return
 	}

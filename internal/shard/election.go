@@ -5,26 +5,24 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A leader's failure is detected from its node's heartbeats, which never queue
-// behind appends. A busy shard therefore causes no election, and the timeout can be short.
+// A leader's failure is the end of its node's epoch. Node heartbeats never queue
+// behind appends, so a busy shard causes no election, and an idle one needs no timer.
 const (
-	// nodeTimeout is the silence after which a node counts as failed.
-	nodeTimeout = 400 * time.Millisecond
-	// voteTimeout < nodeTimeout, so that the first follower to campaign finds the other ready to vote.
-	voteTimeout = nodeTimeout - lease.HeartbeatInterval
-	// replicaTimeout is the silence after which a leader on a live node counts as failed.
-	replicaTimeout = 3 * time.Second
-	// campaignJitter spreads the campaigns of a shard's followers.
-	campaignJitter = 100 * time.Millisecond
+	// unboundTimeout is how long an unbound follower believes in a silent leader on a live node.
+	unboundTimeout = 3 * time.Second
+	// campaignStagger separates the first campaigns of a shard's followers.
+	campaignStagger = 40 * time.Millisecond
+	// campaignTimeout is the least time between two campaigns, and doubles up to maxBackoffShift times.
+	campaignTimeout = 100 * time.Millisecond
+	maxBackoffShift = 4
 	// restartDelay lets a starting replica hear from an existing leader, or from the shard's preferred one.
 	restartDelay = 500 * time.Millisecond
-	// maxBackoffShift caps the doubling of the time between failed campaigns.
-	maxBackoffShift = 3
 	// parkTimeout is how long a request waits for a leader to emerge before it is redirected.
 	parkTimeout = 100 * time.Millisecond
 	// successorTimeout is how long a former leader leaves the campaign to others.
@@ -38,93 +36,154 @@ type election struct {
 	leaderBoot    lease.BootID
 	leaderTerm    uint64
 	leaderHeardAt time.Duration
-	// resignedTerm is the highest term whose leader is known to have stopped.
-	resignedTerm uint64
 	// campaignAt is 0 while no campaign is scheduled.
 	campaignAt   time.Duration
 	attemptCount int
+	// deferredVote is a request that arrived while bound. The binding often ends a moment later.
+	deferredVote      *raftpb.Message
+	deferredVoteUntil time.Duration
 }
 
-func (r *Replica) scheduleFirstCampaign() {
+func (r *Replica) scheduleFirstCampaign(isPreferred bool) {
 	r.election.campaignAt = r.now() + 1
-	if r.state.Shard.Replicas[0].ID() != r.id {
-		r.election.campaignAt += restartDelay + r.host.RandomDuration(campaignJitter)
+	if !isPreferred {
+		r.election.campaignAt += restartDelay + r.getCampaignDelay()
 	}
 }
 
-// screenMessage tracks the leader, and reports whether Raft should see message.
+// getCampaignDelay orders the voters differently in each shard and term, which spreads a failed node's leaderships.
+func (r *Replica) getCampaignDelay() time.Duration {
+	var rank, count uint64
+	for _, member := range r.state.Shard.Replicas {
+		if member.ID() == r.id {
+			rank = count
+		}
+		if member.ID() == r.id || (member.IsVoter() && member.Node() != r.election.leaderNode) {
+			count++
+		}
+	}
+	return time.Duration((rank+r.state.Shard.ShardId+r.term)%count) * campaignStagger
+}
+
+func (r *Replica) postponeCampaign() {
+	r.election.campaignAt = max(r.election.campaignAt, r.now()+2*campaignTimeout+2*r.host.Conditions().Peers.RoundTrip)
+}
+
+// screenMessage handles the messages that are not Raft's, and reports whether Raft should see message.
 func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) bool {
-	e, conditions := &r.election, r.host.Conditions()
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if term := message.GetTerm(); term >= max(r.term, e.leaderTerm) && term > e.resignedTerm {
-			if term != e.leaderTerm || e.leaderNode == 0 {
-				e.leaderNode, e.leaderBoot, e.leaderTerm = from, r.config.Peers.GetPeer(from).Boot, term
-			}
-			e.leaderHeardAt, e.campaignAt, e.attemptCount = r.now(), 0, 0
-		}
+		r.recordLeader(from, message.GetTerm())
 		// Entries for a stalled disk would only pile up in memory.
-		return len(message.Entries) == 0 || !conditions.IsDiskStalled
-	case MsgResigned:
-		e.resignedTerm = max(e.resignedTerm, message.GetTerm())
-		return false
-	case raftpb.MsgPreVote:
-		// Raft's own version of this check counts ticks, which followers here do not get.
-		return r.leader == nil && (from == e.leaderNode || !r.isLeaderAlive(voteTimeout))
-	case raftpb.MsgVote:
-		e.campaignAt = max(e.campaignAt, r.now()+2*campaignJitter)
+		return len(message.Entries) == 0 || !r.host.Conditions().IsDiskStalled
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if r.isBound() {
+			r.election.deferredVote, r.election.deferredVoteUntil = message, r.now()+campaignTimeout
+			r.inquire()
+			return false
+		}
+		// Raft's own check for a recent leader counts ticks, which followers here do not get.
+		return message.GetType() == raftpb.MsgVote || (r.leader == nil && (from == r.election.leaderNode || !r.isLeaderAlive()))
+	case raftpb.MsgVoteResp:
+		r.promise.floor = max(r.promise.floor, hlc.Timestamp(message.GetRejectHint()))
 		return true
 	case raftpb.MsgTimeoutNow:
-		e.campaignAt = r.now() + 2*campaignJitter
-		return r.mayLead()
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		r.postponeCampaign()
+		return r.mayCampaign()
+	case raftpb.MsgPreVoteResp:
+		return !r.isBound()
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		return true
+	case MsgBind:
+		r.receiveBind(from, message)
+	case MsgBound:
+		r.receiveBound(message)
+	case MsgRelease:
+		r.receiveRelease(from, message)
+	case MsgInquire:
+		r.receiveInquiry(from, message)
 	default:
-		return false
+	}
+	return false
+}
+
+// completeVote adds the voter's floor to a granted vote (B5), and leaves the election to its candidate.
+func (r *Replica) completeVote(response *raftpb.Message) {
+	if !response.GetReject() {
+		response.RejectHint = new(uint64(r.getVoteFloor()))
+		r.postponeCampaign()
+	}
+}
+
+func (r *Replica) stepDeferredVote() {
+	e := &r.election
+	if vote := e.deferredVote; vote != nil && (r.now() > e.deferredVoteUntil || !r.isBound()) {
+		e.deferredVote = nil
+		if r.now() <= e.deferredVoteUntil {
+			r.stepRaft(vote)
+		}
+	}
+}
+
+func (r *Replica) recordLeader(node keyspace.NodeID, term uint64) {
+	e := &r.election
+	if term >= max(r.term, e.leaderTerm) && term > r.promise.releasedTerm {
+		e.leaderNode, e.leaderBoot, e.leaderTerm = node, r.getPeer(node).Boot, term
+		e.leaderHeardAt, e.campaignAt, e.attemptCount = r.now(), 0, 0
 	}
 }
 
 // isLeaderAlive reports whether a follower has reason to believe in the leader of its term.
-func (r *Replica) isLeaderAlive(timeout time.Duration) bool {
-	e, now := &r.election, r.host.Conditions().Now
-	if e.leaderNode == 0 || e.leaderTerm < r.term || e.leaderTerm <= e.resignedTerm || now.Monotonic-e.leaderHeardAt > replicaTimeout {
-		return false
+func (r *Replica) isLeaderAlive() bool {
+	e := &r.election
+	if r.isBound() && r.promise.term == e.leaderTerm && e.leaderTerm >= r.term {
+		return true
 	}
-	peer := r.config.Peers.GetPeer(e.leaderNode)
-	return peer.Boot == e.leaderBoot && peer.IsHeardWithin(timeout, now)
+	peer := r.getPeer(e.leaderNode)
+	return e.leaderTerm >= r.term && e.leaderTerm > r.promise.releasedTerm &&
+		peer.IsAlive() && peer.Boot == e.leaderBoot && r.now()-e.leaderHeardAt < unboundTimeout
 }
 
 func (r *Replica) findLiveLeader() keyspace.NodeID {
 	switch {
 	case r.leader != nil:
 		return r.config.Node
-	case r.isLeaderAlive(nodeTimeout):
+	case r.isLeaderAlive():
 		return r.election.leaderNode
 	}
 	return 0
 }
 
-func (r *Replica) mayLead() bool {
+func (r *Replica) mayCampaign() bool {
 	conditions := r.host.Conditions()
-	return conditions.IsClockHealthy && !conditions.IsDiskStalled
+	return conditions.IsClockHealthy && !conditions.IsDiskStalled && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter()
 }
 
 func (r *Replica) tickElection() {
 	e := &r.election
-	if r.isLeaderAlive(nodeTimeout) || !r.mayLead() || !r.state.Shard.FindByID(r.id).IsVoter() {
+	r.stepDeferredVote()
+	if r.isLeaderAlive() {
 		return
 	}
 	if e.campaignAt == 0 {
-		e.campaignAt = r.now() + r.host.RandomDuration(campaignJitter)
+		e.campaignAt = r.now() + r.getCampaignDelay()
 	}
 	// A campaign whose term is still being synced has not asked anyone yet.
 	if r.now() < e.campaignAt || len(r.unsynced) > 0 {
 		return
 	}
-	backoff := campaignJitter << min(e.attemptCount, maxBackoffShift)
-	e.campaignAt = r.now() + backoff + r.host.RandomDuration(backoff)
+	backoff := campaignTimeout << min(e.attemptCount, maxBackoffShift)
+	switch {
+	case r.isBound():
+		r.inquire()
+	case r.mayCampaign() && r.state.Shard.HasQuorum(r.isAlive):
+		_ = r.raft.Campaign() // Raft reports no error for a campaign that it declines.
+	default:
+		e.campaignAt, e.attemptCount = 0, 0
+		return
+	}
+	e.campaignAt = r.now() + backoff + r.host.RandomDuration(backoff) + 3*r.host.Conditions().Peers.RoundTrip
 	e.attemptCount++
-	_ = r.raft.Campaign() // Raft reports no error for a campaign that it declines.
 }
 
 func (r *Replica) redirect(call *Call) {
@@ -137,7 +196,7 @@ func (r *Replica) parkOrRedirect(call *Call) {
 		call.parkedUntil = min(r.now()+parkTimeout, call.Deadline)
 	}
 	switch {
-	case r.isLeaderAlive(nodeTimeout):
+	case r.isLeaderAlive():
 		r.redirect(call)
 	case r.now() < call.parkedUntil:
 		r.parked = append(r.parked, call)

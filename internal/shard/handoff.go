@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -25,16 +24,16 @@ func (r *Replica) canSucceed(member *wire.Replica, progress tracker.Progress) bo
 	if !member.IsVoter() || member.ID() == r.id || member.Role == wire.Role_ROLE_OUTGOING || progress.State != tracker.StateReplicate {
 		return false
 	}
-	peer := r.config.Peers.GetPeer(member.Node())
-	return r.isNodeAlive(member.Node()) && !peer.DiskSlow && !peer.ClockUnhealthy
+	peer := r.getPeer(member.Node())
+	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy
 }
 
 // chooseSuccessor returns the fit voter with the longest log, or nil.
 func (r *Replica) chooseSuccessor() *wire.Replica {
 	var best *wire.Replica
 	var bestMatch uint64
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if member := r.state.Shard.FindByID(keyspace.ReplicaID(id)); r.canSucceed(member, progress) && progress.Match > bestMatch {
+	r.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
+		if r.canSucceed(member, progress) && progress.Match > bestMatch {
 			best, bestMatch = member, progress.Match
 		}
 	})
@@ -42,8 +41,8 @@ func (r *Replica) chooseSuccessor() *wire.Replica {
 }
 
 func (r *Replica) getProgress(member *wire.Replica) (result tracker.Progress) {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == member.GetReplicaId() {
+	r.visitProgress(func(other *wire.Replica, progress tracker.Progress) {
+		if other.ID() == member.ID() {
 			result = progress
 		}
 	})
@@ -75,16 +74,13 @@ func (r *Replica) abdicate(reason string) {
 	r.stepDown()
 }
 
-// beginHandoff stops serving, then replaces the ceiling by highWater, so that the successor's timestamps do not jump.
+// beginHandoff stops serving for the rest of the term.
 func (r *Replica) beginHandoff(target *wire.Replica, reason string) {
 	l := r.leader
 	r.logger.Info("leader hands over", "to_node", target.NodeId, "reason", reason)
 	r.config.Counters.Handoffs.Add(1)
-	wasServing := l.phase == phaseServing
-	l.phase, l.handoff = phaseHandoff, handoff{target: target, deadline: r.now() + handoffTimeout}
-	if wasServing {
-		r.propose(&proposal{command: wire.Command{Handoff: true}})
-	}
+	deadline := r.now() + handoffTimeout + 3*r.host.Conditions().Peers.RoundTrip
+	l.phase, l.handoff = phaseHandoff, handoff{target: target, deadline: deadline}
 	r.continueHandoff()
 }
 
@@ -93,19 +89,25 @@ func (r *Replica) continueHandoff() {
 	l := r.leader
 	if !l.handoff.isTransferring && (len(l.proposals) == 0 || r.host.Conditions().IsDiskStalled) {
 		l.handoff.isTransferring = true
+		r.release()
 		r.raft.TransferLeader(l.handoff.target.ReplicaId)
+	}
+}
+
+// release frees the followers, and passes on highWater in place of the ceiling, so that the successor's timestamps do not jump.
+func (r *Replica) release() {
+	l, p := r.leader, r.promise
+	p.floor, p.releasedTerm = max(p.floor, l.highWater), max(p.releasedTerm, l.term)
+	for _, member := range r.state.Shard.Replicas {
+		if member.ID() != r.id {
+			r.send(p.makeRelease(r.id, member.ID(), l.term))
+		}
 	}
 }
 
 // stepDown ends the term. Raft has no call for that, but yields to any message from a later term.
 func (r *Replica) stepDown() {
-	term := r.leader.term
-	for _, member := range r.state.Shard.Replicas {
-		if member.ID() != r.id {
-			r.send(NewMessage(MsgResigned, r.id, member.ID(), term))
-		}
-	}
 	r.leader.handoff.isTransferring = false
-	r.stepRaft(NewMessage(raftpb.MsgAppResp, r.id, r.id, term+1))
+	r.stepRaft(NewMessage(raftpb.MsgAppResp, r.id, r.id, r.leader.term+1))
 	r.observeRole()
 }

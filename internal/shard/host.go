@@ -12,8 +12,9 @@
 // at. A write is stamped above it in the same step that appends it (T1), so log
 // order is timestamp order. That alone would let a new leader write below a
 // read that its predecessor answered, because reads leave no trace in the log.
-// So a leader uses no timestamp above the ceiling that it has applied from the
-// log (T2), and its successor starts above that ceiling (T4).
+// So a leader uses no timestamp above the ceiling that a majority has durably
+// granted (T2), and its successor starts above that ceiling (T4). Promise
+// describes how the ceiling reaches the successor without a log entry.
 package shard
 
 import (
@@ -47,6 +48,8 @@ type Host interface {
 	Reader() *mvcc.Reader
 	// StartRead executes read on another task.
 	StartRead(read Read)
+	// DemandCeiling reports a timestamp that a leader has used or, if isBlocked, waits for.
+	DemandCeiling(timestamp hlc.Timestamp, isBlocked bool)
 	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
 	GetWatermarkLimit(span keyspace.Span) hlc.Timestamp
 	// Fail stops the node.
@@ -56,12 +59,15 @@ type Host interface {
 // Conditions is the state of the node that every replica in a cycle shares.
 type Conditions struct {
 	// Now was read after the cycle's requests had arrived.
-	Now hlc.Reading
+	Now   hlc.Reading
+	Peers *lease.Snapshot
 	// SyncedSequence is the newest durable write of the Raft log.
 	SyncedSequence raftlog.Sequence
 	IsClockHealthy bool
 	IsDiskStalled  bool
 	IsDiskFull     bool
+	// WaitsForLeases keeps a replica silent while leaders may count on promises of the node's previous run (B4).
+	WaitsForLeases bool
 	// WaitsForWitnesses keeps a replica silent until all other voters have vouched for this node's disk (S4).
 	WaitsForWitnesses bool
 }
@@ -71,7 +77,6 @@ type Config struct {
 	Node         keyspace.NodeID
 	MaxClockSkew time.Duration
 	GCInterval   time.Duration
-	Peers        *lease.Table
 	Counters     *Counters
 	Logger       *slog.Logger
 }
@@ -81,9 +86,7 @@ type Counters struct {
 	EntriesProposed atomic.Uint64
 	// Elections counts campaigns that raised the term.
 	Elections atomic.Uint64
-	// CeilingRenewals counts entries proposed only to raise a ceiling.
-	CeilingRenewals atomic.Uint64
-	Handoffs        atomic.Uint64
+	Handoffs  atomic.Uint64
 }
 
 // Call is one request on its way through a replica.
@@ -116,8 +119,14 @@ func (c *Call) tenant() keyspace.TenantID { return keyspace.TenantID(c.Request.T
 const (
 	// MsgRemoved tells its receiver that the shard has removed it.
 	MsgRemoved raftpb.MessageType = 64 + iota
-	// MsgResigned tells followers that the sender stopped leading in the message's term.
-	MsgResigned
+	// MsgBind asks a follower to bind itself to the sender for the message's term.
+	MsgBind
+	// MsgBound confirms a binding. Index is the epoch, and Commit the follower's commit index.
+	MsgBound
+	// MsgRelease says that the sender serves nothing more in the message's term. Index is its high-water mark.
+	MsgRelease
+	// MsgInquire asks for the release of the message's term. Index is the sender's own term.
+	MsgInquire
 )
 
 // NewMessage returns a message with the fields that every type has.

@@ -5,20 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// raftHeartbeatInterval paces Raft's own heartbeats, which repair lost messages.
-	raftHeartbeatInterval = 200 * time.Millisecond
-	// quorumTimeout is how long a leader continues without a majority that it hears and whose clocks agree.
-	quorumTimeout = time.Second
-)
+// quorumTimeout is how long a leader continues without a live, bound majority that accepts its clock.
+const quorumTimeout = time.Second
 
 type phase int
 
@@ -39,12 +31,6 @@ type leadership struct {
 
 	// highWater is at or above every timestamp that any leader has issued or read at, once phase is phaseServing.
 	highWater hlc.Timestamp
-	// proposedCeiling >= state.Ceiling is the highest ceiling in the log.
-	proposedCeiling hlc.Timestamp
-	// requiredCeiling is the highest timestamp that a blocked call needs.
-	requiredCeiling hlc.Timestamp
-	// isActive is set when a request has used the ceiling since the last Advance.
-	isActive bool
 	// retryHighWater is at or above the timestamp of every write that was not a first attempt.
 	retryHighWater hlc.Timestamp
 
@@ -55,16 +41,29 @@ type leadership struct {
 	pipeline
 	readQueue
 
-	nextHeartbeatAt time.Duration
-	// quorumSeenAt is when a majority was last alive with agreeing clocks.
-	quorumSeenAt time.Duration
+	followers []follower
+	support   support
+	// pendingBinds are sent at the end of this cycle's Advance.
+	pendingBinds []*wire.Replica
+	nextSyncAt   time.Duration
+	// settledIndex is the log index that all live followers had confirmed at peer table version settledVersion, or 0.
+	settledIndex, settledVersion uint64
+	// quorumLostAt is 0 while hasQuorum holds.
+	quorumLostAt time.Duration
 	handoff      handoff
 }
 
+func (l *leadership) hasCalls() bool {
+	return len(l.writes)+len(l.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0
+}
+
 func (l *leadership) hasWork() bool {
+	if len(l.pendingBinds) > 0 {
+		return true
+	}
 	switch l.phase {
 	case phaseServing:
-		return (len(l.writes) > 0 && l.hasCapacity()) || l.needsRound() || l.isActive
+		return (len(l.writes) > 0 && l.hasCapacity()) || l.needsRound()
 	case phaseHandoff:
 		return !l.handoff.isTransferring && len(l.proposals) == 0
 	default:
@@ -73,19 +72,21 @@ func (l *leadership) hasWork() bool {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leader = &leadership{term: r.term, nextHeartbeatAt: r.now() + raftHeartbeatInterval, quorumSeenAt: r.now()}
-	r.election = election{resignedTerm: r.term}
+	r.leader = &leadership{term: r.term, quorumLostAt: r.now()}
+	r.election = election{}
+	r.syncFollowers()
 	r.logger.Debug("became leader", "term", r.term)
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
 func (r *Replica) endLeadership() {
 	l := r.leader
+	r.release()
 	r.leader = nil
 	r.retainIndex.Store(math.MaxUint64)
 	r.logger.Debug("stopped leading", "term", l.term)
-	if !r.isLeaderAlive(nodeTimeout) {
-		r.election.campaignAt = r.now() + successorTimeout + r.host.RandomDuration(campaignJitter)
+	if !r.isLeaderAlive() {
+		r.election.campaignAt = r.now() + successorTimeout + r.host.RandomDuration(campaignTimeout)
 	}
 	route := r.currentRoute()
 	if route.LeaderNodeId == 0 && l.handoff.isTransferring {
@@ -122,10 +123,11 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 func (r *Replica) submitToLeader(call *Call) {
 	l := r.leader
 	switch request := call.Request; {
-	case isRead(request.Operation) && request.At == 0:
-		l.unconfirmed = append(l.unconfirmed, call)
-	case isRead(request.Operation):
+	case isRead(request.Operation) && !request.RequireQuorum && r.hasLease():
 		l.admissible = append(l.admissible, call)
+	case isRead(request.Operation):
+		// A read at a timestamp would be exact without a round. The round keeps a deposed leader from ignoring a newer watermark.
+		l.unconfirmed = append(l.unconfirmed, call)
 	case request.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
 		r.transferOnRequest(call)
 	default:
@@ -148,7 +150,6 @@ func (r *Replica) advanceLeader() {
 	case phaseServing:
 		r.startReadRound()
 		r.proposeWrites()
-		r.renewCeiling()
 	case phaseHandoff:
 		r.continueHandoff()
 	}
@@ -158,16 +159,13 @@ func (r *Replica) tickLeader() {
 	l, conditions := r.leader, r.host.Conditions()
 	r.expireCalls()
 	l.unblock()
-	if r.now() >= l.nextHeartbeatAt {
-		l.nextHeartbeatAt = r.now() + raftHeartbeatInterval
-		r.raft.Tick()
-		r.updateRetainIndex()
-		if r.hasClockQuorum() && r.state.Shard.HasQuorum(r.isNodeAlive) {
-			l.quorumSeenAt = r.now()
-		}
-		if l.phase == phaseServing {
-			r.continueMembershipChange()
-		}
+	if r.hasQuorum() {
+		l.quorumLostAt = 0
+	} else if l.quorumLostAt == 0 {
+		l.quorumLostAt, l.nextSyncAt = r.now(), 0
+	}
+	if r.now() >= l.nextSyncAt && l.phase != phaseHandoff {
+		r.syncFollowers()
 	}
 	switch {
 	case l.phase == phaseHandoff:
@@ -176,7 +174,7 @@ func (r *Replica) tickLeader() {
 		}
 	case !conditions.IsClockHealthy:
 		r.abdicate("its clock is outside the bound from most peers")
-	case r.now()-l.quorumSeenAt > quorumTimeout:
+	case l.quorumLostAt != 0 && r.now()-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
 		r.abdicate("it has no majority of live voters whose clocks agree with its own")
 	case conditions.IsDiskStalled:
 		if successor := r.chooseSuccessor(); successor != nil {
@@ -186,14 +184,11 @@ func (r *Replica) tickLeader() {
 		r.proposeFloor()
 	case l.phase == phaseServing:
 		r.proposeWatermark()
+		r.continueMembershipChange()
 	}
 	if r.leader != nil {
 		r.admitReads()
 	}
-}
-
-func (r *Replica) isNodeAlive(node keyspace.NodeID) bool {
-	return node == r.config.Node || r.config.Peers.GetPeer(node).IsHeardWithin(nodeTimeout, r.host.Conditions().Now)
 }
 
 // expireCalls answers calls whose deadline has passed, naming what they waited for.
@@ -226,25 +221,6 @@ func (r *Replica) expireCalls() {
 			}
 		}
 	}
-}
-
-// updateRetainIndex keeps the entries that a live follower needs to catch up without another snapshot.
-func (r *Replica) updateRetainIndex() {
-	retainIndex := uint64(math.MaxUint64)
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !r.isNodeAlive(r.findNode(keyspace.ReplicaID(id))) {
-			return
-		}
-		switch progress.State {
-		case tracker.StateReplicate:
-			retainIndex = min(retainIndex, progress.Match)
-		case tracker.StateSnapshot:
-			retainIndex = min(retainIndex, progress.PendingSnapshot)
-		case tracker.StateProbe:
-			retainIndex = min(retainIndex, progress.Next-1)
-		}
-	})
-	r.retainIndex.Store(retainIndex)
 }
 
 // proposeWatermark raises the watermark toward the safe point once per GC interval (G2).

@@ -54,6 +54,11 @@ func findRole(descriptor *wire.Descriptor, role wire.Role) *wire.Replica {
 	return nil
 }
 
+// isStable reports whether no membership change is in progress.
+func isStable(descriptor *wire.Descriptor) bool {
+	return !slices.ContainsFunc(descriptor.Replicas, func(member *wire.Replica) bool { return member.Role != wire.Role_ROLE_VOTER })
+}
+
 func isJoint(descriptor *wire.Descriptor) bool {
 	return findRole(descriptor, wire.Role_ROLE_INCOMING) != nil || findRole(descriptor, wire.Role_ROLE_OUTGOING) != nil
 }
@@ -129,7 +134,7 @@ func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descri
 		return nil, "another change is in progress"
 	case added == 0:
 		removed.Role = wire.Role_ROLE_OUTGOING
-		if !next.HasQuorum(r.isNodeAlive) {
+		if !next.HasQuorum(r.isAlive) {
 			return nil, "the remaining voters have no live majority"
 		}
 	case next.FindByNode(added) != nil:
@@ -146,8 +151,7 @@ func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descri
 // continueMembershipChange proposes the next of steps 2 to 4, if one is due.
 func (r *Replica) continueMembershipChange() {
 	current := r.state.Shard
-	isSettled := !slices.ContainsFunc(current.Replicas, func(member *wire.Replica) bool { return member.Role != wire.Role_ROLE_VOTER })
-	if isSettled || r.leader.hasPendingDescriptor() {
+	if isStable(current) || r.leader.hasPendingDescriptor() {
 		return
 	}
 	if current.FindByID(r.id).Role == wire.Role_ROLE_OUTGOING {
@@ -173,7 +177,7 @@ func (r *Replica) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.hasCaughtUp(learner) || !next.HasQuorum(r.isNodeAlive) {
+		if !r.hasCaughtUp(learner) || !next.HasQuorum(r.isAlive) {
 			return
 		}
 	}
@@ -182,11 +186,14 @@ func (r *Replica) continueMembershipChange() {
 
 func (r *Replica) hasCaughtUp(member *wire.Replica) bool {
 	progress := r.getProgress(member)
-	return r.isNodeAlive(member.Node()) && progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= r.state.AppliedIndex
+	return progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= r.state.AppliedIndex
 }
 
 func (r *Replica) applyMembershipChange(next *wire.Descriptor, change *raftpb.ConfChangeV2) {
 	r.state.Shard = next
+	if r.leader != nil {
+		r.leader.support.isKnown, r.leader.nextSyncAt = false, 0
+	}
 	clear(r.newMembers)
 	r.raft.ApplyConfChange(change)
 	r.ObserveDescriptor(next)

@@ -144,9 +144,6 @@ func (r *Replica) finishProposals() {
 		for _, read := range p.reads {
 			r.startRead(read)
 		}
-		if p.command.Ceiling != 0 {
-			l.unblock()
-		}
 	}
 	l.proposals = slices.Delete(l.proposals, 0, count)
 	switch {

@@ -26,7 +26,7 @@ type readQueue struct {
 	unconfirmed []*Call
 	rounds      []*readRound
 	lastRoundID uint64
-	// admissible holds reads at a timestamp, and current reads whose round is complete and applied.
+	// admissible holds reads that arrived under a lease, or whose round is complete and applied.
 	admissible []*Call
 }
 
@@ -52,7 +52,6 @@ func (r *Replica) startReadRound() {
 	l.lastRoundID++
 	l.rounds = append(l.rounds, &readRound{id: l.lastRoundID, calls: l.unconfirmed})
 	l.unconfirmed = nil
-	l.isActive = true // Renews an expired ceiling during the round trip instead of after it.
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.lastRoundID))
 }
 
@@ -119,7 +118,7 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
 		switch written := hlc.Timestamp(write.mutation.Timestamp); {
 		case written > read.Timestamp:
-		case request.At == 0 && written-1 > hlc.Timestamp(request.After):
+		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && r.commitIndex <= r.state.AppliedIndex:
 			// The write was not committed when the read began, so the read may precede it.
 			read.Timestamp = written - 1
 		case awaited != nil && awaited.command.Sequence > write.proposal.command.Sequence:

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -36,13 +37,15 @@ type Replica struct {
 	fences map[keyspace.TenantID]*wire.Fence
 	view   *View
 
-	// term, role and leaderID mirror Raft as of the last Advance.
-	term     uint64
-	role     raft.StateType
-	leaderID keyspace.ReplicaID
+	// term, commitIndex, role and leaderID mirror Raft as of the last Advance.
+	commitIndex uint64
+	term        uint64
+	role        raft.StateType
+	leaderID    keyspace.ReplicaID
 	// leader is non-nil exactly while role is StateLeader.
 	leader   *leadership
 	election election
+	promise  *Promise
 	// newMembers locates senders that the applied descriptor does not list yet.
 	newMembers map[keyspace.ReplicaID]keyspace.NodeID
 
@@ -64,17 +67,18 @@ type Replica struct {
 }
 
 // Open starts the replica that stored describes. log is its group in the node's Raft log.
-func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group) (*Replica, error) {
+func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group, promise *Promise) (*Replica, error) {
 	descriptor := stored.State.Shard
 	r := &Replica{
-		config: config,
-		host:   host,
-		logger: config.Logger.With("shard", descriptor.ShardId),
-		id:     descriptor.FindByNode(config.Node).ID(),
-		log:    log,
-		state:  stored.State,
-		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)),
-		view:   newView(stored.State),
+		config:  config,
+		host:    host,
+		logger:  config.Logger.With("shard", descriptor.ShardId),
+		id:      descriptor.FindByNode(config.Node).ID(),
+		log:     log,
+		promise: promise,
+		state:   stored.State,
+		fences:  make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)),
+		view:    newView(stored.State),
 	}
 	for _, fence := range stored.Fences {
 		r.fences[keyspace.TenantID(fence.TenantId)] = fence
@@ -123,6 +127,10 @@ func (r *Replica) ObserveDescriptor(descriptor *wire.Descriptor) {
 
 func (r *Replica) now() time.Duration { return r.host.Conditions().Now.Monotonic }
 
+func (r *Replica) getPeer(node keyspace.NodeID) *lease.Peer {
+	return r.host.Conditions().Peers.GetPeer(node)
+}
+
 // Step handles a message from a replica on node from.
 func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
 	sender := keyspace.ReplicaID(message.GetFrom())
@@ -132,7 +140,7 @@ func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
 		return
 	case !r.wake():
 		return
-	case r.state.Shard.HasRemoved(sender):
+	case r.state.Shard.HasRemoved(sender) && message.GetType() != MsgRelease:
 		r.host.SendMessage(from, r.state.Shard.ID(), NewMessage(MsgRemoved, r.id, sender, 0))
 		return
 	case r.state.Shard.FindByID(sender) == nil:
@@ -149,20 +157,23 @@ func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
 // stepRaft ignores Raft's only error here, a response from a replica that is no longer a member.
 func (r *Replica) stepRaft(message *raftpb.Message) { _ = r.raft.Step(message) }
 
-// wake reports whether S4 lets the replica send, vote and answer.
+// wake reports whether B4 and S4 let the replica send, vote and answer.
 func (r *Replica) wake() bool {
 	if r.isAwake {
 		return true
 	}
+	if r.host.Conditions().WaitsForLeases {
+		return false
+	}
 	if r.host.Conditions().WaitsForWitnesses {
 		for _, member := range r.state.Shard.Replicas {
-			if member.IsVoter() && member.ID() != r.id && !r.config.Peers.GetPeer(member.Node()).HasVouched {
+			if member.IsVoter() && member.ID() != r.id && !r.getPeer(member.Node()).HasVouched {
 				return false
 			}
 		}
 	}
 	r.isAwake = true
-	r.scheduleFirstCampaign()
+	r.scheduleFirstCampaign(r.state.Shard.Replicas[0].ID() == r.id)
 	return true
 }
 
@@ -192,6 +203,15 @@ func (r *Replica) Tick() bool {
 		r.tickElection()
 	}
 	return r.HasWork() || r.currentStatus() != *r.status.Load()
+}
+
+// IsIdle reports whether the replica can do without ticks until it gets input, its node's Conditions
+// change in more than time and grants, or a watermark is due.
+func (r *Replica) IsIdle() bool {
+	if l := r.leader; l != nil {
+		return l.phase == phaseServing && l.quorumLostAt == 0 && !l.hasCalls() && r.isSettled() && isStable(r.state.Shard)
+	}
+	return len(r.parked) == 0 && r.election.deferredVote == nil && r.isBound() && r.isLeaderAlive()
 }
 
 // HasWork reports whether another cycle would make progress without further input.

@@ -30,7 +30,7 @@ func (r *Replica) proposeWrites() {
 		}
 		l.writes = slices.Delete(l.writes, 0, count)
 		if len(p.results) > 0 || len(p.reads) > 0 {
-			p.command.Ceiling = uint64(r.chooseCeiling(piggybackGain))
+			p.command.Ceiling = uint64(r.getSupport().ceiling)
 			r.propose(p)
 		}
 	}
@@ -230,7 +230,7 @@ func (r *Replica) isAnyDiskFull() bool {
 		if member.ID() == r.id || !member.IsVoter() {
 			return false
 		}
-		peer := r.config.Peers.GetPeer(member.Node())
-		return peer.DiskFull && peer.IsHeardWithin(nodeTimeout, conditions.Now)
+		peer := r.getPeer(member.Node())
+		return peer.DiskFull && peer.IsAlive()
 	})
 }

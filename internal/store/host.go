@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/task"
@@ -28,6 +29,8 @@ const (
 func (s *Store) readConditions() shard.Conditions {
 	now := s.config.Clock.Read()
 	return shard.Conditions{
+		Peers:             s.peers.Snapshot(),
+		WaitsForLeases:    now.Monotonic-s.startedAt < lease.Period,
 		Now:               now,
 		SyncedSequence:    s.config.Log.SyncedSequence(),
 		IsClockHealthy:    s.peers.IsClockHealthy(now),
@@ -69,6 +72,21 @@ func (w *worker) Reader() *mvcc.Reader {
 
 func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
 	return w.store.safePoint.Load().getLimit(span)
+}
+
+func (w *worker) DemandCeiling(timestamp hlc.Timestamp, isBlocked bool) {
+	w.demand, w.isBlocked = max(w.demand, timestamp), w.isBlocked || isBlocked
+}
+
+// publishDemand asks for a renewal at once if the regular heartbeats would not unblock this cycle's requests.
+func (w *worker) publishDemand() {
+	if w.isBlocked {
+		w.store.awaitsCeiling.Store(true)
+	}
+	if w.store.peers.Demand(w.demand) && w.isBlocked {
+		w.store.renewal.Fire()
+	}
+	w.demand, w.isBlocked = 0, false
 }
 
 func (w *worker) Fail(err error) { w.store.fail(err) }

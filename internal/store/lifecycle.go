@@ -21,12 +21,13 @@ type slot struct {
 	id      keyspace.ShardID
 	replica *shard.Replica
 	log     *raftlog.Group
+	promise shard.Promise
 	// minReplica is the lowest ID that may be created. Late messages must not revive a destroyed replica without its log.
 	minReplica keyspace.ReplicaID
 	// isBusy is set, with replica nil, while another task installs a snapshot or destroys the replica.
 	isBusy bool
-	// isActive and isWaiting mirror membership in the worker's lists.
-	isActive, isWaiting bool
+	// isActive, isWaiting and isTicking mirror membership in the worker's lists.
+	isActive, isWaiting, isTicking bool
 }
 
 func (w *worker) getSlot(id keyspace.ShardID) *slot {
@@ -84,12 +85,13 @@ func (w *worker) openReplica(slot *slot, stored mvcc.StoredShard) error {
 		return fmt.Errorf("%w: shard %d is applied up to index %d, and its Raft log starts at %d",
 			ErrRolledBack, slot.id, stored.State.AppliedIndex, firstIndex)
 	}
-	replica, err := shard.Open(&s.replicaConfig, w, stored, log)
+	replica, err := shard.Open(&s.replicaConfig, w, stored, log, &slot.promise)
 	if err != nil {
 		return err
 	}
 	slot.replica, slot.log = replica, log
 	s.registry.set(slot.id, replica)
+	w.startTicking(slot)
 	return nil
 }
 
@@ -121,6 +123,8 @@ func (w *worker) deliver(received envelope) {
 	from, to := keyspace.ReplicaID(message.GetFrom()), keyspace.ReplicaID(message.GetTo())
 	slot := w.getSlot(received.shard)
 	switch {
+	case message.GetType() == shard.MsgInquire && (slot.replica == nil || slot.replica.ID() != to):
+		w.SendMessage(received.node, slot.id, slot.promise.AnswerInquiry(message))
 	case slot.isBusy || to < slot.minReplica:
 	case slot.replica == nil:
 		switch message.GetType() {

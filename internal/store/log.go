@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -26,12 +27,19 @@ type syncer struct {
 	trigger *task.Trigger
 	// startedAt is the monotonic time, plus one, at which the pass in progress began; 0 between passes.
 	startedAt atomic.Int64
+	// isRecordDue asks the next pass to persist the peer record.
+	isRecordDue atomic.Bool
 	// durableIndexes, when set, asks the next pass to truncate the log up to them.
 	durableIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
 	// blockedCount is the number of consecutive truncations that unflushed state held back.
 	blockedCount atomic.Int64
 	// lastDurableIndexes belongs to maintainLog.
 	lastDurableIndexes map[keyspace.ShardID]uint64
+}
+
+func (s *syncer) requestRecord() {
+	s.isRecordDue.Store(true)
+	s.trigger.Fire()
 }
 
 func (s *syncer) getSyncAge(now hlc.Reading) time.Duration {
@@ -47,6 +55,15 @@ func (s *Store) syncLog() {
 	}
 	s.syncer.startedAt.Store(int64(s.config.Clock.Read().Monotonic) + 1)
 	defer s.syncer.startedAt.Store(0)
+	var record *wire.PeerRecord
+	if s.syncer.isRecordDue.Swap(false) {
+		record = s.peers.MakeRecord()
+		data, err := record.MarshalVT()
+		if !s.check(err) {
+			return
+		}
+		s.config.Log.SetMetadata(data)
+	}
 	previous := s.config.Log.SyncedSequence()
 	sequence, err := s.config.Log.Sync()
 	if !s.check(err) {
@@ -57,6 +74,12 @@ func (s *Store) syncLog() {
 		if w.awaitsSync.Swap(false) {
 			w.trigger.Fire()
 		}
+	}
+	if record != nil {
+		for _, node := range s.peers.MarkDurable(record) {
+			s.sendHeartbeat(node, true, false)
+		}
+		s.retryBlockedCalls()
 	}
 	if durableIndexes := s.syncer.durableIndexes.Swap(nil); durableIndexes != nil {
 		s.truncateLog(*durableIndexes)

@@ -72,43 +72,58 @@ func (s *Store) receiveHeartbeat(from keyspace.NodeID, boot lease.BootID, body [
 	if err := heartbeat.UnmarshalVT(body); err != nil {
 		return err
 	}
-	isFirst := s.peers.ReceiveHeartbeat(from, boot, &heartbeat, now)
-	// A node that shares no shard with the sender, as far as it knows, sends it no heartbeats of its own.
-	if _, isPeer := slices.BinarySearch(s.registry.getPeerNodes(), from); isFirst || (!isPeer && !heartbeat.IsReply) {
-		s.sendHeartbeat(from, true)
+	reaction := s.peers.ReceiveHeartbeat(from, boot, &heartbeat, now)
+	if reaction.NeedsSync {
+		s.syncer.requestRecord()
 	}
+	// A node that shares no shard with the sender, as far as it knows, sends it no heartbeats of its own.
+	if _, isPeer := slices.BinarySearch(s.registry.getPeerNodes(), from); reaction.IsFirst || (!isPeer && !heartbeat.IsReply) {
+		s.sendHeartbeat(from, true, false)
+	}
+	s.retryBlockedCalls()
 	return nil
 }
 
-// sendHeartbeats also syncs the log, which persists the peers' sequence numbers and probes the disk.
-func (s *Store) sendHeartbeats() {
-	for _, node := range s.registry.updatePeerNodes(s.config.Node) {
-		s.sendHeartbeat(node, false)
+func (s *Store) retryBlockedCalls() {
+	if s.awaitsCeiling.Swap(false) {
+		s.tickWorkers()
 	}
-	s.saveWitnesses()
-	s.syncer.trigger.Fire()
 }
 
-func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply bool) {
+// sendHeartbeats also syncs the log, which persists the peer record and probes the disk.
+func (s *Store) sendHeartbeats(wantsReply bool) {
+	nodes, hasSoleVoter := s.registry.updatePeerNodes(s.config.Node)
+	for _, node := range nodes {
+		s.sendHeartbeat(node, false, wantsReply)
+	}
+	if hasSoleVoter {
+		s.peers.GrantToSelf(s.config.Clock.Read())
+	}
+	s.syncer.requestRecord()
+}
+
+func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	now := s.config.Clock.Read()
+	// A stuck worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
+	if s.ctx.Err() != nil || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStuck(now) }) {
+		return
+	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
-	heartbeat.IsReply, heartbeat.DiskSlow, heartbeat.DiskFull = isReply, s.syncer.getSyncAge(now) > diskSlowTimeout, s.config.IsDiskFull()
+	heartbeat.IsReply, heartbeat.WantsReply = isReply, wantsReply
+	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.getSyncAge(now) > diskSlowTimeout, s.config.IsDiskFull()
 	if body, err := heartbeat.MarshalVT(); s.check(err) {
+		s.counters.heartbeats.Add(1)
 		s.config.Network.SendUrgent(to, append(s.newFrame(frameHeartbeat, len(body)), body...))
 	}
 }
 
-func (s *Store) saveWitnesses() {
-	if data, err := s.peers.ListWitnesses().MarshalVT(); s.check(err) {
-		s.config.Log.SetMetadata(data)
-	}
-}
-
 // updatePeerNodes recomputes the sorted IDs of the nodes that share a shard with self.
-func (r *registry) updatePeerNodes(self keyspace.NodeID) []keyspace.NodeID {
-	var nodes []keyspace.NodeID
+// hasSoleVoter reports whether self is the majority of some shard.
+func (r *registry) updatePeerNodes(self keyspace.NodeID) (nodes []keyspace.NodeID, hasSoleVoter bool) {
 	for _, replica := range r.list() {
-		for _, member := range replica.Status().Descriptor.Replicas {
+		descriptor := replica.Status().Descriptor
+		hasSoleVoter = hasSoleVoter || descriptor.HasQuorum(func(member *wire.Replica) bool { return member.Node() == self })
+		for _, member := range descriptor.Replicas {
 			if index, isFound := slices.BinarySearch(nodes, member.Node()); !isFound && member.Node() != self {
 				nodes = slices.Insert(nodes, index, member.Node())
 			}
@@ -117,7 +132,7 @@ func (r *registry) updatePeerNodes(self keyspace.NodeID) []keyspace.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.peerNodes = nodes
-	return nodes
+	return nodes, hasSoleVoter
 }
 
 func (r *registry) getPeerNodes() []keyspace.NodeID {

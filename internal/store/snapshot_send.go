@@ -38,8 +38,7 @@ func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica, term uint64
 func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica, term uint64) (err error) {
 	isCurrent := func() bool {
 		status := from.Status()
-		return status.IsLeader && status.Term == term && status.View.IsValid() &&
-			s.peers.GetPeer(to.Node()).IsHeardWithin(time.Second, s.config.Clock.Read())
+		return status.IsLeader && status.Term == term && status.View.IsValid() && s.peers.Snapshot().GetPeer(to.Node()).IsAlive()
 	}
 	if !isCurrent() {
 		return errSnapshotObsolete

@@ -10,6 +10,7 @@ type counters struct {
 	shard.Counters
 	requests, overloadedRequests      atomic.Uint64
 	versionsRemoved                   atomic.Uint64
+	heartbeats                        atomic.Uint64
 	logSyncs                          atomic.Uint64
 	messagesSent                      atomic.Uint64
 	snapshotsSent, snapshotsInstalled atomic.Uint64
@@ -20,9 +21,9 @@ type Stats struct {
 	EntriesProposed uint64
 	// Elections counts campaigns that raised the term.
 	Elections uint64
-	// CeilingRenewals counts entries proposed only to raise a ceiling.
-	CeilingRenewals uint64
-	Handoffs        uint64
+	// Heartbeats counts the messages that renew ceilings and leases.
+	Heartbeats uint64
+	Handoffs   uint64
 	// Requests counts shard operations, and OverloadedRequests those refused for lack of capacity.
 	Requests, OverloadedRequests uint64
 	VersionsRemoved              uint64
@@ -39,7 +40,7 @@ func (s *Store) Stats() Stats {
 	c := &s.counters
 	stats := Stats{
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
-		CeilingRenewals: c.CeilingRenewals.Load(), Handoffs: c.Handoffs.Load(),
+		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
 		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(),
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(),

@@ -78,6 +78,9 @@ type Store struct {
 	workers  []*worker
 	registry registry
 	syncer   syncer
+	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
+	renewal       *task.Trigger
+	awaitsCeiling atomic.Bool
 	// Point reads and long reads have separate pools, so a scan never delays a get.
 	getPool, scanPool *task.Pool
 	sendPool          *task.Pool
@@ -105,8 +108,8 @@ func Bootstrap(engine *mvcc.Engine, node keyspace.NodeID, shards []*wire.Descrip
 
 // Open loads the node's replicas and starts serving.
 func Open(config Config) (*Store, error) {
-	var witnesses wire.Witnesses
-	if err := witnesses.UnmarshalVT(config.Log.Metadata()); err != nil {
+	var record wire.PeerRecord
+	if err := record.UnmarshalVT(config.Log.Metadata()); err != nil {
 		return nil, fmt.Errorf("decode the Raft log's metadata: %w", err)
 	}
 	s := &Store{
@@ -116,15 +119,16 @@ func Open(config Config) (*Store, error) {
 		startedAt:     config.Clock.Read().Monotonic,
 		tasks:         task.NewGroup(config.Runtime),
 	}
-	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &witnesses)
+	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
 	s.replicaConfig = shard.Config{
 		Node: config.Node, MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
-		Peers: s.peers, Counters: &s.counters.Counters, Logger: config.Logger,
+		Counters: &s.counters.Counters, Logger: config.Logger,
 	}
 	s.getPool = task.NewPool(s.tasks, 8*config.WorkerCount)
 	s.scanPool = task.NewPool(s.tasks, config.WorkerCount)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
+	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
 	s.safePoint.Store(&safePoint{})
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))
@@ -133,13 +137,13 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	// Peers tell this run from the previous one by a sequence number that has risen.
-	s.saveWitnesses()
+	config.Log.SetMetadata(config.Log.Metadata())
 	if _, err := config.Log.Sync(); err != nil {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.runPeriodically(tickInterval, s.tickWorkers)
-	s.runPeriodically(lease.HeartbeatInterval, s.sendHeartbeats)
+	s.runPeriodically(tickInterval, s.tick)
+	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.maintainLog)
 	s.runPeriodically(reclaimInterval, s.reclaimSpace)
@@ -192,5 +196,5 @@ func (s *Store) findWorker(id keyspace.ShardID) *worker {
 // ClockStatus returns the local clock's offset from the median of the peers, and whether most of them accept it.
 func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
 	now := s.config.Clock.Read()
-	return s.peers.EstimateClockOffset(now), s.peers.IsClockHealthy(now)
+	return s.peers.Snapshot().EstimateClockOffset(now), s.peers.IsClockHealthy(now)
 }

@@ -4,17 +4,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// tickInterval is the resolution of deadlines and election timers.
-const tickInterval = 20 * time.Millisecond
 
 // input is one item of a worker's inbox. Exactly one field is set.
 type input struct {
@@ -35,6 +32,8 @@ type worker struct {
 	isStopped bool
 
 	isTickDue atomic.Bool
+	// cycleStartedAt is the monotonic time at which the cycle in progress began; 0 between cycles.
+	cycleStartedAt atomic.Int64
 	// awaitsSync asks the syncer for a cycle after its next pass.
 	awaitsSync atomic.Bool
 
@@ -50,6 +49,12 @@ type worker struct {
 	reader          *mvcc.Reader
 	outbox          outbox
 	gets            []shard.Read
+	// demand is the highest timestamp that this cycle used or, if isBlocked, could not use.
+	demand    hlc.Timestamp
+	isBlocked bool
+	// ticking slots are not idle. All slots were last ticked under tickedConditions.
+	ticking          []*slot
+	tickedConditions shard.Conditions
 	// afterCommit runs once this cycle's batch is in the engine.
 	afterCommit []func()
 }
@@ -82,18 +87,12 @@ func (w *worker) postForReplica(id keyspace.ShardID, action func(*shard.Replica)
 	}})
 }
 
-func (s *Store) tickWorkers() {
-	for _, w := range s.workers {
-		w.isTickDue.Store(true)
-		w.trigger.Fire()
-	}
-}
-
 func (w *worker) activate(slot *slot) {
 	if !slot.isActive {
 		slot.isActive = true
 		w.active = append(w.active, slot)
 	}
+	w.startTicking(slot)
 }
 
 func (w *worker) runCycle() {
@@ -103,6 +102,8 @@ func (w *worker) runCycle() {
 	w.inbox, w.isStopped = w.spareInbox, isStopping
 	w.mutex.Unlock()
 	w.conditions = w.store.readConditions()
+	w.cycleStartedAt.Store(int64(w.conditions.Now.Monotonic))
+	defer w.cycleStartedAt.Store(0)
 	if isStopping {
 		w.closeReplicas(inbox)
 		return
@@ -112,11 +113,7 @@ func (w *worker) runCycle() {
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	if w.isTickDue.Swap(false) {
-		for _, slot := range w.ordered {
-			if slot.replica != nil && slot.replica.Tick() {
-				w.activate(slot)
-			}
-		}
+		w.tickReplicas()
 	}
 	w.activateSynced()
 	w.advanceReplicas()
@@ -126,6 +123,8 @@ func (w *worker) runCycle() {
 		w.finishReplicas()
 	}
 	w.startGets()
+	w.outbox.flush(w.store)
+	w.publishDemand()
 }
 
 func (w *worker) dispatch(item input) {

@@ -45,16 +45,16 @@ func (r *Replica) IsVoter() bool {
 	return r != nil && r.Role != Role_ROLE_LEARNER && r.Role != Role_ROLE_DEPARTING
 }
 
-// HasQuorum reports whether the nodes that satisfy predicate hold a majority
+// HasQuorum reports whether the replicas that satisfy predicate are a majority
 // of the voters, in both halves of a joint configuration.
-func (d *Descriptor) HasQuorum(predicate func(keyspace.NodeID) bool) bool {
+func (d *Descriptor) HasQuorum(predicate func(*Replica) bool) bool {
 	var incomingMargin, outgoingMargin int
 	for _, replica := range d.Replicas {
 		if !replica.IsVoter() {
 			continue
 		}
 		vote := -1
-		if predicate(replica.Node()) {
+		if predicate(replica) {
 			vote = 1
 		}
 		if replica.Role != Role_ROLE_OUTGOING {

@@ -298,8 +298,6 @@ type ShardState struct {
 	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// The highest applied timestamp. Every later write is above it.
 	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// No leader has issued a timestamp or served a read above max(ceiling, stamp).
-	Ceiling uint64 `protobuf:"fixed64,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// watermark <= stamp. Reads below it are refused.
 	Watermark     uint64 `protobuf:"fixed64,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -360,13 +358,6 @@ func (x *ShardState) GetAppliedTerm() uint64 {
 func (x *ShardState) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
-	}
-	return 0
-}
-
-func (x *ShardState) GetCeiling() uint64 {
-	if x != nil {
-		return x.Ceiling
 	}
 	return 0
 }
@@ -551,10 +542,8 @@ type Command struct {
 	Mutations []*Mutation `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Raises ShardState.stamp: a new leader's floor, or the high-water mark.
 	Stamp uint64 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// Raises ShardState.ceiling, for later entries only.
-	Ceiling uint64 `protobuf:"fixed64,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	// The leader serves nothing more in its term: ShardState.ceiling is lowered to stamp.
-	Handoff   bool   `protobuf:"varint,5,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	// The ceiling that the mutations were stamped under.
+	Ceiling   uint64 `protobuf:"fixed64,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Fence     *Fence `protobuf:"bytes,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	Watermark uint64 `protobuf:"fixed64,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// The descriptor generation that watermark and new_descriptor were computed for.
@@ -623,13 +612,6 @@ func (x *Command) GetCeiling() uint64 {
 	return 0
 }
 
-func (x *Command) GetHandoff() bool {
-	if x != nil {
-		return x.Handoff
-	}
-	return false
-}
-
 func (x *Command) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
@@ -678,15 +660,14 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xdc\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xc8\x01\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x18\n" +
-	"\aceiling\x18\x05 \x01(\x06R\aceiling\x12\x1c\n" +
-	"\twatermark\x18\x06 \x01(\x06R\twatermark\"a\n" +
+	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1c\n" +
+	"\twatermark\x18\x06 \x01(\x06R\twatermarkJ\x04\b\x05\x10\x06\"a\n" +
 	"\x05Fence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1d\n" +
@@ -701,19 +682,18 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
-	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\xed\x02\n" +
+	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\xd9\x02\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x18\n" +
-	"\aceiling\x18\x04 \x01(\x06R\aceiling\x12\x18\n" +
-	"\ahandoff\x18\x05 \x01(\bR\ahandoff\x123\n" +
+	"\aceiling\x18\x04 \x01(\x06R\aceiling\x123\n" +
 	"\x05fence\x18\x06 \x01(\v2\x1d.driftproof.internal.v1.FenceR\x05fence\x12\x1c\n" +
 	"\twatermark\x18\a \x01(\x06R\twatermark\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12I\n" +
-	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor*b\n" +
+	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptorJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +

@@ -85,7 +85,6 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.AppliedIndex = m.AppliedIndex
 	r.AppliedTerm = m.AppliedTerm
 	r.Stamp = m.Stamp
-	r.Ceiling = m.Ceiling
 	r.Watermark = m.Watermark
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -161,7 +160,6 @@ func (m *Command) CloneVT() *Command {
 	r.Sequence = m.Sequence
 	r.Stamp = m.Stamp
 	r.Ceiling = m.Ceiling
-	r.Handoff = m.Handoff
 	r.Fence = m.Fence.CloneVT()
 	r.Watermark = m.Watermark
 	r.Generation = m.Generation
@@ -346,12 +344,6 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Watermark))
 		i--
 		dAtA[i] = 0x31
-	}
-	if m.Ceiling != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ceiling))
-		i--
-		dAtA[i] = 0x29
 	}
 	if m.Stamp != 0 {
 		i -= 8
@@ -583,16 +575,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Handoff {
-		i--
-		if m.Handoff {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Ceiling != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ceiling))
@@ -699,9 +681,6 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.Stamp != 0 {
 		n += 9
 	}
-	if m.Ceiling != 0 {
-		n += 9
-	}
 	if m.Watermark != 0 {
 		n += 9
 	}
@@ -785,9 +764,6 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.Ceiling != 0 {
 		n += 9
-	}
-	if m.Handoff {
-		n += 2
 	}
 	if m.Fence != nil {
 		l = m.Fence.SizeVT()
@@ -1257,16 +1233,6 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
-			}
-			m.Ceiling = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Ceiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
@@ -1732,26 +1698,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ceiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Handoff", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Handoff = bool(v != 0)
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
@@ -2319,16 +2265,6 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
-			}
-			m.Ceiling = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Ceiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watermark", wireType)
@@ -2785,26 +2721,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ceiling = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Handoff", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Handoff = bool(v != 0)
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)

@@ -36,9 +36,17 @@ type Heartbeat struct {
 	DiskFull       bool   `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	ClockUnhealthy bool   `protobuf:"varint,8,opt,name=clock_unhealthy,json=clockUnhealthy,proto3" json:"clock_unhealthy,omitempty"`
 	// Sent in answer to a heartbeat instead of on the timer.
-	IsReply       bool `protobuf:"varint,9,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReply bool `protobuf:"varint,9,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// The ceiling that the sender asks for, or 0.
+	RequestedCeiling uint64 `protobuf:"fixed64,10,opt,name=requested_ceiling,json=requestedCeiling,proto3" json:"requested_ceiling,omitempty"`
+	// The sender's requests are blocked: answer as soon as the grant is durable.
+	WantsReply bool `protobuf:"varint,11,opt,name=wants_reply,json=wantsReply,proto3" json:"wants_reply,omitempty"`
+	// The sender's epoch for the receiver, or 0. It lasts at least a lease period from echo_monotonic.
+	Epoch uint64 `protobuf:"fixed64,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The highest ceiling that the sender has granted to the receiver in epoch.
+	GrantedCeiling uint64 `protobuf:"fixed64,13,opt,name=granted_ceiling,json=grantedCeiling,proto3" json:"granted_ceiling,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -134,6 +142,34 @@ func (x *Heartbeat) GetIsReply() bool {
 	return false
 }
 
+func (x *Heartbeat) GetRequestedCeiling() uint64 {
+	if x != nil {
+		return x.RequestedCeiling
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetWantsReply() bool {
+	if x != nil {
+		return x.WantsReply
+	}
+	return false
+}
+
+func (x *Heartbeat) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetGrantedCeiling() uint64 {
+	if x != nil {
+		return x.GrantedCeiling
+	}
+	return 0
+}
+
 // Witness is the highest log sequence number that one peer has advertised.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -195,28 +231,30 @@ func (x *Witness) GetSequence() uint64 {
 	return 0
 }
 
-// Witnesses is the Raft log's metadata record.
-type Witnesses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peers         []*Witness             `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+// PeerRecord is the Raft log's metadata record.
+type PeerRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Witnesses []*Witness             `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// At or above every ceiling that this node has granted, to itself too.
+	MaxGranted    uint64 `protobuf:"fixed64,2,opt,name=max_granted,json=maxGranted,proto3" json:"max_granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witnesses) Reset() {
-	*x = Witnesses{}
+func (x *PeerRecord) Reset() {
+	*x = PeerRecord{}
 	mi := &file_internal_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witnesses) String() string {
+func (x *PeerRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witnesses) ProtoMessage() {}
+func (*PeerRecord) ProtoMessage() {}
 
-func (x *Witnesses) ProtoReflect() protoreflect.Message {
+func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -228,16 +266,23 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
-func (*Witnesses) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
+func (*PeerRecord) Descriptor() ([]byte, []int) {
 	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Witnesses) GetPeers() []*Witness {
+func (x *PeerRecord) GetWitnesses() []*Witness {
 	if x != nil {
-		return x.Peers
+		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *PeerRecord) GetMaxGranted() uint64 {
+	if x != nil {
+		return x.MaxGranted
+	}
+	return 0
 }
 
 // SnapshotHeader starts the transfer of a Raft snapshot.
@@ -398,7 +443,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x9f\x02\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xac\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -409,13 +454,22 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\tdisk_slow\x18\x06 \x01(\bR\bdiskSlow\x12\x1b\n" +
 	"\tdisk_full\x18\a \x01(\bR\bdiskFull\x12'\n" +
 	"\x0fclock_unhealthy\x18\b \x01(\bR\x0eclockUnhealthy\x12\x19\n" +
-	"\bis_reply\x18\t \x01(\bR\aisReply\"W\n" +
+	"\bis_reply\x18\t \x01(\bR\aisReply\x12+\n" +
+	"\x11requested_ceiling\x18\n" +
+	" \x01(\x06R\x10requestedCeiling\x12\x1f\n" +
+	"\vwants_reply\x18\v \x01(\bR\n" +
+	"wantsReply\x12\x14\n" +
+	"\x05epoch\x18\f \x01(\x06R\x05epoch\x12'\n" +
+	"\x0fgranted_ceiling\x18\r \x01(\x06R\x0egrantedCeiling\"W\n" +
 	"\aWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"B\n" +
-	"\tWitnesses\x125\n" +
-	"\x05peers\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\x05peers\"\xe1\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"l\n" +
+	"\n" +
+	"PeerRecord\x12=\n" +
+	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
+	"\vmax_granted\x18\x02 \x01(\x06R\n" +
+	"maxGranted\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
@@ -447,14 +501,14 @@ var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),      // 0: driftproof.internal.v1.Heartbeat
 	(*Witness)(nil),        // 1: driftproof.internal.v1.Witness
-	(*Witnesses)(nil),      // 2: driftproof.internal.v1.Witnesses
+	(*PeerRecord)(nil),     // 2: driftproof.internal.v1.PeerRecord
 	(*SnapshotHeader)(nil), // 3: driftproof.internal.v1.SnapshotHeader
 	(*SnapshotPart)(nil),   // 4: driftproof.internal.v1.SnapshotPart
 	(*ShardState)(nil),     // 5: driftproof.internal.v1.ShardState
 	(*Fence)(nil),          // 6: driftproof.internal.v1.Fence
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	1, // 0: driftproof.internal.v1.Witnesses.peers:type_name -> driftproof.internal.v1.Witness
+	1, // 0: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
 	5, // 1: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
 	6, // 2: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
 	3, // 3: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader

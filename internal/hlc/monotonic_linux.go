@@ -1,0 +1,6 @@
+package hlc
+
+import "golang.org/x/sys/unix"
+
+// monotonicClockID counts time spent in suspend, which Go's own monotonic clock does not. A lease must.
+const monotonicClockID = unix.CLOCK_BOOTTIME

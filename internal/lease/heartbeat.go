@@ -1,0 +1,119 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// ceilingWindow is how far a requested ceiling leads the node's timestamps. It is
+	// about as long as a failover, so a successor's floor is hardly ahead of the fastest clock.
+	ceilingWindow = 500 * time.Millisecond
+	// grantSlack keeps the durable max_granted ahead of the next request, so that a grant rarely waits for a sync.
+	grantSlack = HeartbeatInterval * 3 / 2
+	// maxRoundTrip caps the allowances for a slow network.
+	maxRoundTrip = 3 * time.Second
+)
+
+// Demand records a timestamp that a local leader has used or waits for. It
+// reports whether no heartbeat has asked for that much yet.
+func (t *Table) Demand(timestamp hlc.Timestamp) (isUnrequested bool) {
+	for demand := t.demand.Load(); uint64(timestamp) > demand && !t.demand.CompareAndSwap(demand, uint64(timestamp)); {
+		demand = t.demand.Load()
+	}
+	return uint64(timestamp) > t.lastRequested.Load()
+}
+
+// chooseCeiling follows the demand, which session timestamps keep near the fastest clock. It leads
+// the local clock by a bounded amount, so repeated failovers cannot ratchet it away from real time.
+func (t *Table) chooseCeiling(now hlc.Reading) hlc.Timestamp {
+	clock := now.Timestamp()
+	required := max(clock, hlc.Timestamp(t.demand.Load()))
+	ceiling := min(required.Add(ceilingWindow), clock.Add(t.maxClockSkew+ceilingWindow/2))
+	ceiling = max(ceiling, required.Add(time.Millisecond))
+	t.lastRequested.Store(uint64(ceiling))
+	return ceiling
+}
+
+// GrantToSelf accepts this node's own request, for a shard with no other voter.
+// Otherwise a node records no ceiling that no peer accepted (T6).
+func (t *Table) GrantToSelf(now hlc.Reading) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.nextMaxGranted = max(t.nextMaxGranted, t.chooseCeiling(now))
+}
+
+// MakeHeartbeat returns the next request and grant for node (B1). The caller fills in the flags.
+func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heartbeat {
+	heartbeat := &wire.Heartbeat{Wall: int64(now.Wall), Monotonic: int64(now.Monotonic), ClockUnhealthy: !t.IsClockHealthy(now)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.getPeer(node)
+	if !heartbeat.ClockUnhealthy {
+		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now).Add(peer.roundTrip))
+	}
+	if peer.hasHeartbeat {
+		heartbeat.EchoBootId = uint64(peer.Boot)
+		heartbeat.EchoMonotonic = int64(peer.heartbeatSentAt)
+		heartbeat.EchoAge = int64(now.Monotonic - peer.heartbeatAt)
+		peer.granted = min(peer.requested, t.maxGranted)
+		heartbeat.Epoch, heartbeat.GrantedCeiling = uint64(peer.Epoch), uint64(peer.granted)
+	}
+	return heartbeat
+}
+
+// Reaction is what the caller must do after a heartbeat.
+type Reaction struct {
+	// IsFirst: the sender's epoch has just begun, and an immediate reply shortens its wait for a grant.
+	IsFirst bool
+	// NeedsSync: a grant waits for MakeRecord and MarkDurable.
+	NeedsSync bool
+}
+
+// ReceiveHeartbeat records a heartbeat from an admitted frame of boot.
+func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *wire.Heartbeat, now hlc.Reading) Reaction {
+	isHealthy := t.IsClockHealthy(now)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.getPeer(node)
+	sentAt := time.Duration(heartbeat.Monotonic)
+	if peer.Boot != boot || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
+		return Reaction{}
+	}
+	reaction := Reaction{IsFirst: peer.Epoch == 0}
+	if reaction.IsFirst {
+		t.lastEpoch++
+		t.version++
+		peer.Epoch = t.lastEpoch
+	}
+	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
+	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
+	if BootID(heartbeat.EchoBootId) == t.boot {
+		peer.HasVouched = true
+		t.receiveGrant(peer, heartbeat)
+		peer.measure(heartbeat, now)
+		if isHealthy && peer.clock.agrees(now, t.maxClockSkew) {
+			peer.requested = max(peer.requested, hlc.Timestamp(heartbeat.RequestedCeiling))
+			peer.isReplyDue = peer.isReplyDue || heartbeat.WantsReply
+		}
+		t.nextMaxGranted = max(t.nextMaxGranted, peer.requested, peer.Grant.Ceiling)
+		reaction.NeedsSync = peer.isReplyDue || t.nextMaxGranted > t.maxGranted
+	}
+	t.publish()
+	return reaction
+}
+
+// receiveGrant measures the lease from when this node sent the heartbeat that the grant answers (B4).
+func (t *Table) receiveGrant(peer *peerState, heartbeat *wire.Heartbeat) {
+	if Epoch(heartbeat.Epoch) != peer.Grant.Epoch {
+		t.version++
+	}
+	peer.Grant = Grant{
+		Epoch:      Epoch(heartbeat.Epoch),
+		LeaseUntil: time.Duration(heartbeat.EchoMonotonic) + heldPeriod,
+		Ceiling:    hlc.Timestamp(heartbeat.GrantedCeiling),
+	}
+}

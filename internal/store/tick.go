@@ -1,0 +1,66 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/shard"
+)
+
+const (
+	// tickInterval is the resolution of deadlines and election timers.
+	tickInterval = 20 * time.Millisecond
+	// idleTickInterval is the longest time between two ticks of an idle replica.
+	idleTickInterval = time.Second
+	// stuckTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
+	stuckTimeout = 3 * time.Second
+)
+
+func (s *Store) tick() {
+	s.peers.EndSilentEpochs(s.config.Clock.Read())
+	s.tickWorkers()
+}
+
+func (s *Store) tickWorkers() {
+	for _, w := range s.workers {
+		w.isTickDue.Store(true)
+		w.trigger.Fire()
+	}
+}
+
+func (w *worker) isStuck(now hlc.Reading) bool {
+	startedAt := time.Duration(w.cycleStartedAt.Load())
+	return startedAt != 0 && now.Monotonic-startedAt > stuckTimeout
+}
+
+func (w *worker) startTicking(slot *slot) {
+	if !slot.isTicking {
+		slot.isTicking = true
+		w.ticking = append(w.ticking, slot)
+	}
+}
+
+// concernsIdleReplicas reports whether idle replicas, last ticked under previous, need a tick under current.
+func (w *worker) concernsIdleReplicas(previous, current *shard.Conditions) bool {
+	return previous.Peers == nil || previous.Peers.Version != current.Peers.Version ||
+		previous.IsClockHealthy != current.IsClockHealthy || previous.IsDiskStalled != current.IsDiskStalled ||
+		current.Now.Monotonic-previous.Now.Monotonic >= min(idleTickInterval, w.store.config.GCInterval)
+}
+
+// tickReplicas costs in proportion to the replicas that are not idle.
+func (w *worker) tickReplicas() {
+	if w.concernsIdleReplicas(&w.tickedConditions, &w.conditions) {
+		w.tickedConditions = w.conditions
+		for _, slot := range w.ordered {
+			w.startTicking(slot)
+		}
+	}
+	w.ticking = slices.DeleteFunc(w.ticking, func(slot *slot) bool {
+		if slot.replica != nil && slot.replica.Tick() {
+			w.activate(slot)
+		}
+		slot.isTicking = slot.replica != nil && (slot.isActive || w.conditions.IsDiskStalled || !slot.replica.IsIdle())
+		return !slot.isTicking
+	})
+}
