@@ -91,6 +91,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	}
 	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
+	peer.IsDraining = heartbeat.IsDraining
 	if BootID(heartbeat.EchoBootId) == t.boot {
 		peer.HasVouched = true
 		t.receiveGrant(peer, heartbeat)

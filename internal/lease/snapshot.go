@@ -28,8 +28,8 @@ type Peer struct {
 	Grant Grant
 	// HasVouched is set once the peer has compared this run's starting sequence number with its memory and accepted it.
 	HasVouched bool
-	// DiskSlow, DiskFull and ClockUnhealthy are the peer's own reports.
-	DiskSlow, DiskFull, ClockUnhealthy bool
+	// These flags are the peer's own reports.
+	DiskSlow, DiskFull, ClockUnhealthy, IsDraining bool
 
 	// heartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	hasHeartbeat bool

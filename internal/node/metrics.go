@@ -48,6 +48,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"raft_entries_proposed_total", float64(node.EntriesProposed), "Raft entries proposed."},
 		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},
 		{"raft_handoffs_total", float64(node.Handoffs), "Planned transfers of leadership."},
+		{"heartbeats_sent_total", float64(node.Heartbeats), "Messages that renew ceilings and leases."},
 		{"raft_messages_sent_total", float64(node.MessagesSent), "Raft messages sent."},
 		{"raft_snapshots_sent_total", float64(node.SnapshotsSent), "Raft snapshots sent."},
 		{"raft_snapshots_installed_total", float64(node.SnapshotsInstalled), "Raft snapshots installed."},

@@ -46,7 +46,8 @@ func classifyOperation(operation wire.Operation) retryClass {
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
 		return classDeduplicated
 	case wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_CHANGE_REPLICAS,
-		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL:
+		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL,
+		wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE:
 		return classIdempotent
 	default:
 		return classUnrepeatable

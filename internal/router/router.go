@@ -104,7 +104,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 func isLeaderResponse(request *wire.Request, response *wire.Response) bool {
 	switch response.Code {
 	case wire.Code_CODE_OK, wire.Code_CODE_KEY_NOT_FOUND, wire.Code_CODE_CONDITION_FAILED:
-		return request.Operation != wire.Operation_OPERATION_CHECKSUM
+		return request.Operation != wire.Operation_OPERATION_CHECKSUM && !request.AllowFollower
 	default:
 		return false
 	}

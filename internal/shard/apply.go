@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -62,7 +61,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	}
 	if command.Generation == r.state.Shard.Generation {
 		r.applyWatermark(command.Watermark)
-		if change != nil {
+		if command.Reshape != nil {
+			r.applyReshape(command.Reshape.CloneVT())
+		} else if change != nil {
 			r.applyMembershipChange(command.NewDescriptor.CloneVT(), change)
 		}
 	}
@@ -93,31 +94,36 @@ func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
 	return nil
 }
 
-func (r *Replica) applyFence(fence *wire.Fence) {
-	tenant := keyspace.TenantID(fence.TenantId)
-	r.fences[tenant] = fence
+func (r *Replica) putFence(fence *wire.Fence) {
+	r.fences[keyspace.TenantID(fence.TenantId)] = fence
 	r.host.Batch().PutFence(r.state.Shard.ID(), fence)
+}
+
+func (r *Replica) applyFence(fence *wire.Fence) {
+	r.putFence(fence)
 	if fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark {
-		r.host.Batch().PurgeTenant(r.state.Shard.Span(), tenant)
+		r.host.Batch().PurgeTenant(r.view.Span, keyspace.TenantID(fence.TenantId))
 	}
 }
 
-// applyWatermark also purges the tenants whose deletion it passes (N4).
 func (r *Replica) applyWatermark(watermark uint64) {
-	previous := r.state.Watermark
-	if watermark <= previous {
-		return
+	if previous := r.state.Watermark; watermark > previous {
+		r.state.Watermark = watermark
+		r.view.watermark.Store(watermark)
+		r.purgeTenants(previous)
 	}
-	r.state.Watermark = watermark
-	r.view.watermark.Store(watermark)
-	var passed []*wire.Fence
-	for _, fence := range r.fences {
-		if previous < fence.DeletedAt && fence.DeletedAt <= watermark {
-			passed = append(passed, fence)
+}
+
+// purgeTenants removes the tenants whose deletion the watermark has passed since it was previous (N4).
+func (r *Replica) purgeTenants(previous uint64) {
+	var passed []keyspace.TenantID
+	for tenant, fence := range r.fences {
+		if previous < fence.DeletedAt && fence.DeletedAt <= r.state.Watermark {
+			passed = append(passed, tenant)
 		}
 	}
-	slices.SortFunc(passed, func(a, b *wire.Fence) int { return cmp.Compare(a.TenantId, b.TenantId) })
-	for _, fence := range passed {
-		r.host.Batch().PurgeTenant(r.state.Shard.Span(), keyspace.TenantID(fence.TenantId))
+	slices.Sort(passed)
+	for _, tenant := range passed {
+		r.host.Batch().PurgeTenant(r.view.Span, tenant)
 	}
 }

@@ -52,7 +52,7 @@ func (r *Replica) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 
 // issueTimestamp stamps a write (T1).
 func (r *Replica) issueTimestamp(call *Call) (hlc.Timestamp, bool) {
-	after := hlc.Timestamp(max(call.Request.After, call.Request.FirstAttempt, call.Request.At))
+	after := hlc.Timestamp(max(call.Request.After, call.Request.FirstAttempt))
 	timestamp := max(r.readClockFor(call), r.leader.highWater+1, after+1)
 	return timestamp, r.acquire(call, after, timestamp)
 }
@@ -61,7 +61,7 @@ func (r *Replica) issueTimestamp(call *Call) (hlc.Timestamp, bool) {
 func (l *leadership) unblock() {
 	var writes []*Call
 	for _, blocked := range l.blocked {
-		if isRead(blocked.call.Request.Operation) {
+		if request := blocked.call.Request; isRead(request.Operation) && !isReplicaRead(request) {
 			l.admissible = append(l.admissible, blocked.call)
 		} else {
 			writes = append(writes, blocked.call)
@@ -109,7 +109,7 @@ func (r *Replica) describeClockSkew() *wire.Response {
 }
 
 // readClockFor returns the clock, lowered toward the call's first reading as far as the ceiling
-// requires. Otherwise a call would never pass while a commit takes longer than ceilingWindow.
+// requires. Otherwise a call would never pass while each grant arrives after the clock has passed it.
 func (r *Replica) readClockFor(call *Call) hlc.Timestamp {
 	clock := r.readClock()
 	if call.firstClock == 0 {

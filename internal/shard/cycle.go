@@ -55,7 +55,7 @@ func (r *Replica) handleReady() {
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
 		case raftpb.MsgSnap:
-			r.host.SendSnapshot(r, r.state.Shard.FindByID(keyspace.ReplicaID(message.GetTo())), r.term)
+			r.sendSnapshot(keyspace.ReplicaID(message.GetTo()))
 		default:
 			r.send(message)
 		}

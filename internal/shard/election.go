@@ -62,7 +62,8 @@ func (r *Replica) getCampaignDelay() time.Duration {
 			count++
 		}
 	}
-	return time.Duration((rank+r.state.Shard.ShardId+r.term)%count) * campaignStagger
+	// The multiplier hashes the ID, whose low bits correlate with the shard's placement.
+	return time.Duration((rank+(r.state.Shard.ShardId*0x9e3779b97f4a7c15)>>40+r.term)%count) * campaignStagger
 }
 
 func (r *Replica) postponeCampaign() {
@@ -100,6 +101,8 @@ func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) b
 		r.receiveBound(message)
 	case MsgRelease:
 		r.receiveRelease(from, message)
+	case MsgStateless:
+		r.sendSnapshot(keyspace.ReplicaID(message.GetFrom()))
 	case MsgInquire:
 		r.receiveInquiry(from, message)
 	default:
@@ -154,9 +157,13 @@ func (r *Replica) findLiveLeader() keyspace.NodeID {
 	return 0
 }
 
-func (r *Replica) mayCampaign() bool {
+func (r *Replica) isFitToLead() bool {
 	conditions := r.host.Conditions()
-	return conditions.IsClockHealthy && !conditions.IsDiskStalled && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter()
+	return conditions.IsClockHealthy && !conditions.IsDiskStalled && !conditions.IsDraining
+}
+
+func (r *Replica) mayCampaign() bool {
+	return r.isFitToLead() && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter()
 }
 
 func (r *Replica) tickElection() {

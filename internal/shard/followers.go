@@ -29,6 +29,8 @@ type follower struct {
 	boundEpoch lease.Epoch
 	// commitIndex is the highest commit index that it has confirmed.
 	commitIndex uint64
+	// flushedGeneration is the generation whose freeze it has flushed.
+	flushedGeneration uint64
 	// syncedMatch is its Raft match index at the last sync.
 	syncedMatch uint64
 }
@@ -50,6 +52,7 @@ func (r *Replica) receiveBound(bound *raftpb.Message) {
 	}
 	f := l.getFollower(keyspace.ReplicaID(bound.GetFrom()))
 	f.boundEpoch, f.commitIndex = lease.Epoch(bound.GetIndex()), max(f.commitIndex, bound.GetCommit())
+	f.flushedGeneration = max(f.flushedGeneration, bound.GetLogTerm())
 	l.support.isKnown = false
 	l.unblock()
 }
@@ -144,6 +147,9 @@ func (r *Replica) syncFollowers() {
 	l.settledIndex, l.settledVersion = lastIndex, r.host.Conditions().Peers.Version
 	r.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
 		retainIndex = min(retainIndex, getRetainIndex(progress))
+		if slices.Contains(r.snapshotTargets, member.ID()) {
+			retainIndex = 0
+		}
 		_, isBound := r.findGrant(member)
 		f := l.getFollower(member.ID())
 		if !isBound || f.commitIndex < lastIndex || progress.State != tracker.StateReplicate {

@@ -25,7 +25,7 @@ func (r *Replica) canSucceed(member *wire.Replica, progress tracker.Progress) bo
 		return false
 	}
 	peer := r.getPeer(member.Node())
-	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy
+	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
 }
 
 // chooseSuccessor returns the fit voter with the longest log, or nil.
@@ -33,7 +33,9 @@ func (r *Replica) chooseSuccessor() *wire.Replica {
 	var best *wire.Replica
 	var bestMatch uint64
 	r.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
-		if r.canSucceed(member, progress) && progress.Match > bestMatch {
+		// Equal logs are decided at random, which spreads a node's leaderships.
+		isBetter := progress.Match > bestMatch || (progress.Match == bestMatch && r.host.RandomDuration(2) == 0)
+		if r.canSucceed(member, progress) && isBetter {
 			best, bestMatch = member, progress.Match
 		}
 	})
@@ -64,20 +66,26 @@ func (r *Replica) transferOnRequest(call *Call) {
 	}
 }
 
+func (r *Replica) handOverIfPossible(reason string) bool {
+	successor := r.chooseSuccessor()
+	if successor != nil {
+		r.beginHandoff(successor, reason)
+	}
+	return successor != nil
+}
+
 // abdicate hands over if a successor exists, and steps down otherwise.
 func (r *Replica) abdicate(reason string) {
-	if successor := r.chooseSuccessor(); successor != nil {
-		r.beginHandoff(successor, reason)
-		return
+	if !r.handOverIfPossible(reason) {
+		r.logger.Info("leader steps down", "reason", reason)
+		r.stepDown()
 	}
-	r.logger.Info("leader steps down", "reason", reason)
-	r.stepDown()
 }
 
 // beginHandoff stops serving for the rest of the term.
 func (r *Replica) beginHandoff(target *wire.Replica, reason string) {
 	l := r.leader
-	r.logger.Info("leader hands over", "to_node", target.NodeId, "reason", reason)
+	r.logger.Debug("leader hands over", "to_node", target.NodeId, "reason", reason)
 	r.config.Counters.Handoffs.Add(1)
 	deadline := r.now() + handoffTimeout + 3*r.host.Conditions().Peers.RoundTrip
 	l.phase, l.handoff = phaseHandoff, handoff{target: target, deadline: deadline}

@@ -41,7 +41,7 @@ type Host interface {
 	// SendMessage queues message for another node. It may be lost.
 	SendMessage(to keyspace.NodeID, shard keyspace.ShardID, message *raftpb.Message)
 	// SendSnapshot starts a transfer after this cycle's commit, and later calls ReportSnapshot.
-	SendSnapshot(from *Replica, to *wire.Replica, term uint64)
+	SendSnapshot(from *Replica, to *wire.Replica)
 	// Batch returns the engine batch of this cycle.
 	Batch() *mvcc.Batch
 	// Reader returns a view that holds every batch of earlier cycles.
@@ -52,6 +52,18 @@ type Host interface {
 	DemandCeiling(timestamp hlc.Timestamp, isBlocked bool)
 	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
 	GetWatermarkLimit(span keyspace.Span) hlc.Timestamp
+	// Redirect answers a call whose key is not in the replica's span.
+	Redirect(call *Call)
+	// FindDescriptor returns the descriptor of this node's replica of a shard, or nil.
+	FindDescriptor(shard keyspace.ShardID) *wire.Descriptor
+	// CreateReplica opens the right half of a split after this cycle's commit.
+	CreateReplica(stored mvcc.StoredShard)
+	// AbsorbReplica drops the right shard of a merge, but not its data, after this cycle's commit.
+	AbsorbReplica(shard keyspace.ShardID)
+	// QueryMergeOutcome calls ObserveLock on this node's replica of right, and then ObserveMergeOutcome on left.
+	QueryMergeOutcome(left *Status, right *wire.Descriptor)
+	// FlushEngine makes all earlier cycles durable, and later calls ReportFlush.
+	FlushEngine(replica *Replica)
 	// Fail stops the node.
 	Fail(err error)
 }
@@ -66,6 +78,8 @@ type Conditions struct {
 	IsClockHealthy bool
 	IsDiskStalled  bool
 	IsDiskFull     bool
+	// IsDraining asks leaders to hand over, because the node is about to stop.
+	IsDraining bool
 	// WaitsForLeases keeps a replica silent while leaders may count on promises of the node's previous run (B4).
 	WaitsForLeases bool
 	// WaitsForWitnesses keeps a replica silent until all other voters have vouched for this node's disk (S4).
@@ -121,12 +135,15 @@ const (
 	MsgRemoved raftpb.MessageType = 64 + iota
 	// MsgBind asks a follower to bind itself to the sender for the message's term.
 	MsgBind
-	// MsgBound confirms a binding. Index is the epoch, and Commit the follower's commit index.
+	// MsgBound confirms a binding. Index is the epoch, Commit the follower's commit index,
+	// and LogTerm the generation whose freeze it has flushed.
 	MsgBound
 	// MsgRelease says that the sender serves nothing more in the message's term. Index is its high-water mark.
 	MsgRelease
 	// MsgInquire asks for the release of the message's term. Index is the sender's own term.
 	MsgInquire
+	// MsgStateless asks any replica for a snapshot, on behalf of a member that has no state.
+	MsgStateless
 )
 
 // NewMessage returns a message with the fields that every type has.

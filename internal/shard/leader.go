@@ -57,13 +57,14 @@ func (l *leadership) hasCalls() bool {
 	return len(l.writes)+len(l.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0
 }
 
-func (l *leadership) hasWork() bool {
+func (r *Replica) hasLeaderWork() bool {
+	l := r.leader
 	if len(l.pendingBinds) > 0 {
 		return true
 	}
 	switch l.phase {
 	case phaseServing:
-		return (len(l.writes) > 0 && l.hasCapacity()) || l.needsRound()
+		return (len(l.writes) > 0 && l.hasCapacity() && !r.isPaused()) || l.needsRound()
 	case phaseHandoff:
 		return !l.handoff.isTransferring && len(l.proposals) == 0
 	default:
@@ -122,6 +123,7 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 
 func (r *Replica) submitToLeader(call *Call) {
 	l := r.leader
+	r.load.record(call)
 	switch request := call.Request; {
 	case isRead(request.Operation) && !request.RequireQuorum && r.hasLease():
 		l.admissible = append(l.admissible, call)
@@ -177,14 +179,15 @@ func (r *Replica) tickLeader() {
 	case l.quorumLostAt != 0 && r.now()-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
 		r.abdicate("it has no majority of live voters whose clocks agree with its own")
 	case conditions.IsDiskStalled:
-		if successor := r.chooseSuccessor(); successor != nil {
-			r.beginHandoff(successor, "its disk is stalled")
-		}
+		r.handOverIfPossible("its disk is stalled")
+	case conditions.IsDraining:
+		r.handOverIfPossible("its node is stopping")
 	case l.phase == phaseRecovering:
 		r.proposeFloor()
 	case l.phase == phaseServing:
 		r.proposeWatermark()
 		r.continueMembershipChange()
+		r.decideMerge()
 	}
 	if r.leader != nil {
 		r.admitReads()
@@ -225,7 +228,7 @@ func (r *Replica) expireCalls() {
 
 // proposeWatermark raises the watermark toward the safe point once per GC interval (G2).
 func (r *Replica) proposeWatermark() {
-	if r.now() < r.nextWatermarkAt || !r.leader.hasCapacity() {
+	if r.now() < r.nextWatermarkAt || !r.leader.hasCapacity() || r.state.Merge != nil || r.leader.hasPendingDescriptor() {
 		return
 	}
 	watermark := min(r.host.GetWatermarkLimit(r.state.Shard.Span()), r.readClock())

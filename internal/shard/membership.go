@@ -102,15 +102,13 @@ func removeMember(descriptor *wire.Descriptor, member *wire.Replica) {
 }
 
 func (l *leadership) hasPendingDescriptor() bool {
-	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.command.NewDescriptor != nil })
+	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.changesDescriptor() })
 }
 
 func (r *Replica) evaluateMembershipChange(call *Call, p *proposal) {
 	next, problem := r.planMembershipChange(call.Request)
 	if problem != "" {
-		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "cannot change the replicas of shard %d: %s", r.state.Shard.ShardId, problem)
-		response.Route = r.currentRoute()
-		call.Finish(response)
+		r.refuseChange(call, problem)
 		return
 	}
 	p.command.Generation, p.command.NewDescriptor = r.state.Shard.Generation, next
@@ -118,8 +116,8 @@ func (r *Replica) evaluateMembershipChange(call *Call, p *proposal) {
 }
 
 func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
-	if request.Generation != r.state.Shard.Generation || r.leader.hasPendingDescriptor() || isJoint(r.state.Shard) {
-		return nil, "the descriptor has changed or is changing"
+	if problem := r.findChangeProblem(request.Generation); problem != "" {
+		return nil, problem
 	}
 	next = r.cloneForChange()
 	added, removed := keyspace.NodeID(request.AddNodeId), next.FindByNode(keyspace.NodeID(request.RemoveNodeId))
@@ -155,9 +153,7 @@ func (r *Replica) continueMembershipChange() {
 		return
 	}
 	if current.FindByID(r.id).Role == wire.Role_ROLE_OUTGOING {
-		if successor := r.chooseSuccessor(); successor != nil {
-			r.beginHandoff(successor, "it is being replaced")
-		}
+		r.handOverIfPossible("it is being replaced")
 		return
 	}
 	next := r.cloneForChange()

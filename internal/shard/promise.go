@@ -68,7 +68,7 @@ func (r *Replica) receiveBind(from keyspace.NodeID, bind *raftpb.Message) {
 		return
 	}
 	bound := NewMessage(MsgBound, r.id, leaderID, term)
-	bound.Index, bound.Commit = new(uint64(p.epoch)), new(status.GetCommit())
+	bound.Index, bound.Commit, bound.LogTerm = new(uint64(p.epoch)), new(status.GetCommit()), new(r.getFlushedGeneration())
 	r.send(bound)
 }
 

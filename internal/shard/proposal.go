@@ -41,6 +41,10 @@ func (p *proposal) addResult(call *Call, response *wire.Response) {
 	p.results = append(p.results, result{call: call, response: response})
 }
 
+func (p *proposal) changesDescriptor() bool {
+	return p.command.NewDescriptor != nil || p.command.Reshape != nil
+}
+
 // pendingWrite is a mutation that the engine does not hold yet.
 type pendingWrite struct {
 	mutation wire.Mutation
@@ -136,7 +140,7 @@ func (r *Replica) finishProposals() {
 			}
 		}
 		for _, result := range p.results {
-			if p.command.NewDescriptor != nil || p.command.Fence != nil {
+			if p.changesDescriptor() {
 				result.response.Route = r.currentRoute()
 			}
 			result.call.Finish(result.response)

@@ -69,7 +69,7 @@ func (l *leadership) confirmReads(states []raft.ReadState) {
 // admitReads runs only while the engine holds everything that state describes.
 func (r *Replica) admitReads() {
 	l := r.leader
-	if l.phase != phaseServing || !r.host.Conditions().IsClockHealthy {
+	if l.phase != phaseServing || !r.host.Conditions().IsClockHealthy || r.isPaused() {
 		return
 	}
 	for len(l.rounds) > 0 && l.rounds[0].commitIndex != 0 && l.rounds[0].commitIndex <= r.state.AppliedIndex {
@@ -85,6 +85,10 @@ func (r *Replica) admitReads() {
 // admitRead fixes the read's timestamp, so that no later write lands at or below it, and waits for earlier ones (T3).
 func (r *Replica) admitRead(call *Call) {
 	l, request := r.leader, call.Request
+	if !r.holdsKey(call) {
+		r.host.Redirect(call)
+		return
+	}
 	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
 	if request.At == 0 {
 		given = hlc.Timestamp(request.After)
@@ -93,12 +97,17 @@ func (r *Replica) admitRead(call *Call) {
 	if !r.acquire(call, given, timestamp) {
 		return
 	}
-	read := Read{Call: call, Timestamp: timestamp}
+	read := r.newRead(call, timestamp)
 	if awaited := r.findAwaitedProposal(&read); awaited != nil {
 		awaited.reads = append(awaited.reads, read)
 	} else {
 		r.startRead(read)
 	}
+}
+
+// newRead fixes the view with the timestamp, so a reshape that follows invalidates the read.
+func (r *Replica) newRead(call *Call, timestamp hlc.Timestamp) Read {
+	return Read{Call: call, Timestamp: timestamp, view: r.view}
 }
 
 // findAwaitedProposal returns the newest proposal that could change read's
@@ -130,13 +139,19 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	return awaited
 }
 
+func isReplicaRead(request *wire.Request) bool {
+	return request.Operation == wire.Operation_OPERATION_CHECKSUM || (request.AllowFollower && request.At != 0 && isRead(request.Operation))
+}
+
 // submitReplicaRead serves a read that any replica can answer once it has applied a stamp at or above it (T10).
 func (r *Replica) submitReplicaRead(call *Call) {
 	switch at := call.Request.At; {
-	case at <= r.state.Stamp:
-		r.startRead(Read{Call: call, Timestamp: hlc.Timestamp(at)})
+	case at <= r.state.Stamp && !r.view.IsFrozen:
+		r.startRead(r.newRead(call, hlc.Timestamp(at)))
 	case r.leader != nil:
 		r.leader.writes = append(r.leader.writes, call)
+	case call.Request.Operation != wire.Operation_OPERATION_CHECKSUM:
+		r.redirect(call)
 	case r.now() < call.Deadline:
 		r.parked = append(r.parked, call)
 	default:
@@ -149,8 +164,9 @@ func (r *Replica) submitReplicaRead(call *Call) {
 func (r *Replica) startRead(read Read) {
 	call := read.Call
 	fence := r.fences[call.tenant()]
-	read.view = r.view
 	switch operation := call.Request.Operation; {
+	case read.view != r.view:
+		r.host.Redirect(call)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
 		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.currentRoute()})
 	case uint64(read.Timestamp) < r.state.Watermark:

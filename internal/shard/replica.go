@@ -46,6 +46,10 @@ type Replica struct {
 	leader   *leadership
 	election election
 	promise  *Promise
+	merge    mergeProgress
+	load     load
+	// snapshotTargets are the members that a snapshot is being sent to.
+	snapshotTargets []keyspace.ReplicaID
 	// newMembers locates senders that the applied descriptor does not list yet.
 	newMembers map[keyspace.ReplicaID]keyspace.NodeID
 
@@ -114,8 +118,8 @@ func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group
 // ID returns the replica's Raft ID.
 func (r *Replica) ID() keyspace.ReplicaID { return r.id }
 
-// Descriptor returns the applied descriptor.
-func (r *Replica) Descriptor() *wire.Descriptor { return r.state.Shard }
+// State returns the applied state, which the caller must neither keep nor modify.
+func (r *Replica) State() *wire.ShardState { return r.state }
 
 // IsRemoved reports whether the shard has removed this replica. The host then closes and destroys it.
 func (r *Replica) IsRemoved() bool { return r.isRemoved }
@@ -180,9 +184,9 @@ func (r *Replica) wake() bool {
 // Submit takes a validated request for this shard.
 func (r *Replica) Submit(call *Call) {
 	switch {
-	case !r.state.Shard.Span().Contains(call.tenant(), call.Request.Key):
-		r.redirect(call)
-	case call.Request.Operation == wire.Operation_OPERATION_CHECKSUM && r.wake():
+	case !r.holdsKey(call):
+		r.host.Redirect(call)
+	case isReplicaRead(call.Request) && r.wake():
 		r.submitReplicaRead(call)
 	case r.leader != nil:
 		r.submitToLeader(call)
@@ -191,11 +195,18 @@ func (r *Replica) Submit(call *Call) {
 	}
 }
 
+func (r *Replica) holdsKey(call *Call) bool {
+	return r.view.Span.Contains(call.tenant(), call.Request.Key)
+}
+
 // Tick runs timers. It reports whether the replica now needs a cycle.
 func (r *Replica) Tick() bool {
 	r.resubmitParked()
 	if !r.wake() {
 		return false
+	}
+	if merge := r.state.Merge; merge != nil && !merge.IsFrozen() {
+		r.host.QueryMergeOutcome(r.Status(), merge.Partner)
 	}
 	if r.leader != nil {
 		r.tickLeader()
@@ -208,15 +219,18 @@ func (r *Replica) Tick() bool {
 // IsIdle reports whether the replica can do without ticks until it gets input, its node's Conditions
 // change in more than time and grants, or a watermark is due.
 func (r *Replica) IsIdle() bool {
+	if r.state.Merge != nil {
+		return false
+	}
 	if l := r.leader; l != nil {
-		return l.phase == phaseServing && l.quorumLostAt == 0 && !l.hasCalls() && r.isSettled() && isStable(r.state.Shard)
+		return l.phase == phaseServing && r.isFitToLead() && l.quorumLostAt == 0 && !l.hasCalls() && r.isSettled() && isStable(r.state.Shard)
 	}
 	return len(r.parked) == 0 && r.election.deferredVote == nil && r.isBound() && r.isLeaderAlive()
 }
 
 // HasWork reports whether another cycle would make progress without further input.
 func (r *Replica) HasWork() bool {
-	return r.raft.HasReady() || (r.leader != nil && r.leader.hasWork())
+	return r.raft.HasReady() || (r.leader != nil && r.hasLeaderWork())
 }
 
 // Close answers every call that the replica holds and invalidates its view.

@@ -12,6 +12,7 @@ import (
 // Status is an immutable summary of a replica, for other tasks.
 type Status struct {
 	Descriptor *wire.Descriptor
+	Merge      *wire.Merge
 	Replica    keyspace.ReplicaID
 	// Leader is 0 unless a leader is known and believed to be alive.
 	Leader    keyspace.NodeID
@@ -38,6 +39,7 @@ func (r *Replica) RetainIndex() uint64 { return r.retainIndex.Load() }
 func (r *Replica) currentStatus() Status {
 	return Status{
 		Descriptor: r.state.Shard,
+		Merge:      r.state.Merge,
 		Replica:    r.id,
 		Leader:     r.findLiveLeader(),
 		Term:       r.term,
@@ -66,6 +68,8 @@ func (r *Replica) currentRoute() *wire.Route {
 type View struct {
 	Shard keyspace.ShardID
 	Span  keyspace.Span
+	// IsFrozen forbids reads and sweeps: another shard may own the span at any moment.
+	IsFrozen bool
 
 	// watermark is raised before the engine holds any effect of the new value.
 	// A read that finishes and then finds it at or below its timestamp saw no cleanup.
@@ -76,7 +80,7 @@ type View struct {
 }
 
 func newView(state *wire.ShardState) *View {
-	view := &View{Shard: state.Shard.ID(), Span: state.Shard.Span()}
+	view := &View{Shard: state.Shard.ID(), Span: state.Shard.Span(), IsFrozen: state.Merge.IsFrozen()}
 	view.watermark.Store(state.Watermark)
 	return view
 }

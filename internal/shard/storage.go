@@ -3,10 +3,12 @@ package shard
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -47,10 +49,20 @@ func (r *Replica) NeedsSnapshot(state *wire.ShardState) bool {
 	return state.AppliedIndex > r.raft.BasicStatus().GetCommit() && !r.hasEntry(state.AppliedIndex, state.AppliedTerm)
 }
 
-// ReportSnapshot ends a transfer that Host.SendSnapshot started in term.
-func (r *Replica) ReportSnapshot(to *wire.Replica, term uint64, succeeded bool) {
-	if term != r.term {
-		return
+// sendSnapshot needs no leadership: committed state is safe to install from any replica.
+// After a split, the only replica with state may be unable to win an election until it has shared it.
+func (r *Replica) sendSnapshot(to keyspace.ReplicaID) {
+	if member := r.state.Shard.FindByID(to); member != nil && !slices.Contains(r.snapshotTargets, to) {
+		r.snapshotTargets = append(r.snapshotTargets, to)
+		r.host.SendSnapshot(r, member)
+	}
+}
+
+// ReportSnapshot ends a transfer that Host.SendSnapshot started. Raft ignores it unless it waits for one.
+func (r *Replica) ReportSnapshot(to *wire.Replica, succeeded bool) {
+	r.snapshotTargets = slices.DeleteFunc(r.snapshotTargets, func(id keyspace.ReplicaID) bool { return id == to.ID() })
+	if r.leader != nil && succeeded {
+		r.leader.nextSyncAt = 0
 	}
 	status := raft.SnapshotFailure
 	if succeeded {

@@ -14,12 +14,12 @@ import (
 // proposals (T12), and appends them as one entry. Followers apply it without reading.
 func (r *Replica) proposeWrites() {
 	l := r.leader
-	for len(l.writes) > 0 && l.hasCapacity() {
+	for len(l.writes) > 0 && l.hasCapacity() && !r.isPaused() {
 		p := &proposal{}
 		isDiskFull := r.isAnyDiskFull()
 		count := 0
 		for _, call := range l.writes {
-			if p.byteCount >= maxProposalBytes || p.command.Fence != nil || p.command.NewDescriptor != nil {
+			if p.byteCount >= maxProposalBytes || p.command.Fence != nil || p.changesDescriptor() {
 				break
 			}
 			count++
@@ -39,8 +39,21 @@ func (r *Replica) proposeWrites() {
 // evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.
 func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 	request := call.Request
-	if request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
+	switch {
+	case !r.holdsKey(call):
+		r.host.Redirect(call)
+		return nil
+	case request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS:
 		r.evaluateMembershipChange(call, p)
+		return nil
+	case request.Operation == wire.Operation_OPERATION_SPLIT || request.Operation == wire.Operation_OPERATION_MERGE:
+		r.evaluateReshape(call, p)
+		return nil
+	case isReplicaRead(request):
+		// The entry's stamp lets followers answer the next read at this timestamp.
+		if at := hlc.Timestamp(request.At); r.acquire(call, at, at) {
+			p.reads = append(p.reads, r.newRead(call, at))
+		}
 		return nil
 	}
 	timestamp, ok := r.issueTimestamp(call)
@@ -52,8 +65,6 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 		return r.evaluateTransaction(call, p, timestamp)
 	case wire.Operation_OPERATION_FENCE:
 		r.evaluateFence(call, p, timestamp)
-	case wire.Operation_OPERATION_CHECKSUM:
-		p.reads = append(p.reads, Read{Call: call, Timestamp: hlc.Timestamp(request.At)})
 	default:
 		return r.evaluateWrite(call, p, timestamp, isDiskFull)
 	}
@@ -206,7 +217,7 @@ func (r *Replica) evaluateFence(call *Call, p *proposal, timestamp hlc.Timestamp
 		fence.Timestamp, fence.DeletedAt = existing.Timestamp, max(existing.DeletedAt, fence.DeletedAt)
 	}
 	p.command.Fence = fence
-	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp})
+	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp, Route: r.currentRoute()})
 }
 
 // findFence returns tenant's fence, pending or applied, or nil.

@@ -35,6 +35,7 @@ func (s *Store) readConditions() shard.Conditions {
 		SyncedSequence:    s.config.Log.SyncedSequence(),
 		IsClockHealthy:    s.peers.IsClockHealthy(now),
 		IsDiskStalled:     s.syncer.getSyncAge(now) > diskStallTimeout,
+		IsDraining:        s.isDraining.Load(),
 		IsDiskFull:        s.config.IsDiskFull(),
 		WaitsForWitnesses: s.config.IsDiskCopied || now.Monotonic-s.startedAt < witnessTimeout,
 	}
@@ -50,10 +51,8 @@ func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message *r
 	w.outbox.add(envelope{node: to, shard: id, message: message})
 }
 
-func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica, term uint64) {
-	if to != nil {
-		w.afterCommit = append(w.afterCommit, func() { w.store.startSnapshot(from, to, term) })
-	}
+func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
+	w.afterCommit = append(w.afterCommit, func() { w.store.startSnapshot(from, to) })
 }
 
 func (w *worker) Batch() *mvcc.Batch {

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,10 +15,16 @@ import (
 	"github.com/driftproof/driftproof/internal/shard"
 )
 
+const (
+	// splitTimeout is how long messages for an unknown shard wait for its split before they prompt a snapshot.
+	splitTimeout     = 100 * time.Millisecond
+	maxEarlyMessages = 4
+)
+
 // slot is a worker's record of one shard.
 //
-// A replica exists only with state: from the bootstrap or from a snapshot. Until
-// then the slot answers the leader on its behalf, so nothing can vote without a log.
+// A replica exists only with state: from the bootstrap, a split or a snapshot.
+// Until then the slot only asks for one, so nothing can vote without a log.
 type slot struct {
 	id      keyspace.ShardID
 	replica *shard.Replica
@@ -26,6 +34,9 @@ type slot struct {
 	minReplica keyspace.ReplicaID
 	// isBusy is set, with replica nil, while another task installs a snapshot or destroys the replica.
 	isBusy bool
+	// early holds the first messages, from firstEarlyAt on, for a replica without state.
+	early        []envelope
+	firstEarlyAt time.Duration
 	// isActive, isWaiting and isTicking mirror membership in the worker's lists.
 	isActive, isWaiting, isTicking bool
 }
@@ -45,19 +56,6 @@ func (s *Store) loadReplicas() error {
 	if err != nil {
 		return err
 	}
-	for _, stored := range shards {
-		descriptor := stored.State.Shard
-		if descriptor.FindByNode(s.config.Node) == nil {
-			err = engine.DestroyShard(descriptor.ID(), descriptor.Span(), keyspace.ReplicaID(descriptor.NextReplicaId))
-		} else {
-			w := s.findWorker(descriptor.ID())
-			w.conditions = s.readConditions()
-			err = w.openReplica(w.getSlot(descriptor.ID()), stored)
-		}
-		if err != nil {
-			return err
-		}
-	}
 	tombstones, err := engine.LoadTombstones()
 	if err != nil {
 		return err
@@ -65,14 +63,35 @@ func (s *Store) loadReplicas() error {
 	for _, id := range slices.Sorted(maps.Keys(tombstones)) {
 		s.findWorker(id).getSlot(id).minReplica = tombstones[id]
 	}
+	// Of two overlapping shards, the newer one has absorbed the other.
+	slices.SortStableFunc(shards, func(a, b mvcc.StoredShard) int {
+		return cmp.Compare(b.State.Shard.Generation, a.State.Shard.Generation)
+	})
+	for _, stored := range shards {
+		descriptor := stored.State.Shard
+		w := s.findWorker(descriptor.ID())
+		slot := w.getSlot(descriptor.ID())
+		switch {
+		case slot.minReplica == mergedTombstone || len(s.claims.listOverlapping(descriptor.Span())) > 0:
+			slot.minReplica = mergedTombstone
+			err = engine.DestroyShard(slot.id, keyspace.Span{}, slot.minReplica)
+		case descriptor.FindByNode(s.config.Node) == nil:
+			slot.minReplica = keyspace.ReplicaID(descriptor.NextReplicaId)
+			err = engine.DestroyShard(slot.id, descriptor.Span(), slot.minReplica)
+		default:
+			s.claims.update(nil, stored.State)
+			w.conditions = s.readConditions()
+			err = w.openReplica(slot, stored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// A log without state and without a tombstone belongs to a split that will be applied again (S1).
 	for _, group := range s.config.Log.ListGroups() {
-		if replica := s.registry.get(group.Shard); replica != nil && replica.ID() == group.Replica {
-			continue
+		if group.Replica < s.findWorker(group.Shard).getSlot(group.Shard).minReplica {
+			s.config.Log.RemoveGroup(group)
 		}
-		if group.Replica >= tombstones[group.Shard] {
-			return fmt.Errorf("%w: the Raft log has replica %d of shard %d, and the engine does not", ErrRolledBack, group.Replica, group.Shard)
-		}
-		s.config.Log.RemoveGroup(group)
 	}
 	return nil
 }
@@ -92,6 +111,15 @@ func (w *worker) openReplica(slot *slot, stored mvcc.StoredShard) error {
 	slot.replica, slot.log = replica, log
 	s.registry.set(slot.id, replica)
 	w.startTicking(slot)
+	w.isTickDue.Store(true) // The right half of a split campaigns at once.
+	early := slot.early
+	slot.early = nil
+	if slot.minReplica == mergedTombstone {
+		w.destroyReplica(slot)
+	}
+	for _, received := range early {
+		w.deliver(received)
+	}
 	return nil
 }
 
@@ -105,37 +133,50 @@ func (w *worker) closeReplica(slot *slot) {
 
 // destroyReplica removes the log only after the engine has durably forgotten the replica.
 func (w *worker) destroyReplica(slot *slot) {
-	s, id, span := w.store, slot.replica.ID(), slot.replica.Descriptor().Span()
-	s.config.Logger.Info("destroying a removed replica", "shard", slot.id, "replica", id)
+	s, id := w.store, slot.replica.ID()
+	var span keyspace.Span
+	if owned := s.claims.get(slot.id); owned != nil {
+		span = owned.span
+	}
+	s.config.Logger.Debug("destroying a replica", "shard", slot.id, "replica", id)
 	w.closeReplica(slot)
-	slot.minReplica, slot.isBusy = id+1, true
+	minReplica := max(slot.minReplica, id+1)
+	slot.minReplica, slot.isBusy = minReplica, true
 	s.tasks.Go(func() {
-		if s.check(s.config.Engine.DestroyShard(slot.id, span, id+1)) {
+		if s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
 			s.config.Log.RemoveGroup(raftlog.GroupID{Shard: slot.id, Replica: id})
+			s.claims.release(slot.id)
 			w.post(input{action: func() { slot.isBusy = false }})
 		}
 	})
 }
 
-// deliver passes a message to its replica, or answers for a replica that has no state yet.
+// deliverEarly keeps a message for a replica that a split is about to create, or asks for a snapshot if none does.
+func (w *worker) deliverEarly(slot *slot, received envelope) {
+	now, message := w.conditions.Now.Monotonic, received.message
+	if len(slot.early) == 0 {
+		slot.firstEarlyAt = now
+	}
+	if len(slot.early) < maxEarlyMessages {
+		slot.early = append(slot.early, received)
+	}
+	if kind := message.GetType(); now-slot.firstEarlyAt > splitTimeout && (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgPreVote) {
+		request := shard.NewMessage(shard.MsgStateless, keyspace.ReplicaID(message.GetTo()), keyspace.ReplicaID(message.GetFrom()), 0)
+		w.SendMessage(received.node, slot.id, request)
+	}
+}
+
+// deliver passes a message to its replica.
 func (w *worker) deliver(received envelope) {
 	message := received.message
-	from, to := keyspace.ReplicaID(message.GetFrom()), keyspace.ReplicaID(message.GetTo())
+	to := keyspace.ReplicaID(message.GetTo())
 	slot := w.getSlot(received.shard)
 	switch {
 	case message.GetType() == shard.MsgInquire && (slot.replica == nil || slot.replica.ID() != to):
 		w.SendMessage(received.node, slot.id, slot.promise.AnswerInquiry(message))
 	case slot.isBusy || to < slot.minReplica:
 	case slot.replica == nil:
-		switch message.GetType() {
-		case raftpb.MsgHeartbeat:
-			w.SendMessage(received.node, slot.id, shard.NewMessage(raftpb.MsgHeartbeatResp, to, from, message.GetTerm()))
-		case raftpb.MsgApp:
-			rejection := shard.NewMessage(raftpb.MsgAppResp, to, from, message.GetTerm())
-			rejection.Index, rejection.Reject = message.Index, new(true)
-			w.SendMessage(received.node, slot.id, rejection)
-		default:
-		}
+		w.deliverEarly(slot, received)
 	case to > slot.replica.ID():
 		// A node holds one replica of a shard, so a newer one means that this one was removed.
 		w.destroyReplica(slot)

@@ -58,12 +58,17 @@ type ReplicaStatus struct {
 	IsLeader  bool
 	IsServing bool
 	Watermark hlc.Timestamp
+	// IsMerging is set on both shards from the first step of a merge to the last.
+	IsMerging bool
+	// RequestCount counts the requests that the replica has taken as leader since it was opened.
+	RequestCount uint64
 }
 
 func describeReplica(replica *shard.Replica) ReplicaStatus {
 	status := replica.Status()
 	return ReplicaStatus{
 		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: status.Watermark,
+		IsMerging: status.Merge != nil, RequestCount: replica.RequestCount(),
 	}
 }
 
@@ -90,7 +95,10 @@ func (s *Store) IsAwake() bool {
 	return !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().IsAwake })
 }
 
-// ObserveDescriptor takes a committed descriptor, and destroys the local replica if it has been removed.
-func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
-	s.findWorker(descriptor.ID()).postForReplica(descriptor.ID(), func(replica *shard.Replica) { replica.ObserveDescriptor(descriptor) })
+// SampleKeys returns keys of recent requests to a shard that this node leads, oldest first.
+func (s *Store) SampleKeys(id keyspace.ShardID) []keyspace.Key {
+	if replica := s.registry.get(id); replica != nil {
+		return replica.SampleKeys()
+	}
+	return nil
 }

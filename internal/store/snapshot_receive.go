@@ -9,11 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
-	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -116,6 +113,10 @@ func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {
 	if member := descriptor.FindByNode(s.config.Node); member == nil || member.ReplicaId != header.ToReplicaId {
 		return fmt.Errorf("the snapshot's descriptor does not put replica %d on node %d", header.ToReplicaId, s.config.Node)
 	}
+	if _, err := s.claims.reserve(header.State, false); err != nil {
+		s.ObserveDescriptor(descriptor)
+		return err
+	}
 	remainingCount := s.receiver.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
 	if remainingCount >= maxSnapshotReceives || s.config.IsDiskFull() {
 		return fmt.Errorf("node %d is receiving %d snapshots, or its disk is nearly full", s.config.Node, remainingCount)
@@ -125,48 +126,4 @@ func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {
 		s.receiver.put(&transfer{id: id, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
 	}
 	return err
-}
-
-// installSnapshot replaces the replica by one that starts from the staged state.
-//
-// Raft never sees the snapshot. It gets an empty append after the snapshot's
-// last entry instead, which it acknowledges once the realigned log is durable (S5).
-func (s *Store) installSnapshot(from keyspace.NodeID, t *transfer) error {
-	state, to := t.header.State, keyspace.ReplicaID(t.header.ToReplicaId)
-	probe := shard.NewMessage(raftpb.MsgApp, keyspace.ReplicaID(t.header.FromReplicaId), to, t.header.Term)
-	probe.Index, probe.LogTerm, probe.Commit = new(state.AppliedIndex), new(state.AppliedTerm), new(state.AppliedIndex)
-	w := s.findWorker(state.Shard.ID())
-	var target *slot
-	var refusal error
-	decided := s.config.Runtime.NewSignal()
-	w.post(input{action: func() {
-		defer decided.Set()
-		switch slot := w.getSlot(state.Shard.ID()); {
-		case slot.isBusy || to < slot.minReplica || (slot.replica != nil && slot.replica.ID() != to):
-			refusal = fmt.Errorf("replica %d of shard %d is removed, or another change of it is in progress", to, slot.id)
-		case slot.replica == nil || slot.replica.NeedsSnapshot(state):
-			w.closeReplica(slot)
-			slot.isBusy, target = true, slot
-		}
-	}})
-	if err := decided.Wait(s.ctx); err != nil {
-		return err
-	}
-	if refusal != nil {
-		return refusal
-	}
-	if target != nil {
-		if err := t.staged.Install(t.header.State.Shard.Span()); !s.check(err) {
-			return err
-		}
-		s.counters.snapshotsInstalled.Add(1)
-	}
-	w.post(input{action: func() {
-		if target != nil {
-			target.isBusy = false
-			s.check(w.openReplica(target, mvcc.StoredShard{State: state, Fences: t.header.Fences}))
-		}
-		w.deliver(envelope{node: from, shard: state.Shard.ID(), message: probe})
-	}})
-	return nil
 }

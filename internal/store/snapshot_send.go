@@ -18,43 +18,46 @@ const (
 	snapshotRetryDelay = 100 * time.Millisecond
 )
 
-var errSnapshotObsolete = errors.New("the sender no longer leads, or the receiver is no longer a live member")
+var errSnapshotObsolete = errors.New("the sender's replica has changed, or the receiver is no longer a live member")
 
-func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica, term uint64) {
+func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica) {
 	id := from.Status().Descriptor.ID()
 	s.sendPool.Submit(func() {
-		err := s.sendSnapshot(from, to, term)
+		err := s.sendSnapshot(from, to)
 		if err == nil {
 			s.counters.snapshotsSent.Add(1)
 		} else {
 			s.config.Logger.Debug("snapshot failed", "shard", id, "to_node", to.NodeId, "error", err)
 			_ = s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) // A stopped worker ignores the report.
 		}
-		s.findWorker(id).postForReplica(id, func(replica *shard.Replica) { replica.ReportSnapshot(to, term, err == nil) })
+		s.findWorker(id).postForReplica(id, func(replica *shard.Replica) { replica.ReportSnapshot(to, err == nil) })
 	})
 }
 
 // sendSnapshot streams the shard from one engine view, a chunk at a time.
-func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica, term uint64) (err error) {
+func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) {
+	status := from.Status()
 	isCurrent := func() bool {
-		status := from.Status()
-		return status.IsLeader && status.Term == term && status.View.IsValid() && s.peers.Snapshot().GetPeer(to.Node()).IsAlive()
+		return status.View.IsValid() && s.peers.Snapshot().GetPeer(to.Node()).IsAlive()
 	}
 	if !isCurrent() {
 		return errSnapshotObsolete
 	}
-	export, err := s.config.Engine.NewExport(from.Status().Descriptor.ID())
+	export, err := s.config.Engine.NewExport(status.Descriptor.ID())
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, export.Close()) }()
 	state := export.Shard.State
-	if state.AppliedTerm > term || state.Shard.FindByID(to.ID()) == nil {
+	if state.Shard.FindByID(to.ID()) == nil {
 		return errSnapshotObsolete
 	}
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
-		State: state, Fences: export.Shard.Fences, FromReplicaId: uint64(from.ID()), ToReplicaId: to.ReplicaId, Term: term,
+		State: state, Fences: export.Shard.Fences, FromReplicaId: uint64(from.ID()), ToReplicaId: to.ReplicaId,
 	}}
+	if status.IsLeader && state.AppliedTerm == status.Term {
+		part.Header.Term = status.Term
+	}
 	for isCurrent() {
 		if err := s.sendSnapshotPart(to.Node(), part); err != nil || part.IsLast {
 			return err

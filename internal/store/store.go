@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -70,13 +71,15 @@ type Store struct {
 	peers         *lease.Table
 
 	// ctx ends when the store closes or fails. All background work runs in tasks.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	tasks    *task.Group
-	isFailed atomic.Bool
+	ctx        context.Context
+	cancel     context.CancelFunc
+	tasks      *task.Group
+	isFailed   atomic.Bool
+	isDraining atomic.Bool
 
 	workers  []*worker
 	registry registry
+	claims   claims
 	syncer   syncer
 	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
 	renewal       *task.Trigger
@@ -164,6 +167,30 @@ func (s *Store) Close() {
 	s.stop()
 	s.tasks.Wait()
 	s.receiver.abortAll()
+}
+
+// Drain hands over every leadership that another replica can take, and accepts no more.
+// It returns once no such leadership is left, or with ctx's error.
+func (s *Store) Drain(ctx context.Context) error {
+	s.isDraining.Store(true)
+	s.tickWorkers()
+	for {
+		peers := s.peers.Snapshot()
+		canSucceed := func(member *wire.Replica) bool {
+			peer := peers.GetPeer(member.Node())
+			return member.IsVoter() && peer.IsAlive() && !peer.IsDraining
+		}
+		if !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool {
+			status := replica.Status()
+			// The successor may need this node's vote, so a shard counts until it has a leader elsewhere.
+			return status.IsAwake && (status.IsLeader || status.Leader == 0) && slices.ContainsFunc(status.Descriptor.Replicas, canSucceed)
+		}) {
+			return nil
+		}
+		if err := s.config.Runtime.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *Store) stop() {

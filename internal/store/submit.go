@@ -100,6 +100,10 @@ func validateRequest(request *wire.Request) error {
 		if request.At == 0 {
 			return refuseArgument("a checksum needs at")
 		}
+	case wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE:
+		if request.OtherShardId <= uint64(keyspace.CatalogShard) || len(request.Key) > keyspace.MaxKeyBytes {
+			return refuseArgument("other_shard_id %d is not a data shard, or the key has more than %d bytes", request.OtherShardId, keyspace.MaxKeyBytes)
+		}
 	case wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_READ_TIMESTAMP,
 		wire.Operation_OPERATION_CHANGE_REPLICAS, wire.Operation_OPERATION_TRANSFER_LEADER:
 	default:

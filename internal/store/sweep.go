@@ -47,7 +47,7 @@ func (s *Store) sweepReplicas() {
 	for _, replica := range s.registry.list() {
 		status := replica.Status()
 		swept[status.View] = status.Watermark
-		if status.Watermark > s.sweptWatermarks[status.View] {
+		if status.Watermark > s.sweptWatermarks[status.View] && !status.View.IsFrozen {
 			pending = append(pending, status)
 		}
 	}

@@ -45,6 +45,7 @@ func (w *worker) startTicking(slot *slot) {
 func (w *worker) concernsIdleReplicas(previous, current *shard.Conditions) bool {
 	return previous.Peers == nil || previous.Peers.Version != current.Peers.Version ||
 		previous.IsClockHealthy != current.IsClockHealthy || previous.IsDiskStalled != current.IsDiskStalled ||
+		previous.IsDraining != current.IsDraining ||
 		current.Now.Monotonic-previous.Now.Monotonic >= min(idleTickInterval, w.store.config.GCInterval)
 }
 
@@ -60,7 +61,7 @@ func (w *worker) tickReplicas() {
 		if slot.replica != nil && slot.replica.Tick() {
 			w.activate(slot)
 		}
-		slot.isTicking = slot.replica != nil && (slot.isActive || w.conditions.IsDiskStalled || !slot.replica.IsIdle())
+		slot.isTicking = slot.replica != nil && (slot.isActive || !slot.replica.IsIdle())
 		return !slot.isTicking
 	})
 }

@@ -55,6 +55,8 @@ type worker struct {
 	// ticking slots are not idle. All slots were last ticked under tickedConditions.
 	ticking          []*slot
 	tickedConditions shard.Conditions
+	// created holds the right halves of this cycle's splits.
+	created []*wire.ShardState
 	// afterCommit runs once this cycle's batch is in the engine.
 	afterCommit []func()
 }
@@ -120,6 +122,7 @@ func (w *worker) runCycle() {
 	// Peers and the disk start their work before this node applies.
 	w.outbox.flush(w.store)
 	if w.commitBatch() {
+		w.updateClaims()
 		w.finishReplicas()
 	}
 	w.startGets()
@@ -139,7 +142,7 @@ func (w *worker) dispatch(item input) {
 			slot.replica.Submit(call)
 			w.activate(slot)
 		} else {
-			call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT})
+			w.Redirect(call)
 		}
 	}
 }

@@ -66,3 +66,13 @@ func (d *Descriptor) HasQuorum(predicate func(*Replica) bool) bool {
 	}
 	return incomingMargin > 0 && outgoingMargin > 0
 }
+
+// Supersedes reports whether d proves that other's shard was merged away. A shard's start key
+// never changes, and a key's descriptors have rising generations.
+func (d *Descriptor) Supersedes(other *Descriptor) bool {
+	start := other.Span().Start
+	return d.ShardId != other.ShardId && d.Generation > other.Generation && d.Span().Contains(start.Tenant(), start.UserKey())
+}
+
+// IsFrozen reports whether the shard is the right side of a merge.
+func (m *Merge) IsFrozen() bool { return m != nil && m.Phase != MergePhase_MERGE_PHASE_LOCKED }

@@ -64,6 +64,12 @@ const (
 	Operation_OPERATION_DIRECTORY Operation = 13
 	// To any node, answered at once: shows that the process is running.
 	Operation_OPERATION_PING Operation = 14
+	// Splits the shard at (tenant_id, key). The right half becomes shard other_shard_id, which must never have been used.
+	// generation, other_shard_id -> route (of the left half); or CODE_CONDITION_FAILED.
+	Operation_OPERATION_SPLIT Operation = 15
+	// Starts to merge right neighbour other_shard_id, whose replicas are on the same nodes, into this shard.
+	// The shards then complete or abort it by themselves. generation, other_shard_id -> route; or CODE_CONDITION_FAILED.
+	Operation_OPERATION_MERGE Operation = 16
 )
 
 // Enum value maps for Operation.
@@ -84,6 +90,8 @@ var (
 		12: "OPERATION_CONTROL",
 		13: "OPERATION_DIRECTORY",
 		14: "OPERATION_PING",
+		15: "OPERATION_SPLIT",
+		16: "OPERATION_MERGE",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":     0,
@@ -101,6 +109,8 @@ var (
 		"OPERATION_CONTROL":         12,
 		"OPERATION_DIRECTORY":       13,
 		"OPERATION_PING":            14,
+		"OPERATION_SPLIT":           15,
+		"OPERATION_MERGE":           16,
 	}
 )
 
@@ -207,7 +217,7 @@ const (
 	// The leader's clock is outside the bound. It is giving up leadership, so a retry may succeed.
 	Code_CODE_CLOCK_SKEW      Code = 16
 	Code_CODE_OUTCOME_UNKNOWN Code = 17
-	// Internal: this node does not lead the shard that holds the key. route is set if the node has a replica of shard_id.
+	// Internal: this node does not lead the shard that holds the key. route describes its replica that holds the key, if any.
 	Code_CODE_REDIRECT Code = 18
 	// Internal: first_attempt is below the watermark, so a duplicate cannot be ruled out. timestamp is a usable first_attempt.
 	Code_CODE_STALE_ATTEMPT Code = 19
@@ -324,6 +334,10 @@ type Request struct {
 	Generation    uint64             `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
 	AddNodeId     uint64             `protobuf:"varint,22,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
 	RemoveNodeId  uint64             `protobuf:"varint,23,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
+	OtherShardId  uint64             `protobuf:"varint,24,opt,name=other_shard_id,json=otherShardId,proto3" json:"other_shard_id,omitempty"`
+	// With at: a follower that has applied a stamp at or above at answers instead of redirecting (T10).
+	// A leader commits such a stamp if needed, so that followers can answer the next request.
+	AllowFollower bool `protobuf:"varint,25,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +531,20 @@ func (x *Request) GetRemoveNodeId() uint64 {
 		return x.RemoveNodeId
 	}
 	return 0
+}
+
+func (x *Request) GetOtherShardId() uint64 {
+	if x != nil {
+		return x.OtherShardId
+	}
+	return 0
+}
+
+func (x *Request) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
+	}
+	return false
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1111,7 +1139,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x93\x06\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xe0\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1141,7 +1169,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"generation\x18\x15 \x01(\x04R\n" +
 	"generation\x12\x1e\n" +
 	"\vadd_node_id\x18\x16 \x01(\x04R\taddNodeId\x12$\n" +
-	"\x0eremove_node_id\x18\x17 \x01(\x04R\fremoveNodeId\"\xea\x01\n" +
+	"\x0eremove_node_id\x18\x17 \x01(\x04R\fremoveNodeId\x12$\n" +
+	"\x0eother_shard_id\x18\x18 \x01(\x04R\fotherShardId\x12%\n" +
+	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1191,7 +1221,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\xf5\x02\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\x9f\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1208,7 +1238,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x12OPERATION_CHECKSUM\x10\v\x12\x15\n" +
 	"\x11OPERATION_CONTROL\x10\f\x12\x17\n" +
 	"\x13OPERATION_DIRECTORY\x10\r\x12\x12\n" +
-	"\x0eOPERATION_PING\x10\x0e*J\n" +
+	"\x0eOPERATION_PING\x10\x0e\x12\x13\n" +
+	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
+	"\x0fOPERATION_MERGE\x10\x10*J\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +

@@ -82,6 +82,58 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_shard_proto_rawDescGZIP(), []int{0}
 }
 
+type MergePhase int32
+
+const (
+	// The left shard keeps its descriptor and watermark until the right shard has decided.
+	MergePhase_MERGE_PHASE_LOCKED MergePhase = 0
+	// The right shard serves nothing. It may still abort.
+	MergePhase_MERGE_PHASE_FROZEN MergePhase = 1
+	// The right shard has decided to merge. This is final.
+	MergePhase_MERGE_PHASE_SEALED MergePhase = 2
+)
+
+// Enum value maps for MergePhase.
+var (
+	MergePhase_name = map[int32]string{
+		0: "MERGE_PHASE_LOCKED",
+		1: "MERGE_PHASE_FROZEN",
+		2: "MERGE_PHASE_SEALED",
+	}
+	MergePhase_value = map[string]int32{
+		"MERGE_PHASE_LOCKED": 0,
+		"MERGE_PHASE_FROZEN": 1,
+		"MERGE_PHASE_SEALED": 2,
+	}
+)
+
+func (x MergePhase) Enum() *MergePhase {
+	p := new(MergePhase)
+	*p = x
+	return p
+}
+
+func (x MergePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MergePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_shard_proto_enumTypes[1].Descriptor()
+}
+
+func (MergePhase) Type() protoreflect.EnumType {
+	return &file_internal_wire_shard_proto_enumTypes[1]
+}
+
+func (x MergePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MergePhase.Descriptor instead.
+func (MergePhase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{1}
+}
+
 // MutationKind is the leader's verdict on a write.
 type MutationKind int32
 
@@ -117,11 +169,11 @@ func (x MutationKind) String() string {
 }
 
 func (MutationKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_shard_proto_enumTypes[1].Descriptor()
+	return file_internal_wire_shard_proto_enumTypes[2].Descriptor()
 }
 
 func (MutationKind) Type() protoreflect.EnumType {
-	return &file_internal_wire_shard_proto_enumTypes[1]
+	return &file_internal_wire_shard_proto_enumTypes[2]
 }
 
 func (x MutationKind) Number() protoreflect.EnumNumber {
@@ -130,7 +182,7 @@ func (x MutationKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MutationKind.Descriptor instead.
 func (MutationKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{2}
 }
 
 type Replica struct {
@@ -299,7 +351,9 @@ type ShardState struct {
 	// The highest applied timestamp. Every later write is above it.
 	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// watermark <= stamp. Reads below it are refused.
-	Watermark     uint64 `protobuf:"fixed64,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Watermark uint64 `protobuf:"fixed64,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// Set while the shard takes part in a merge.
+	Merge         *Merge `protobuf:"bytes,7,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +423,147 @@ func (x *ShardState) GetWatermark() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+// Merge is immutable once shared.
+type Merge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase MergePhase             `protobuf:"varint,1,opt,name=phase,proto3,enum=driftproof.internal.v1.MergePhase" json:"phase,omitempty"`
+	// The other shard, at the generation that the merge is conditional on.
+	Partner       *Descriptor `protobuf:"bytes,2,opt,name=partner,proto3" json:"partner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Merge) GetPhase() MergePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return MergePhase_MERGE_PHASE_LOCKED
+}
+
+func (x *Merge) GetPartner() *Descriptor {
+	if x != nil {
+		return x.Partner
+	}
+	return nil
+}
+
+// Reshape is one step of a split or merge.
+type Reshape struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's descriptor and merge state after the step.
+	Shard *Descriptor `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Merge *Merge      `protobuf:"bytes,2,opt,name=merge,proto3" json:"merge,omitempty"`
+	// In a split: the new right shard.
+	Created *Descriptor `protobuf:"bytes,3,opt,name=created,proto3" json:"created,omitempty"`
+	// In the last step of a merge: the right shard's final state and fences.
+	Absorbed       *ShardState `protobuf:"bytes,4,opt,name=absorbed,proto3" json:"absorbed,omitempty"`
+	AbsorbedFences []*Fence    `protobuf:"bytes,5,rep,name=absorbed_fences,json=absorbedFences,proto3" json:"absorbed_fences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Reshape) Reset() {
+	*x = Reshape{}
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reshape) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reshape) ProtoMessage() {}
+
+func (x *Reshape) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reshape.ProtoReflect.Descriptor instead.
+func (*Reshape) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reshape) GetShard() *Descriptor {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *Reshape) GetMerge() *Merge {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *Reshape) GetCreated() *Descriptor {
+	if x != nil {
+		return x.Created
+	}
+	return nil
+}
+
+func (x *Reshape) GetAbsorbed() *ShardState {
+	if x != nil {
+		return x.Absorbed
+	}
+	return nil
+}
+
+func (x *Reshape) GetAbsorbedFences() []*Fence {
+	if x != nil {
+		return x.AbsorbedFences
+	}
+	return nil
+}
+
 // Fence permanently refuses writes to one tenant ID.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +577,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +589,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +602,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -449,7 +644,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +656,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +669,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -546,17 +741,18 @@ type Command struct {
 	Ceiling   uint64 `protobuf:"fixed64,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Fence     *Fence `protobuf:"bytes,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	Watermark uint64 `protobuf:"fixed64,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	// The descriptor generation that watermark and new_descriptor were computed for.
+	// The descriptor generation that watermark, new_descriptor and reshape were computed for.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The result of a membership change.
 	NewDescriptor *Descriptor `protobuf:"bytes,9,opt,name=new_descriptor,json=newDescriptor,proto3" json:"new_descriptor,omitempty"`
+	Reshape       *Reshape    `protobuf:"bytes,10,opt,name=reshape,proto3" json:"reshape,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +764,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +777,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -640,6 +836,13 @@ func (x *Command) GetNewDescriptor() *Descriptor {
 	return nil
 }
 
+func (x *Command) GetReshape() *Reshape {
+	if x != nil {
+		return x.Reshape
+	}
+	return nil
+}
+
 var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
@@ -660,14 +863,24 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xc8\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xfd\x01\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1c\n" +
-	"\twatermark\x18\x06 \x01(\x06R\twatermarkJ\x04\b\x05\x10\x06\"a\n" +
+	"\twatermark\x18\x06 \x01(\x06R\twatermark\x123\n" +
+	"\x05merge\x18\a \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05mergeJ\x04\b\x05\x10\x06\"\x7f\n" +
+	"\x05Merge\x128\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\".driftproof.internal.v1.MergePhaseR\x05phase\x12<\n" +
+	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\xbe\x02\n" +
+	"\aReshape\x128\n" +
+	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x123\n" +
+	"\x05merge\x18\x02 \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12<\n" +
+	"\acreated\x18\x03 \x01(\v2\".driftproof.internal.v1.DescriptorR\acreated\x12>\n" +
+	"\babsorbed\x18\x04 \x01(\v2\".driftproof.internal.v1.ShardStateR\babsorbed\x12F\n" +
+	"\x0fabsorbed_fences\x18\x05 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x0eabsorbedFences\"a\n" +
 	"\x05Fence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1d\n" +
@@ -682,7 +895,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
-	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\xd9\x02\n" +
+	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\x94\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
@@ -693,14 +906,21 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12I\n" +
-	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptorJ\x04\b\x05\x10\x06*b\n" +
+	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor\x129\n" +
+	"\areshape\x18\n" +
+	" \x01(\v2\x1f.driftproof.internal.v1.ReshapeR\areshapeJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x11\n" +
 	"\rROLE_INCOMING\x10\x02\x12\x11\n" +
 	"\rROLE_OUTGOING\x10\x03\x12\x12\n" +
-	"\x0eROLE_DEPARTING\x10\x04*[\n" +
+	"\x0eROLE_DEPARTING\x10\x04*T\n" +
+	"\n" +
+	"MergePhase\x12\x16\n" +
+	"\x12MERGE_PHASE_LOCKED\x10\x00\x12\x16\n" +
+	"\x12MERGE_PHASE_FROZEN\x10\x01\x12\x16\n" +
+	"\x12MERGE_PHASE_SEALED\x10\x02*[\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x1a\n" +
@@ -718,31 +938,43 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 	return file_internal_wire_shard_proto_rawDescData
 }
 
-var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),          // 0: driftproof.internal.v1.Role
-	(MutationKind)(0),  // 1: driftproof.internal.v1.MutationKind
-	(*Replica)(nil),    // 2: driftproof.internal.v1.Replica
-	(*Descriptor)(nil), // 3: driftproof.internal.v1.Descriptor
-	(*ShardState)(nil), // 4: driftproof.internal.v1.ShardState
-	(*Fence)(nil),      // 5: driftproof.internal.v1.Fence
-	(*Mutation)(nil),   // 6: driftproof.internal.v1.Mutation
-	(*Command)(nil),    // 7: driftproof.internal.v1.Command
+	(MergePhase)(0),    // 1: driftproof.internal.v1.MergePhase
+	(MutationKind)(0),  // 2: driftproof.internal.v1.MutationKind
+	(*Replica)(nil),    // 3: driftproof.internal.v1.Replica
+	(*Descriptor)(nil), // 4: driftproof.internal.v1.Descriptor
+	(*ShardState)(nil), // 5: driftproof.internal.v1.ShardState
+	(*Merge)(nil),      // 6: driftproof.internal.v1.Merge
+	(*Reshape)(nil),    // 7: driftproof.internal.v1.Reshape
+	(*Fence)(nil),      // 8: driftproof.internal.v1.Fence
+	(*Mutation)(nil),   // 9: driftproof.internal.v1.Mutation
+	(*Command)(nil),    // 10: driftproof.internal.v1.Command
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
-	0, // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
-	2, // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
-	3, // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	1, // 3: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	6, // 4: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	5, // 5: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	3, // 6: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
+	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
+	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
+	6,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	1,  // 4: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 5: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 6: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
+	6,  // 7: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 8: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 9: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
+	8,  // 10: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	2,  // 11: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	9,  // 12: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	8,  // 13: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	4,  // 14: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	7,  // 15: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -755,8 +987,8 @@ func file_internal_wire_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   6,
+			NumEnums:      3,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,7 @@ type Heartbeat struct {
 	Epoch uint64 `protobuf:"fixed64,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest ceiling that the sender has granted to the receiver in epoch.
 	GrantedCeiling uint64 `protobuf:"fixed64,13,opt,name=granted_ceiling,json=grantedCeiling,proto3" json:"granted_ceiling,omitempty"`
+	IsDraining     bool   `protobuf:"varint,14,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -170,6 +171,13 @@ func (x *Heartbeat) GetGrantedCeiling() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
 // Witness is the highest log sequence number that one peer has advertised.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +300,8 @@ type SnapshotHeader struct {
 	Fences        []*Fence               `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
 	FromReplicaId uint64                 `protobuf:"varint,3,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
 	ToReplicaId   uint64                 `protobuf:"varint,4,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender's term as leader, or 0.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,7 +452,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xac\x03\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xcd\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -460,7 +469,9 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\vwants_reply\x18\v \x01(\bR\n" +
 	"wantsReply\x12\x14\n" +
 	"\x05epoch\x18\f \x01(\x06R\x05epoch\x12'\n" +
-	"\x0fgranted_ceiling\x18\r \x01(\x06R\x0egrantedCeiling\"W\n" +
+	"\x0fgranted_ceiling\x18\r \x01(\x06R\x0egrantedCeiling\x12\x1f\n" +
+	"\vis_draining\x18\x0e \x01(\bR\n" +
+	"isDraining\"W\n" +
 	"\aWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +

@@ -1,0 +1,153 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A merge is a two-phase commit whose decision is in the right shard's log:
+//
+//  1. The left shard locks: it promises to keep its descriptor and watermark.
+//  2. The right shard freezes, and serves nothing.
+//  3. Once every node has flushed both steps, the right shard seals. If that
+//     takes too long, or anything else is amiss, it aborts by raising its generation.
+//  4. The left shard absorbs a sealed shard, and unlocks after an abort.
+//
+// Only step 3 needs all replicas, and it can be abandoned, so a failed node never
+// leaves a frozen shard stuck. Both shards are on the same nodes, so each leader
+// learns the other shard's committed state from its own node, and neither the
+// catalog nor the controller is needed to finish.
+
+// freezeTimeout bounds how long a frozen shard waits for all of its replicas.
+const freezeTimeout = 2 * time.Second
+
+// mergeProgress is a replica's local part of the merge step in its state.
+type mergeProgress struct {
+	// isFlushed is set once this node's engine durably holds the freeze and the partner's lock.
+	isFlushing, isFlushed bool
+	// abortAt is 0 until a leader starts to wait for the flushes.
+	abortAt time.Duration
+}
+
+// MergeOutcome is the right shard's decision. The zero value means that there is none yet.
+type MergeOutcome struct {
+	IsAborted bool
+	// Sealed is the right shard's final state.
+	Sealed *mvcc.StoredShard
+}
+
+func (r *Replica) findMergeProblem(right *wire.Descriptor) string {
+	left := r.state.Shard
+	switch {
+	case right == nil || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey):
+		return "other_shard_id is not its right neighbour on this node"
+	case !isStable(right) || len(left.Replicas) != len(right.Replicas) ||
+		slices.ContainsFunc(left.Replicas, func(member *wire.Replica) bool { return right.FindByNode(member.Node()) == nil || !r.isAlive(member) }):
+		return "the two shards are not on the same live nodes"
+	}
+	return ""
+}
+
+func (r *Replica) mayProposeReshape() bool {
+	l := r.leader
+	return l != nil && l.phase == phaseServing && !l.hasPendingDescriptor()
+}
+
+func (r *Replica) proposeReshape(reshape *wire.Reshape) {
+	r.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: reshape}})
+}
+
+func (r *Replica) proposeMergePhase(phase wire.MergePhase, left *wire.Descriptor) {
+	r.proposeReshape(&wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: phase, Partner: left}})
+}
+
+// proposeMergeEnd aborts a right shard, or unlocks a left one.
+func (r *Replica) proposeMergeEnd() { r.proposeReshape(&wire.Reshape{Shard: r.cloneForChange()}) }
+
+// ObserveLock tells a right replica that this node's replica of left has locked for it at generation.
+func (r *Replica) ObserveLock(left *wire.Descriptor, leftWatermark hlc.Timestamp, generation uint64) MergeOutcome {
+	switch merge := r.state.Merge; {
+	case r.state.Shard.Generation > generation:
+		return MergeOutcome{IsAborted: true}
+	case r.state.Shard.Generation < generation:
+	case merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED:
+		return MergeOutcome{Sealed: &mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.view.Span)}}
+	case merge.IsFrozen():
+		if !r.merge.isFlushing {
+			r.merge.isFlushing = true
+			r.host.FlushEngine(r)
+		}
+	case r.mayProposeReshape() && len(r.leader.proposals) == 0:
+		// The merged shard takes the higher watermark, which no snapshot of either side may be below.
+		limit := r.host.GetWatermarkLimit(keyspace.Span{Start: left.StartKey, End: r.state.Shard.EndKey})
+		if own := hlc.Timestamp(r.state.Watermark); merge == nil && (own == leftWatermark || max(own, leftWatermark) <= limit) {
+			r.proposeMergePhase(wire.MergePhase_MERGE_PHASE_FROZEN, left)
+		} else {
+			r.proposeMergeEnd()
+		}
+	}
+	return MergeOutcome{}
+}
+
+// ReportFlush completes Host.FlushEngine, which was called at generation.
+func (r *Replica) ReportFlush(generation uint64) {
+	r.merge.isFlushed = r.merge.isFlushed || (r.merge.isFlushing && generation == r.state.Shard.Generation)
+}
+
+// getFlushedGeneration returns the generation whose freeze this replica has flushed, or 0.
+func (r *Replica) getFlushedGeneration() uint64 {
+	if r.merge.isFlushed {
+		return r.state.Shard.Generation
+	}
+	return 0
+}
+
+// decideMerge runs on the leader of a frozen shard.
+func (r *Replica) decideMerge() {
+	merge := r.state.Merge
+	if merge.GetPhase() != wire.MergePhase_MERGE_PHASE_FROZEN || !r.mayProposeReshape() {
+		return
+	}
+	if r.merge.abortAt == 0 {
+		r.merge.abortAt = r.now() + freezeTimeout
+	}
+	isComplete := r.merge.isFlushed
+	for _, member := range r.state.Shard.Replicas {
+		if member.ID() != r.id && r.leader.getFollower(member.ID()).flushedGeneration != r.state.Shard.Generation {
+			isComplete = false
+			r.leader.pendingBinds = append(r.leader.pendingBinds, member)
+		}
+	}
+	switch {
+	case isComplete:
+		r.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
+	case r.now() >= r.merge.abortAt:
+		r.proposeMergeEnd()
+	}
+}
+
+// ObserveMergeOutcome tells a left replica, locked at generation, what the right shard has decided.
+func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
+	switch {
+	case generation != r.state.Shard.Generation || !r.mayProposeReshape():
+	case outcome.IsAborted:
+		r.proposeMergeEnd()
+	case outcome.Sealed != nil:
+		right, merged := outcome.Sealed.State, r.cloneForChange()
+		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
+		r.leader.highWater = max(r.leader.highWater, hlc.Timestamp(right.Stamp)) + 1
+		r.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences})
+	}
+}
+
+// HasDataOf reports whether the replica is frozen with the same data as state. Its span may belong to
+// the left shard by now, so a snapshot must then replace only the state.
+func (r *Replica) HasDataOf(state *wire.ShardState) bool {
+	return r.state.Merge.IsFrozen() && state.Merge.IsFrozen() && state.Shard.Generation == r.state.Shard.Generation
+}

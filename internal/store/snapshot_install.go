@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// installation is a worker's decision about a staged snapshot. slot is nil if the replica does not need it.
+type installation struct {
+	slot *slot
+	reservation
+	isStateOnly bool
+}
+
+// installSnapshot replaces the replica by one that starts from the staged state.
+//
+// Raft never sees the snapshot. It gets an empty append after the snapshot's
+// last entry instead, which it acknowledges once the realigned log is durable (S5).
+func (s *Store) installSnapshot(from keyspace.NodeID, t *transfer) error {
+	header, state := t.header, t.header.State
+	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
+	var plan installation
+	var refusal error
+	decided := s.config.Runtime.NewSignal()
+	w.post(input{action: func() {
+		plan, refusal = w.beginInstallation(state, to)
+		decided.Set()
+	}})
+	if err := decided.Wait(s.ctx); err != nil {
+		return err
+	}
+	if refusal != nil {
+		return refusal
+	}
+	if plan.slot != nil {
+		if err := s.writeSnapshot(plan, t); !s.check(err) {
+			return err
+		}
+		s.counters.snapshotsInstalled.Add(1)
+	}
+	w.post(input{action: func() {
+		if plan.slot != nil {
+			plan.slot.isBusy, plan.slot.early = false, nil
+			s.check(w.openReplica(plan.slot, mvcc.StoredShard{State: state, Fences: header.Fences}))
+		}
+		if header.Term != 0 {
+			probe := shard.NewMessage(raftpb.MsgApp, keyspace.ReplicaID(header.FromReplicaId), to, header.Term)
+			probe.Index, probe.LogTerm, probe.Commit = new(state.AppliedIndex), new(state.AppliedTerm), new(state.AppliedIndex)
+			w.deliver(envelope{node: from, shard: state.Shard.ID(), message: probe})
+		}
+	}})
+	return nil
+}
+
+func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID) (plan installation, err error) {
+	slot := w.getSlot(state.Shard.ID())
+	switch {
+	// A claim without a replica is a split whose right half is about to open.
+	case slot.isBusy || to < slot.minReplica || (slot.replica == nil && w.store.claims.get(slot.id) != nil) || (slot.replica != nil && slot.replica.ID() != to):
+		return plan, fmt.Errorf("replica %d of shard %d is removed, or another change of it is in progress", to, slot.id)
+	case slot.replica != nil && !slot.replica.NeedsSnapshot(state):
+		return plan, nil
+	case slot.replica != nil && slot.replica.HasDataOf(state):
+		plan.isStateOnly = true
+	default:
+		if plan.reservation, err = w.store.claims.reserve(state, true); err != nil {
+			return plan, err
+		}
+	}
+	w.closeReplica(slot)
+	slot.isBusy, plan.slot = true, slot
+	return plan, nil
+}
+
+func (s *Store) writeSnapshot(plan installation, t *transfer) error {
+	if plan.isStateOnly {
+		batch := s.config.Engine.NewBatch()
+		batch.PutState(t.header.State)
+		return errors.Join(batch.Commit(), s.config.Engine.Flush())
+	}
+	if err := t.staged.Install(plan.span); err != nil {
+		return err
+	}
+	s.claims.update(nil, t.header.State)
+	if plan.absorbed != 0 {
+		s.dropAbsorbed(plan.absorbed)
+	}
+	return nil
+}
