@@ -12,6 +12,9 @@ const garbagePercent = 400
 // getEngineShare returns the part of the budget for the engine's block cache and memtables.
 func getEngineShare(budget ByteSize) ByteSize { return budget / 2 }
 
+// getCacheShare returns the part of the budget for the cache of newest versions, which is on the Go heap.
+func getCacheShare(budget ByteSize) ByteSize { return budget / 8 }
+
 // configureGarbageCollector fits the Go heap into budget. GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") == "" {

@@ -114,6 +114,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
 		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
+		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		FS:                p.fileSystem,
 		FingerprintFile:   fingerprintFile,
 		Clock:             p.clock,

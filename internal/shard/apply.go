@@ -85,13 +85,17 @@ func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
 		batch.PutRetryRecord(shard, tenant, mutation.Key, request, makeRetryRecord(mutation))
 	}
 	if mutation.Kind != wire.MutationKind_MUTATION_KIND_REJECTED {
-		batch.PutVersion(shard, tenant, mutation.Key, mvcc.Version{
-			Timestamp: hlc.Timestamp(mutation.Timestamp),
-			Deleted:   mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE,
-			Value:     mutation.Value,
-		}, request)
+		batch.PutVersion(shard, tenant, mutation.Key, makeVersion(mutation), request)
 	}
 	return nil
+}
+
+func makeVersion(mutation *wire.Mutation) mvcc.Version {
+	return mvcc.Version{
+		Timestamp: hlc.Timestamp(mutation.Timestamp),
+		Deleted:   mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE,
+		Value:     mutation.Value,
+	}
 }
 
 func (r *Replica) putFence(fence *wire.Fence) {

@@ -16,6 +16,9 @@ type Read struct {
 
 	view  *View
 	route *wire.Route
+	// cacheEntry, if set, takes the result of a get.
+	cache      *Cache
+	cacheEntry *cacheEntry
 }
 
 // Execute answers the read from reader, which was opened after the read was
@@ -61,12 +64,25 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	default:
 		version, isFound, err := reader.Get(tenant, request.Key, read.Timestamp)
 		if !isFound {
-			response.Code, response.Message = wire.Code_CODE_KEY_NOT_FOUND, "the key has no value at timestamp "+read.Timestamp.String()
+			version = mvcc.Version{Timestamp: read.Timestamp, Deleted: true}
 		}
-		response.Value, response.VersionTimestamp = version.Value, uint64(version.Timestamp)
-		return response, err
+		// A sweep that overtook the read may have removed what it should have seen.
+		if read.cacheEntry != nil && err == nil && uint64(read.Timestamp) >= read.view.watermark.Load() {
+			read.cache.fill(read.cacheEntry, version)
+		}
+		return read.describeVersion(version), err
 	}
 	return response, err
+}
+
+func (read Read) describeVersion(version mvcc.Version) *wire.Response {
+	response := &wire.Response{Timestamp: uint64(read.Timestamp)}
+	if version.Deleted {
+		response.Code, response.Message = wire.Code_CODE_KEY_NOT_FOUND, "the key has no value at timestamp "+read.Timestamp.String()
+	} else {
+		response.Value, response.VersionTimestamp = version.Value, uint64(version.Timestamp)
+	}
+	return response
 }
 
 func (read Read) describeWatermark() *wire.Response {

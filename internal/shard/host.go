@@ -46,6 +46,8 @@ type Host interface {
 	Batch() *mvcc.Batch
 	// Reader returns a view that holds every batch of earlier cycles.
 	Reader() *mvcc.Reader
+	// Cache returns the cache that the replica shares with the others of its cycle.
+	Cache() *Cache
 	// StartRead executes read on another task.
 	StartRead(read Read)
 	// DemandCeiling reports a timestamp that a leader has used or, if isBlocked, waits for.

@@ -34,6 +34,8 @@ type leadership struct {
 	// retryHighWater is at or above the timestamp of every write that was not a first attempt.
 	retryHighWater hlc.Timestamp
 
+	cacheOwner cacheOwner
+
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
 	// blocked calls wait for the ceiling or the clock.
@@ -73,7 +75,7 @@ func (r *Replica) hasLeaderWork() bool {
 }
 
 func (r *Replica) beginLeadership() {
-	r.leader = &leadership{term: r.term, quorumLostAt: r.now()}
+	r.leader = &leadership{term: r.term, cacheOwner: r.host.Cache().newOwner(), quorumLostAt: r.now()}
 	r.election = election{}
 	r.syncFollowers()
 	r.logger.Debug("became leader", "term", r.term)

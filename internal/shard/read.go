@@ -176,10 +176,25 @@ func (r *Replica) startRead(read Read) {
 		r.host.StartRead(read)
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved:
 		call.Finish(describeFence(fence))
+	case operation == wire.Operation_OPERATION_GET && r.leader != nil && r.leader.phase == phaseServing:
+		r.startCachedGet(read)
 	default:
 		if operation == wire.Operation_OPERATION_SCAN && call.Request.At == 0 {
 			read.route = r.currentRoute() // Shows whether this shard alone made the timestamp fresh (T9).
 		}
 		r.host.StartRead(read)
 	}
+}
+
+func (r *Replica) startCachedGet(read Read) {
+	cache, owner, tenant, key := r.host.Cache(), r.leader.cacheOwner, read.Call.tenant(), read.Call.Request.Key
+	if version := cache.get(owner, tenant, key, read.Timestamp); version != nil {
+		read.Call.Finish(read.describeVersion(*version))
+		return
+	}
+	// Only a read at or above the applied stamp is sure to see the newest version.
+	if read.Timestamp >= hlc.Timestamp(r.state.Stamp) {
+		read.cache, read.cacheEntry = cache, cache.reserve(owner, hashKey(tenant, key), tenant, key)
+	}
+	r.host.StartRead(read)
 }

@@ -95,7 +95,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 		r.host.AbsorbReplica(reshape.Absorbed.Shard.ID())
 	}
 	if l := r.leader; l != nil {
-		l.nextSyncAt = 0
+		l.nextSyncAt, l.cacheOwner = 0, r.host.Cache().newOwner()
 		l.retryHighWater = l.highWater // The absorbed shard may have taken retries.
 	}
 }

@@ -183,7 +183,14 @@ func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.
 		case wire.MutationKind_MUTATION_KIND_REJECTED:
 		}
 	}
-	return r.host.Reader().GetTimestamp(tenant, key)
+	switch version := r.host.Cache().get(r.leader.cacheOwner, tenant, key, hlc.Max); {
+	case version == nil:
+		return r.host.Reader().GetTimestamp(tenant, key)
+	case version.Deleted:
+		return 0, nil
+	default:
+		return version.Timestamp, nil
+	}
 }
 
 func (r *Replica) evaluateTransaction(call *Call, p *proposal, timestamp hlc.Timestamp) error {

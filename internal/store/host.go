@@ -69,6 +69,8 @@ func (w *worker) Reader() *mvcc.Reader {
 	return w.reader
 }
 
+func (w *worker) Cache() *shard.Cache { return w.cache }
+
 func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
 	return w.store.safePoint.Load().getLimit(span)
 }

@@ -47,6 +47,7 @@ type worker struct {
 	conditions      shard.Conditions
 	batch           *mvcc.Batch
 	reader          *mvcc.Reader
+	cache           *shard.Cache
 	outbox          outbox
 	gets            []shard.Read
 	// demand is the highest timestamp that this cycle used or, if isBlocked, could not use.
@@ -62,7 +63,7 @@ type worker struct {
 }
 
 func newWorker(store *Store) *worker {
-	w := &worker{store: store, slots: map[keyspace.ShardID]*slot{}}
+	w := &worker{store: store, slots: map[keyspace.ShardID]*slot{}, cache: shard.NewCache(store.config.CacheBytes / int64(store.config.WorkerCount))}
 	w.trigger = task.NewTrigger(store.tasks, w.runCycle)
 	return w
 }
@@ -128,6 +129,7 @@ func (w *worker) runCycle() {
 	w.startGets()
 	w.outbox.flush(w.store)
 	w.publishDemand()
+	w.cache.Trim()
 }
 
 func (w *worker) dispatch(item input) {

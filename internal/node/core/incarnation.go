@@ -108,6 +108,7 @@ func (c *incarnation) open() (err error) {
 		Runtime:      config.Runtime,
 		Network:      c.network,
 		WorkerCount:  config.WorkerCount,
+		CacheBytes:   config.CacheBytes,
 		MaxClockSkew: config.MaxClockSkew,
 		GCInterval:   config.GCInterval,
 		LogKeepBytes: config.LogKeepBytes,

@@ -60,10 +60,10 @@ type Config struct {
 	// TrustCopiedData starts a copied data directory as if it were the original.
 	TrustCopiedData bool
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
-	EngineMemoryBytes          int64
-	ManualFlush                bool
-	SegmentBytes, LogKeepBytes int64
-	RepairDelay                time.Duration
+	EngineMemoryBytes, CacheBytes int64
+	ManualFlush                   bool
+	SegmentBytes, LogKeepBytes    int64
+	RepairDelay                   time.Duration
 
 	FS              vfs.FS
 	FingerprintFile datadir.FingerprintFunction
