@@ -52,6 +52,10 @@ func (r *Replica) handleReady() {
 		case raftpb.MsgStorageApply:
 			r.applyEntries(message.Entries)
 			r.applied = append(r.applied, message.Responses...)
+		case raftpb.MsgApp:
+			if !r.isCommitNotice(message) {
+				r.send(message)
+			}
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
 		case raftpb.MsgSnap:

@@ -94,6 +94,7 @@ func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) b
 	case raftpb.MsgPreVoteResp:
 		return !r.isBound()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.recordResponse(message)
 		return true
 	case MsgBind:
 		r.receiveBind(from, message)

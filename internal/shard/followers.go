@@ -31,6 +31,8 @@ type follower struct {
 	commitIndex uint64
 	// flushedGeneration is the generation whose freeze it has flushed.
 	flushedGeneration uint64
+	// isProbeDue is set by a response that Raft may answer with an empty append, to find lost entries.
+	isProbeDue bool
 	// syncedMatch is its Raft match index at the last sync.
 	syncedMatch uint64
 }
@@ -55,6 +57,26 @@ func (r *Replica) receiveBound(bound *raftpb.Message) {
 	f.flushedGeneration = max(f.flushedGeneration, bound.GetLogTerm())
 	l.support.isKnown = false
 	l.unblock()
+}
+
+// recordResponse notes a response after which the follower may be missing entries.
+func (r *Replica) recordResponse(response *raftpb.Message) {
+	if r.leader != nil && (response.GetType() == raftpb.MsgHeartbeatResp || response.GetReject()) {
+		r.leader.getFollower(keyspace.ReplicaID(response.GetFrom())).isProbeDue = true
+	}
+}
+
+// isCommitNotice reports whether an append only announces a commit index. That, and its
+// response, would be half of all messages. The index rides on the next append or heartbeat instead.
+func (r *Replica) isCommitNotice(message *raftpb.Message) bool {
+	l := r.leader
+	if l == nil {
+		return false
+	}
+	f := l.getFollower(keyspace.ReplicaID(message.GetTo()))
+	isProbe := f.isProbeDue
+	f.isProbeDue = false
+	return len(message.Entries) == 0 && !isProbe && l.phase == phaseServing && r.now() >= l.announceUntil
 }
 
 // findGrant returns the grant of member's node if it counts for this shard (B2).

@@ -50,6 +50,8 @@ type leadership struct {
 	nextSyncAt   time.Duration
 	// settledIndex is the log index that all live followers had confirmed at peer table version settledVersion, or 0.
 	settledIndex, settledVersion uint64
+	// announceUntil ends the period in which followers should apply at once, after a reshape or for a follower read.
+	announceUntil time.Duration
 	// quorumLostAt is 0 while hasQuorum holds.
 	quorumLostAt time.Duration
 	handoff      handoff

@@ -112,6 +112,9 @@ func (r *Replica) propose(p *proposal) {
 	l.lastSequence++
 	p.command.Sequence, p.command.Stamp = l.lastSequence, uint64(l.highWater)
 	l.proposals = append(l.proposals, p)
+	if p.changesDescriptor() || len(p.reads) > 0 {
+		l.announceUntil = r.now() + syncInterval
+	}
 	r.config.Counters.EntriesProposed.Add(1)
 	data, err := p.command.MarshalVT()
 	switch {
