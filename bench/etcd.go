@@ -83,6 +83,24 @@ func waitForEtcd(ctx context.Context, endpoints []string) error {
 	return nil
 }
 
+func findEtcdLeader(ctx context.Context, endpoints []string) (string, error) {
+	store, err := connectEtcd(endpoints, 0, 1)
+	if err != nil {
+		return "", err
+	}
+	defer store.close()
+	for index, endpoint := range endpoints {
+		status, err := store.connections[index].Status(ctx, endpoint)
+		if err != nil {
+			return "", fmt.Errorf("read the status of etcd member %s: %w", endpoint, err)
+		}
+		if status.Leader == status.Header.MemberId {
+			return endpoint, nil
+		}
+	}
+	return "", fmt.Errorf("none of the etcd members %v leads", endpoints)
+}
+
 // etcdStore implements workload.Store and workload.Coordinator. It spreads calls over all members.
 type etcdStore struct {
 	connections                []*clientv3.Client

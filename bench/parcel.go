@@ -144,7 +144,7 @@ func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, duration 
 		return nil, fmt.Errorf("rate %.0f: %w", spec.Rate, err)
 	}
 	if b.isFullLength(duration) {
-		retainedWriteCount := replicaCount * float64(result.classes["write"].Count) * b.retention.Seconds() / duration.Seconds()
+		retainedWriteCount := replicaCount * float64(result.classes[writeClass].Count) * b.retention.Seconds() / duration.Seconds()
 		if err := checkBacklog(backlogs, retainedWriteCount); err != nil {
 			result.missedLimits = append(result.missedLimits, err.Error())
 		}
@@ -192,8 +192,9 @@ func checkBacklog(samples []float64, retainedWriteCount float64) error {
 	switch {
 	case last > maxBacklogGrowth*middle:
 		return fmt.Errorf("garbage backlog grew from %.0f to %.0f writes", middle, last)
-	case last > 2*retainedWriteCount:
-		return fmt.Errorf("garbage backlog of %.0f writes exceeds the %.0f of two retention periods", last, 2*retainedWriteCount)
+	case last > minRetentionPeriods*retainedWriteCount:
+		return fmt.Errorf("garbage backlog of %.0f writes exceeds the %.0f of %d retention periods",
+			last, minRetentionPeriods*retainedWriteCount, minRetentionPeriods)
 	}
 	return nil
 }

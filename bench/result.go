@@ -5,12 +5,17 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/workload"
 )
 
-// maxLoadUtilization is the share of the load cores above which the generator may limit the result.
-const maxLoadUtilization = 0.8
+const (
+	// maxLoadUtilization is the share of the load cores above which the generator may limit the result.
+	maxLoadUtilization = 0.8
+	// The keys of workload.Summary.Classes.
+	writeClass, currentReadClass = "write", "current_read"
+)
 
 // runResult is one run over all load processes.
 type runResult struct {
@@ -77,6 +82,13 @@ func sum(values []float64) (total float64) {
 	}
 	return total
 }
+
+// printLatencies prints the median and the worst of at least one value.
+func printLatencies(name string, milliseconds []float64) {
+	fmt.Printf("%s_median_ms=%.2f\n%s_worst_ms=%.2f\n", name, computeMedian(milliseconds), name, slices.Max(milliseconds))
+}
+
+func toMilliseconds(duration time.Duration) float64 { return 1000 * duration.Seconds() }
 
 // computeMedian needs at least one value.
 func computeMedian(values []float64) float64 {

@@ -22,6 +22,9 @@ type observer func(context.Context) error
 
 // runLoad runs spec in the rig's load processes. A wrong answer is an error; a missed limit is not.
 func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, observers ...observer) (*runResult, error) {
+	if err := checkPositive("concurrency", spec.Concurrency); err != nil {
+		return nil, err
+	}
 	spec.Store, spec.Endpoints, spec.Retention = target.store, target.endpoints, r.retention
 	spec.Seed, spec.ProcessCount = rand.Uint64(), min(r.loadProcessCount, spec.Concurrency)
 	spec.RunID = strconv.FormatUint(spec.Seed, 36)

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newHotCommand() *cobra.Command {
+	r, spec, roundCount := newDenseRig(), newKVSpec(), 3
+	r.shardCount, spec.TenantCount, spec.WriteFraction = 1, 1, 1
+	command := r.newCommand("hot", "Writes a second on one shard", func(ctx context.Context) error {
+		if err := checkPositive("rounds", roundCount); err != nil {
+			return err
+		}
+		var throughputs, latencies []float64
+		for round := range roundCount {
+			result, err := r.runOnNewServers(ctx, storeDriftproof, spec)
+			if err != nil {
+				return err
+			}
+			fmt.Printf("round %d, %d clients: %s\n", round+1, spec.Concurrency, result)
+			throughputs, latencies = append(throughputs, result.throughput), append(latencies, result.classes[writeClass].P99)
+		}
+		fmt.Printf("write_p99_ms=%.2f\nwrites_per_second=%.0f\n", computeMedian(latencies), computeMedian(throughputs))
+		return nil
+	})
+	addLoadFlags(command, &spec)
+	command.Flags().IntVar(&spec.Concurrency, "concurrency", 512, "number of clients")
+	command.Flags().IntVar(&roundCount, "rounds", roundCount, "rounds; the result is their median")
+	return command
+}
