@@ -130,7 +130,8 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) {
 	defer t.mutex.Unlock()
 	version := t.version
 	for _, peer := range t.peers {
-		if peer.Epoch != 0 && now.Monotonic-peer.heardAt >= Period {
+		// A peer that sends frames but no heartbeats renews no ceiling, so it must lose its shards too.
+		if peer.Epoch != 0 && (now.Monotonic-peer.heardAt >= Period || now.Monotonic-peer.heartbeatAt >= 3*Period) {
 			t.endEpoch(peer)
 		}
 	}

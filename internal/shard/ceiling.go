@@ -41,7 +41,10 @@ func (r *Replica) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 		return false
 	}
 	isBlocked := timestamp > r.getTimestampLimit()
-	r.host.DemandCeiling(timestamp, isBlocked)
+	// A demand never falls, so it must not come from a clock that no majority has recently accepted.
+	if !isBlocked || r.state.Shard.HasQuorum(r.agreesWithClock) {
+		r.host.DemandCeiling(timestamp, isBlocked)
+	}
 	if isBlocked {
 		l.blocked = append(l.blocked, blockedCall{call: call, timestamp: timestamp})
 		return false

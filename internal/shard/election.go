@@ -37,8 +37,9 @@ type election struct {
 	leaderTerm    uint64
 	leaderHeardAt time.Duration
 	// campaignAt is 0 while no campaign is scheduled.
-	campaignAt   time.Duration
-	attemptCount int
+	campaignAt    time.Duration
+	attemptCount  int
+	nextInquiryAt time.Duration
 	// deferredVote is a request that arrived while bound. The binding often ends a moment later.
 	deferredVote      *raftpb.Message
 	deferredVoteUntil time.Duration
@@ -186,6 +187,9 @@ func (r *Replica) tickElection() {
 		r.inquire()
 	case r.mayCampaign() && r.state.Shard.HasQuorum(r.isAlive):
 		_ = r.raft.Campaign() // Raft reports no error for a campaign that it declines.
+	case r.promise.ledTerm != 0 && r.promise.ledTerm >= e.leaderTerm:
+		// No campaign of this replica will prompt an inquiry from followers that missed its release.
+		r.sendRelease()
 	default:
 		e.campaignAt, e.attemptCount = 0, 0
 		return
@@ -195,6 +199,11 @@ func (r *Replica) tickElection() {
 }
 
 func (r *Replica) redirect(call *Call) {
+	// The client may have come from the leader, which no longer leads.
+	if e := &r.election; r.now() >= e.nextInquiryAt && r.isBound() {
+		e.nextInquiryAt = r.now() + campaignTimeout
+		r.inquire()
+	}
 	call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT, Route: r.currentRoute()})
 }
 

@@ -105,12 +105,8 @@ func (r *Replica) continueHandoff() {
 // release frees the followers, and passes on highWater in place of the ceiling, so that the successor's timestamps do not jump.
 func (r *Replica) release() {
 	l, p := r.leader, r.promise
-	p.floor, p.releasedTerm = max(p.floor, l.highWater), max(p.releasedTerm, l.term)
-	for _, member := range r.state.Shard.Replicas {
-		if member.ID() != r.id {
-			r.send(p.makeRelease(r.id, member.ID(), l.term))
-		}
-	}
+	p.floor, p.ledTerm, p.releasedTerm = max(p.floor, l.highWater), l.term, max(p.releasedTerm, l.term)
+	r.sendRelease()
 }
 
 // stepDown ends the term. Raft has no call for that, but yields to any message from a later term.

@@ -83,10 +83,12 @@ func (r *Replica) ObserveLock(left *wire.Descriptor, leftWatermark hlc.Timestamp
 			r.merge.isFlushing = true
 			r.host.FlushEngine(r)
 		}
-	case r.mayProposeReshape() && len(r.leader.proposals) == 0:
+	case merge != nil:
+		// This shard is locked for its own right neighbour. That merge ends by raising the generation.
+	case r.mayProposeReshape() && !slices.ContainsFunc(r.leader.proposals, func(p *proposal) bool { return p.command.Watermark != 0 }):
 		// The merged shard takes the higher watermark, which no snapshot of either side may be below.
 		limit := r.host.GetWatermarkLimit(keyspace.Span{Start: left.StartKey, End: r.state.Shard.EndKey})
-		if own := hlc.Timestamp(r.state.Watermark); merge == nil && (own == leftWatermark || max(own, leftWatermark) <= limit) {
+		if own := hlc.Timestamp(r.state.Watermark); own == leftWatermark || max(own, leftWatermark) <= limit {
 			r.proposeMergePhase(wire.MergePhase_MERGE_PHASE_FROZEN, left)
 		} else {
 			r.proposeMergeEnd()

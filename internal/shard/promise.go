@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -24,6 +25,8 @@ type Promise struct {
 	term       uint64
 	// releasedTerm is the highest term whose leader is known to have stopped serving.
 	releasedTerm uint64
+	// ledTerm <= releasedTerm is the last term that this node led.
+	ledTerm uint64
 	// floor is at or above the high-water marks of the terms that this node led or was released from.
 	floor hlc.Timestamp
 }
@@ -37,6 +40,15 @@ func (p *Promise) makeRelease(from, to keyspace.ReplicaID, term uint64) *raftpb.
 	release := NewMessage(MsgRelease, from, to, term)
 	release.Index = new(uint64(p.floor))
 	return release
+}
+
+// sendRelease tells the other members that this node serves nothing more in ledTerm.
+func (r *Replica) sendRelease() {
+	for _, member := range r.state.Shard.Replicas {
+		if member.ID() != r.id {
+			r.send(r.promise.makeRelease(r.id, member.ID(), r.promise.ledTerm))
+		}
+	}
 }
 
 // isBound notices the end of the bound epoch. The table's EndedFloor covers that epoch from then on.
@@ -59,7 +71,8 @@ func (r *Replica) receiveBind(from keyspace.NodeID, bind *raftpb.Message) {
 	p, term, leaderID := r.promise, bind.GetTerm(), keyspace.ReplicaID(bind.GetFrom())
 	status := r.raft.BasicStatus()
 	switch epoch := r.getPeer(from).Epoch; {
-	case term != status.GetTerm() || term <= p.releasedTerm || epoch == 0:
+	// A pre-candidate could still complete its campaign.
+	case status.RaftState != raft.StateFollower || term != status.GetTerm() || term <= p.releasedTerm || epoch == 0:
 		return
 	case !r.isBound():
 		p.epoch, p.leaderNode, p.leaderID, p.term = epoch, from, leaderID, term
@@ -82,8 +95,8 @@ func (r *Replica) receiveRelease(from keyspace.NodeID, release *raftpb.Message) 
 	r.stepDeferredVote()
 }
 
-// inquire asks the bound leader for its release, which it sends only if it no longer leads. A lost
-// release needs no retransmission: whoever needs this replica's vote or binding prompts another inquiry.
+// inquire asks the bound leader for its release, which it sends only if it no longer leads. Whatever needs
+// this replica's vote or binding prompts an inquiry, so a lost release does no lasting harm.
 func (r *Replica) inquire() {
 	p := r.promise
 	inquiry := NewMessage(MsgInquire, r.id, p.leaderID, p.term)
