@@ -120,6 +120,9 @@ func (c *incarnation) open() (err error) {
 	if err != nil {
 		return err
 	}
+	if config.OnStoreOpen != nil {
+		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store})
+	}
 	c.startControl()
 	c.tasks.start(func(ctx context.Context) error { return c.maintainDirectory(ctx, fingerprint) })
 	return nil

@@ -18,7 +18,9 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/node/datadir"
+	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/task"
@@ -75,7 +77,17 @@ type Config struct {
 	Exchanger membership.Exchanger
 	// OpenNetwork is called for each identity, after the Network of the previous one is closed.
 	OpenNetwork func(NetworkConfig) Network
+	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
+	OnStoreOpen func(Components)
 	Logger      *slog.Logger
+}
+
+// Components is one identity's storage. It stays open at least as long as CheckReady returns nil.
+type Components struct {
+	Node   keyspace.NodeID
+	Engine *mvcc.Engine
+	Log    *raftlog.Log
+	Store  *store.Store
 }
 
 // Node is one process's share of the cluster. Its methods are safe for concurrent use, also before and after Run.
