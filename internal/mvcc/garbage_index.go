@@ -130,7 +130,7 @@ func decodeRecord(value []byte, seekKeys [][]byte) (garbageRecord, error) {
 	if rest[0] == rescanMarker {
 		start, afterStart, _ := cutField(rest[1:])
 		end, _, _ := cutField(afterStart)
-		if !isValidPrefix(getPrefix(start)) || len(end) == 0 {
+		if len(start) == 0 || (start[0] != tagRetry && start[0] != tagVersion) || len(end) == 0 {
 			return garbageRecord{}, fmt.Errorf("garbage index record has the malformed range [%.64q, %.64q)", start, end)
 		}
 		record.rescan = &keyRange{start, end}
