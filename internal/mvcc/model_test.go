@@ -21,9 +21,8 @@ var (
 	// The tenants have the lowest prefix, two in the middle and the highest.
 	modelTenants = []keyspace.TenantID{0, 2, 1, 1<<64 - 1}
 	modelKeys    = []string{"\x00", "\x00\x00", "\x00\x01", "a", "a\x00", "a\x00\x00", "a\x01", "b", "\xff", "\xff\xff"}
-	// The boundary is inside a tenant, between keys that differ by a zero byte.
-	modelBoundary = keyspace.MakeKey(2, []byte("a\x00"))
-	modelSpans    = []keyspace.Span{{Start: keyspace.FullSpan().Start, End: modelBoundary}, {Start: modelBoundary}}
+	// The first boundary is inside a tenant, between keys that differ by a zero byte.
+	modelBoundaries = []keyspace.Key{keyspace.MakeKey(2, []byte("a\x00")), keyspace.MakeKey(1, nil), keyspace.MakeKey(0, []byte("b"))}
 )
 
 // modelWrite is a version, or a retry record of a rejected write.
@@ -34,8 +33,12 @@ type modelWrite struct {
 	isRejected bool
 }
 
+func (w modelWrite) isIn(span keyspace.Span) bool { return span.Contains(w.tenant, []byte(w.key)) }
+
 // modelShard never sweeps. Its slice is never changed in place, so a copy of the struct is a snapshot.
 type modelShard struct {
+	// span has no Start while the shard does not exist.
+	span         keyspace.Span
 	writes       []modelWrite
 	watermark    hlc.Timestamp
 	appliedIndex uint64
@@ -58,7 +61,7 @@ func (s modelShard) get(tenant keyspace.TenantID, key string, at hlc.Timestamp) 
 	return Version{}, false
 }
 
-// modelNode is an engine with two shards, whose IDs are their indexes.
+// modelNode is an engine with one or two shards, whose IDs are their indexes.
 type modelNode struct {
 	*fixture
 	current, durable [2]modelShard
@@ -72,12 +75,20 @@ type modelMachine struct {
 }
 
 func (m *modelMachine) drawShard(t *rapid.T) (*modelNode, int) {
-	return m.nodes[rapid.IntRange(0, 1).Draw(t, "node")], rapid.IntRange(0, 1).Draw(t, "shard")
+	node := m.nodes[rapid.IntRange(0, 1).Draw(t, "node")]
+	return node, rapid.IntRange(0, len(node.listShards())-1).Draw(t, "shard")
+}
+
+func (n *modelNode) listShards() []modelShard {
+	if n.current[1].span.Start == nil {
+		return n.current[:1]
+	}
+	return n.current[:]
 }
 
 func (n *modelNode) putState(batch *Batch, shard int) {
 	n.current[shard].appliedIndex++
-	batch.PutState(makeState(keyspace.ShardID(shard), modelSpans[shard], n.current[shard].appliedIndex))
+	batch.PutState(makeState(keyspace.ShardID(shard), n.current[shard].span, n.current[shard].appliedIndex))
 }
 
 func (n *modelNode) flush() {
@@ -85,42 +96,41 @@ func (n *modelNode) flush() {
 	n.durable = n.current
 }
 
-func findModelShard(tenant keyspace.TenantID, key string) int {
-	return slices.IndexFunc(modelSpans, func(span keyspace.Span) bool { return span.Contains(tenant, []byte(key)) })
-}
-
 func (m *modelMachine) writeBatch(t *rapid.T) {
 	node, _ := m.drawShard(t)
-	node.write(func(batch *Batch) {
-		for range rapid.IntRange(1, 20).Draw(t, "writeCount") {
-			m.clock++
-			write := modelWrite{tenant: rapid.SampledFrom(modelTenants).Draw(t, "tenant"), key: rapid.SampledFrom(modelKeys).Draw(t, "key")}
-			write.Timestamp = m.clock
-			shard, request := findModelShard(write.tenant, write.key), makeRequestID(uint64(m.clock))
-			switch kind := rapid.SampledFrom([]string{"small", "delete", "separated", "empty", "rejected"}).Draw(t, "kind"); kind {
-			case "small":
-				write.Value = fmt.Append(nil, m.clock)
-			case "separated":
-				write.Value = bytes.Repeat(fmt.Append(nil, m.clock, " "), 2000)
-			default:
-				write.Deleted, write.isRejected = kind == "delete", kind == "rejected"
-			}
-			if write.isRejected {
-				batch.PutRetryRecord(keyspace.ShardID(shard), write.tenant, []byte(write.key), request, RetryRecord{Timestamp: m.clock, ConditionFailed: true})
-			} else {
-				batch.PutVersion(keyspace.ShardID(shard), write.tenant, []byte(write.key), write.Version, request)
-			}
-			node.current[shard].writes = append(slices.Clip(node.current[shard].writes), write)
-			node.putState(batch, shard)
+	node.write(func(batch *Batch) { m.addWrites(t, node, batch) })
+}
+
+func (m *modelMachine) addWrites(t *rapid.T, node *modelNode, batch *Batch) {
+	for range rapid.IntRange(1, 20).Draw(t, "writeCount") {
+		m.clock++
+		write := modelWrite{tenant: rapid.SampledFrom(modelTenants).Draw(t, "tenant"), key: rapid.SampledFrom(modelKeys).Draw(t, "key")}
+		write.Timestamp = m.clock
+		shard := slices.IndexFunc(node.listShards(), func(state modelShard) bool { return write.isIn(state.span) })
+		request := makeRequestID(uint64(m.clock))
+		switch kind := rapid.SampledFrom([]string{"small", "delete", "separated", "empty", "rejected"}).Draw(t, "kind"); kind {
+		case "small":
+			write.Value = fmt.Append(nil, m.clock)
+		case "separated":
+			write.Value = bytes.Repeat(fmt.Append(nil, m.clock, " "), 2000)
+		default:
+			write.Deleted, write.isRejected = kind == "delete", kind == "rejected"
 		}
-	})
+		if write.isRejected {
+			batch.PutRetryRecord(keyspace.ShardID(shard), write.tenant, []byte(write.key), request, RetryRecord{Timestamp: m.clock, ConditionFailed: true})
+		} else {
+			batch.PutVersion(keyspace.ShardID(shard), write.tenant, []byte(write.key), write.Version, request)
+		}
+		node.current[shard].writes = append(slices.Clip(node.current[shard].writes), write)
+		node.putState(batch, shard)
+	}
 }
 
 func (m *modelMachine) planSweep(t *rapid.T) {
 	node, shard := m.drawShard(t)
 	state := &node.current[shard]
 	state.watermark = hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "watermark"))
-	sweep, err := node.PlanSweep(keyspace.ShardID(shard), modelSpans[shard], state.watermark)
+	sweep, err := node.PlanSweep(keyspace.ShardID(shard), state.span, state.watermark)
 	require.NoError(t, err)
 	if previous := node.plannedSweeps[shard]; previous != nil {
 		node.commitSweep(previous)
@@ -134,50 +144,28 @@ func (m *modelMachine) commitSweeps(t *rapid.T) {
 		node.commitSweep(sweep)
 		delete(node.plannedSweeps, shard)
 	}
-	node.sweepAll(keyspace.ShardID(shard), modelSpans[shard], node.current[shard].watermark)
+	node.sweepAll(keyspace.ShardID(shard), node.current[shard].span, node.current[shard].watermark)
 }
 
 func (m *modelMachine) purgeTenant(t *rapid.T) {
 	node, shard := m.drawShard(t)
 	tenant := rapid.SampledFrom(modelTenants).Draw(t, "tenant")
-	node.write(func(batch *Batch) { batch.PurgeTenant(modelSpans[shard], tenant) })
+	node.write(func(batch *Batch) { batch.PurgeTenant(node.current[shard].span, tenant) })
 	state := &node.current[shard]
 	state.writes = slices.DeleteFunc(slices.Clone(state.writes), func(write modelWrite) bool { return write.tenant == tenant })
 }
 
-func (m *modelMachine) transferShard(t *rapid.T) {
-	source, shard := m.drawShard(t)
-	target, _ := m.drawShard(t)
-	export, err := source.NewExport(keyspace.ShardID(shard))
-	require.NoError(t, err)
-	exported := source.current[shard]
-	m.writeBatch(t)
-	m.commitSweeps(t)
-	staged := target.stageShard(export.Shard, readChunks(t, export))
-	if rapid.Bool().Draw(t, "crashBeforeInstall") {
-		target.crashAndRollBack()
-		return
-	}
-	require.NoError(t, staged.Install(modelSpans[shard]))
-	target.current[shard] = exported
-	target.durable = target.current
-}
-
-func (m *modelMachine) destroyShard(t *rapid.T) {
-	node, shard := m.drawShard(t)
-	require.NoError(t, node.DestroyShard(keyspace.ShardID(shard), modelSpans[shard], 1))
-	node.current[shard] = modelShard{}
-	node.write(func(batch *Batch) { node.putState(batch, shard) })
-	node.flush()
-}
-
-func (n *modelNode) crashAndRollBack() {
+func (n *modelNode) discardSweeps() {
 	for _, sweep := range slices.Collect(maps.Values(n.plannedSweeps)) {
 		if sweep != nil {
 			sweep.Discard()
 		}
 	}
 	clear(n.plannedSweeps)
+}
+
+func (n *modelNode) crashAndRollBack() {
+	n.discardSweeps()
 	n.crash()
 	n.current = n.durable
 }
@@ -185,7 +173,7 @@ func (n *modelNode) crashAndRollBack() {
 func (m *modelMachine) compact(t *rapid.T) {
 	node, shard := m.drawShard(t)
 	node.flush()
-	keys := makeSpanRange(tagVersion, modelSpans[shard])
+	keys := makeSpanRange(tagVersion, node.current[shard].span)
 	require.NoError(t, node.db.Compact(context.Background(), keys.start, keys.end, false))
 }
 
@@ -272,10 +260,10 @@ func (m *modelMachine) check(t *rapid.T) {
 		durableIndexes, err := node.ReadDurableIndexes()
 		require.NoError(t, err)
 		node.read(func(reader *Reader) {
-			for shard, state := range node.current {
+			for shard, state := range node.listShards() {
 				require.Equal(t, state.appliedIndex, shards[shard].State.AppliedIndex)
 				require.Equal(t, node.durable[shard].appliedIndex, durableIndexes[keyspace.ShardID(shard)])
-				m.checkShard(t, reader, state, modelSpans[shard])
+				m.checkShard(t, reader, state, state.span)
 			}
 		})
 	}
@@ -284,8 +272,8 @@ func (m *modelMachine) check(t *rapid.T) {
 // checkNoGarbageRemains sweeps everything, after which only the live values may be stored.
 func (n *modelNode) checkNoGarbageRemains() {
 	var liveCount int
-	for shard, state := range n.current {
-		n.sweepAll(keyspace.ShardID(shard), modelSpans[shard], hlc.Max)
+	for shard, state := range n.listShards() {
+		n.sweepAll(keyspace.ShardID(shard), state.span, hlc.Max)
 		require.Zero(n.t, n.EstimateBacklog(keyspace.ShardID(shard)))
 		for _, tenant := range modelTenants {
 			for _, key := range modelKeys {
@@ -314,7 +302,8 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 		m := new(modelMachine)
 		for i := range m.nodes {
 			node := &modelNode{fixture: newFixture(t, Options{ManualFlush: true}), plannedSweeps: map[int]*Sweep{}}
-			node.write(func(batch *Batch) { node.putState(batch, 0); node.putState(batch, 1) })
+			node.current[0].span = keyspace.FullSpan()
+			node.write(func(batch *Batch) { node.putState(batch, 0); node.split(batch, modelBoundaries[0], 0) })
 			node.flush()
 			m.nodes[i] = node
 		}
@@ -329,6 +318,7 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			"flush":        func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
 			"purgeTenant":  m.purgeTenant,
 			"removeShard":  m.destroyShard,
+			"splitOrMerge": m.splitOrMerge,
 			"transfer":     m.transferShard,
 		})
 		for _, node := range m.nodes {
