@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
 func (t *tenant) indexWatermarks() {
@@ -68,7 +69,12 @@ func (t *tenant) checkRefusalBelowWatermark(r *history.Record, snapshots *snapsh
 	if highest := t.computeHighestWatermark(r.Returned); t.results.check(ExactReads, at < highest) {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused, but retention %s and the safe point keep the watermark at or below %d",
 			at, t.options.Retention, highest), r, t.findSafePointAfter(r.Returned))
-	} else if snapshot := snapshots.findHolder(r, at, t.options); snapshot != nil {
+	} else if snapshot := snapshots.findHolder(r, at, t.options); snapshot != nil && t.isHeldBy(snapshot) {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused while a snapshot held it", at), snapshot, r)
 	}
+}
+
+// isHeldBy is false for a snapshot of t from before its creation, which holds the tenant that had the name then (N3).
+func (t *tenant) isHeldBy(snapshot *history.Record) bool {
+	return snapshot.Tenant == keyspace.CatalogTenant || t.creation == nil || snapshot.Timestamp >= t.creation.Timestamp
 }
