@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxShardCount bounds the shards that forced splits create.
+const maxShardCount = 10
+
+// administrator forces changes of shards, beside those of the controller. It ignores refusals.
+type administrator struct {
+	*swarm
+	client      *Client
+	maxInterval time.Duration
+}
+
+var allChanges = []action[*administrator]{
+	{weight: 2, run: (*administrator).transferLeader},
+	{weight: 2, run: (*administrator).moveReplica},
+	{weight: 2, run: (*administrator).splitShard},
+	{weight: 3, run: (*administrator).mergeShards},
+}
+
+func (a *administrator) prepare() {
+	a.client.Timeout = time.Second
+	a.sleepUpTo(a.maxInterval)
+}
+
+func (a *administrator) transferLeader() {
+	if routes := a.ListRoutes(); len(routes) > 0 {
+		descriptor := drawElement(a.random, routes...).Shard
+		_ = a.client.TransferLeader(descriptor, drawElement(a.random, descriptor.Replicas...).Node())
+	}
+}
+
+func (a *administrator) moveReplica() {
+	if routes := a.ListRoutes(); len(routes) > 0 {
+		descriptor := drawElement(a.random, routes...).Shard
+		a.replaceReplica(descriptor, drawElement(a.random, a.Nodes...).id, drawElement(a.random, descriptor.Replicas...).Node())
+	}
+}
+
+// replaceReplica never puts a second damaged copy in a shard.
+func (a *administrator) replaceReplica(descriptor *wire.Descriptor, added, removed keyspace.NodeID) {
+	if node := a.FindNode(added); node != nil && node.lostID != added && descriptor.FindByNode(added) == nil {
+		_ = a.client.ChangeReplicas(descriptor, added, removed)
+	}
+}
+
+// splitShard splits at the start of a tenant or inside it.
+func (a *administrator) splitShard() {
+	tenant, key := a.drawTenant().ID, []byte(drawElement(a.random, "", a.drawKey(), a.drawKey()))
+	route := a.findRoute(func(descriptor *wire.Descriptor) bool { return descriptor.Span().Contains(tenant, key) })
+	if route != nil && len(a.ListRoutes()) < maxShardCount {
+		_ = a.client.Split(route.Shard, keyspace.MakeKey(tenant, key))
+	}
+}
+
+// mergeShards merges two neighbours or, if they are on different nodes, moves one replica toward that.
+func (a *administrator) mergeShards() {
+	routes := a.ListRoutes()
+	if len(routes) < 3 {
+		return
+	}
+	index := 1 + a.random.IntN(len(routes)-2)
+	left, right := routes[index].Shard, routes[index+1].Shard
+	findUnshared := func(own, other *wire.Descriptor) int {
+		return slices.IndexFunc(own.Replicas, func(member *wire.Replica) bool { return other.FindByNode(member.Node()) == nil })
+	}
+	if added, removed := findUnshared(left, right), findUnshared(right, left); added >= 0 && removed >= 0 {
+		a.replaceReplica(right, left.Replicas[added].Node(), right.Replicas[removed].Node())
+	} else {
+		_ = a.client.Merge(left, right)
+	}
+}

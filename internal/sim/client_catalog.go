@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// OpenTenant creates the tenant, or resolves name if it exists. After a failure the ID is 0.
+func (c *Client) OpenTenant(name string) (tenant kv.TenantInfo) {
+	call := func(kind history.Kind, open func(context.Context, string) (kv.TenantInfo, error)) wire.Code {
+		r := &history.Record{Kind: kind, Detail: &history.Detail{Name: name}}
+		c.execute(r, func(ctx context.Context) (err error) {
+			tenant, err = open(ctx, name)
+			r.Tenant, r.Timestamp = tenant.ID, tenant.CreatedAt
+			return err
+		})
+		return c.addRecord(r).Code
+	}
+	if call(history.KindCreateTenant, c.session.CreateTenant) == wire.Code_CODE_TENANT_EXISTS {
+		call(history.KindResolveTenant, c.session.GetTenant)
+	}
+	return tenant
+}
+
+// MustCreateTenant repeats OpenTenant until it succeeds.
+func (c *Client) MustCreateTenant(name string) (tenant kv.TenantInfo) {
+	c.cluster.waitForSuccess("a tenant can be created", func() error {
+		if tenant = c.OpenTenant(name); tenant.ID == 0 {
+			return errors.New(c.cluster.records[len(c.cluster.records)-1].String())
+		}
+		return nil
+	})
+	return tenant
+}
+
+// DeleteTenant deletes tenant by its ID.
+func (c *Client) DeleteTenant(tenant kv.TenantInfo) *history.Record {
+	r := &history.Record{Kind: history.KindDeleteTenant, Tenant: tenant.ID, Detail: &history.Detail{Name: tenant.Name}}
+	c.execute(r, func(ctx context.Context) (err error) {
+		if r.Timestamp, err = c.session.DeleteTenant(ctx, tenant.Name, tenant.ID); err == nil {
+			c.cluster.counts["tenant deleted"]++
+		}
+		return err
+	})
+	return c.addRecord(r)
+}
+
+// CreateSnapshot holds tenant, or the whole cluster if its ID is 0, at timestamp at, or at a fresh one if that is 0.
+func (c *Client) CreateSnapshot(tenant kv.TenantInfo, ttl time.Duration, at hlc.Timestamp) *history.Record {
+	create := c.session.CreateSnapshot
+	if tenant.ID != 0 {
+		create = c.session.PinTenant(tenant).CreateSnapshot
+	}
+	r := &history.Record{Kind: history.KindCreateSnapshot, Tenant: tenant.ID, At: at, Detail: &history.Detail{TTL: ttl}}
+	c.execute(r, func(ctx context.Context) error {
+		snapshot, err := create(ctx, ttl, Read{At: at}.getOptions().At)
+		if r.SnapshotID, r.Timestamp = snapshot.ID, snapshot.Timestamp; err == nil {
+			c.cluster.counts["snapshot created"]++
+		}
+		return err
+	})
+	return c.addRecord(r)
+}
+
+// DeleteSnapshot releases a snapshot that CreateSnapshot made for tenant.
+func (c *Client) DeleteSnapshot(tenant kv.TenantInfo, id uint64) *history.Record {
+	release := c.session.DeleteSnapshot
+	if tenant.ID != 0 {
+		release = c.session.PinTenant(tenant).DeleteSnapshot
+	}
+	r := &history.Record{Kind: history.KindDeleteSnapshot, Tenant: tenant.ID, Detail: &history.Detail{SnapshotID: id}}
+	c.execute(r, func(ctx context.Context) error { return release(ctx, id) })
+	return c.addRecord(r)
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Read holds the options of a read. The zero value is a current read.
+type Read struct {
+	At            hlc.Timestamp
+	RequireQuorum bool
+	// PageSize is the most items on one page of a scan or history.
+	PageSize int
+
+	isFinal bool
+}
+
+func (r Read) getOptions() kv.ReadOptions {
+	return kv.ReadOptions{At: kv.OptionalTimestamp{Value: r.At, IsSet: r.At != 0}, RequireQuorum: r.RequireQuorum}
+}
+
+// addRead leaves out a refused read by name, because it is unknown which tenant ID the refusal is about.
+func (c *Client) addRead(tenant kv.TenantInfo, r *history.Record) *history.Record {
+	if tenant.ID == 0 && !r.IsServed() {
+		return r
+	}
+	return c.addRecord(r)
+}
+
+// Get reads key.
+func (c *Client) Get(tenant kv.TenantInfo, key string, read Read) *history.Record {
+	r := &history.Record{Kind: history.KindGet, Tenant: tenant.ID, Key: key, At: read.At}
+	c.execute(r, func(ctx context.Context) error {
+		result, err := c.openTenant(tenant).Get(ctx, []byte(key), read.getOptions())
+		r.Timestamp, r.Version, r.Digest = result.Timestamp, result.Version, xxhash.Sum64(result.Value)
+		return err
+	})
+	return c.addRead(tenant, r)
+}
+
+// GetFromNode reads key from node's own replica. If read.At is set, a follower may answer (T10).
+func (c *Client) GetFromNode(node *Node, tenant kv.TenantInfo, key string, read Read) *history.Record {
+	request := &wire.Request{
+		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(tenant.ID), Key: []byte(key), TimeoutMs: uint32(c.Timeout.Milliseconds()),
+		At: uint64(read.At), AllowFollower: read.At != 0, RequireQuorum: read.RequireQuorum,
+	}
+	if read.At == 0 {
+		request.After = uint64(max(c.session.Timestamp(), tenant.CreatedAt))
+	}
+	for _, replica := range node.ListReplicas() {
+		if replica.Route.Shard.Span().Contains(tenant.ID, request.Key) {
+			request.ShardId = replica.Route.Shard.ShardId
+		}
+	}
+	r := &history.Record{Kind: history.KindGet, Tenant: tenant.ID, Key: key, At: read.At}
+	c.execute(r, func(ctx context.Context) error {
+		response, err := clientCaller{c}.Call(ctx, node.address, request)
+		if err != nil {
+			return err
+		}
+		r.Timestamp, r.Version, r.Digest = hlc.Timestamp(response.Timestamp), hlc.Timestamp(response.VersionTimestamp), xxhash.Sum64(response.Value)
+		if isLeader := keyspace.NodeID(c.cluster.findRouteByID(request.ShardId).GetLeaderNodeId()) == node.id; read.At != 0 && !isLeader && response.Timestamp == request.At {
+			c.cluster.counts["read answered by a follower"]++
+		}
+		return response.Err()
+	})
+	if r.Code == wire.Code_CODE_TENANT_NOT_FOUND { // A fence, which package kv would resolve in the catalog.
+		return r
+	}
+	if read.At != 0 {
+		// A follower is exact, but may not know the newest watermark, so no earlier observation binds it.
+		r.Invoked = history.Time(startTime)
+	}
+	return c.addRecord(r)
+}
+
+// readPages calls readPage until the last page or an error, and returns one record for each page.
+func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage func(context.Context, *kv.Tenant, string) (kv.Page, error)) (records []*history.Record) {
+	for r, token := first, ""; ; {
+		c.execute(r, func(ctx context.Context) error {
+			page, err := readPage(ctx, c.openTenant(tenant), token)
+			r.Timestamp, r.HasMore, token = page.Timestamp, page.NextPageToken != "", page.NextPageToken
+			for _, item := range page.Items {
+				r.Items = append(r.Items, history.Item{Key: string(item.Key), Timestamp: item.Timestamp, Digest: xxhash.Sum64(item.Value), IsDeleted: item.IsDeleted})
+			}
+			return err
+		})
+		if records = append(records, c.addRead(tenant, r)); !r.HasMore {
+			return records
+		}
+		next := &history.Record{
+			Kind: r.Kind, IsFinal: r.IsFinal, Tenant: r.Tenant, Key: r.Key, At: r.Timestamp, Detail: &history.Detail{End: r.End, Before: r.Before},
+		}
+		if count := len(r.Items); count > 0 && r.Kind == history.KindScan {
+			next.Key = r.Items[count-1].Key + "\x00"
+		} else if count > 0 {
+			next.Before = r.Items[count-1].Timestamp
+		}
+		r = next
+	}
+}
+
+// Scan reads the keys in [start, end). An empty end is the end of the tenant.
+func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*history.Record {
+	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end}}
+	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
+		return handle.ScanPage(ctx, kv.ScanQuery{Start: []byte(start), End: []byte(end), Limit: read.PageSize, PageToken: token}, read.getOptions())
+	})
+}
+
+// ReadHistory reads the retained versions of key.
+func (c *Client) ReadHistory(tenant kv.TenantInfo, key string, read Read) []*history.Record {
+	first := &history.Record{Kind: history.KindHistory, Tenant: tenant.ID, Key: key, At: read.At, Detail: &history.Detail{}}
+	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
+		return handle.History(ctx, kv.HistoryQuery{Key: []byte(key), Limit: read.PageSize, PageToken: token}, read.getOptions())
+	})
+}
+
+// ReadWatermark reads the tenant's watermark and safe point.
+func (c *Client) ReadWatermark(tenant kv.TenantInfo) *history.Record {
+	r := &history.Record{Kind: history.KindWatermark, Tenant: tenant.ID, Detail: &history.Detail{}}
+	c.execute(r, func(ctx context.Context) error {
+		watermark, err := c.session.PinTenant(tenant).Watermark(ctx)
+		r.Timestamp, r.SafePoint = watermark.Watermark, watermark.SafePoint
+		return err
+	})
+	return c.addRecord(r)
+}

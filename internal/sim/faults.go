@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const maxFaultDuration = 5 * time.Second
+
+// faultState keeps concurrent faults within what the promises tolerate.
+type faultState struct {
+	// hasClockFault is set while a clock is outside the bound, or all clocks are wrong together.
+	hasClockFault bool
+}
+
+// Each fault undoes itself before it returns.
+var allFaults = []action[*swarm]{
+	{"kill", 2, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Kill) }},
+	{"orderly stop", 1, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Stop) }},
+	{"power loss", 3, func(s *swarm) { s.crashNodes(s.drawNodes(), s.cutPower) }},
+	{"power loss of all nodes", 1, func(s *swarm) { s.crashNodes(s.Nodes, s.cutPower) }},
+	{"power loss after a flush", 3, (*swarm).cutPowerAfterFlush},
+	{"kill, restart and power loss", 1, (*swarm).cutPowerDuringStart},
+	{"failed sync", 1, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).FailNextSync) }},
+	{"pause", 3, (*swarm).pauseNode},
+	{"partition", 3, func(s *swarm) { s.degradeLinks(func(out, in *Link) { out.IsCut, in.IsCut = true, true }) }},
+	{"one-way cut", 2, (*swarm).cutOneWay},
+	{"cut of one pair", 1, (*swarm).cutPair},
+	{"slow links", 2, (*swarm).delayLinks},
+	{"disk stall", 3, (*swarm).stallDisks},
+	{"full disk", 1, (*swarm).fillDisk},
+	{"clock step inside the bound", 1, (*swarm).stepClockInsideBound},
+	{"clock step beyond the bound", 2, (*swarm).stepClockBeyondBound},
+	{"wiped disk", 1, (*swarm).wipeDisk},
+	{"rolled-back disk", 2, (*swarm).rollBackDisk},
+}
+
+// drawNode prefers nodes that lead.
+func (s *swarm) drawNode() *Node {
+	if routes := s.ListRoutes(); len(routes) > 0 && s.drawBool(0.5) {
+		return s.FindNode(keyspace.NodeID(drawElement(s.random, routes...).LeaderNodeId))
+	}
+	return drawElement(s.random, s.Nodes...)
+}
+
+// drawNodes returns one node, or sometimes two.
+func (s *swarm) drawNodes() []*Node {
+	nodes := []*Node{s.drawNode()}
+	if other := s.drawNode(); other != nodes[0] && s.drawBool(0.3) {
+		nodes = append(nodes, other)
+	}
+	s.Logf("  on %s", nodes)
+	return nodes
+}
+
+func (s *swarm) drawLossRate() float64 { return drawElement(s.random, 1, 1, 0.5, 0.1) }
+
+func (s *swarm) cutPower(node *Node) { node.CutPower(s.drawLossRate()) }
+
+func (s *swarm) crashNodes(nodes []*Node, crash func(*Node)) {
+	for _, node := range nodes {
+		crash(node)
+	}
+	for _, node := range nodes {
+		s.sleepUpTo(maxFaultDuration / time.Duration(len(nodes)))
+		node.Start()
+	}
+}
+
+func (s *swarm) cutPowerAfterFlush() {
+	node := s.drawNode()
+	node.CutPowerAfterFlush(s.drawLossRate())
+	for node.instance != nil && node.instance.afterStep != nil && s.now < s.end {
+		s.Sleep(pollInterval)
+	}
+	s.sleepUpTo(time.Second)
+	node.Start()
+}
+
+// cutPowerDuringStart interrupts a recovery that has read unsynced writes from the page cache.
+func (s *swarm) cutPowerDuringStart() {
+	node := s.drawNode()
+	node.Kill()
+	node.Start()
+	s.sleepUpTo(20 * s.config.SyncLatency)
+	s.crashNodes([]*Node{node}, s.cutPower)
+}
+
+func (s *swarm) pauseNode() {
+	resume := s.drawNodes()[0].Pause()
+	s.sleepUpTo(maxFaultDuration)
+	s.Logf("the pause ends")
+	resume()
+}
+
+func (c *Cluster) visitCrossingLinks(side []*Node, visit func(out, in *Link)) {
+	for _, inside := range side {
+		for _, outside := range c.Nodes {
+			if !slices.Contains(side, outside) {
+				visit(c.GetLink(inside, outside), c.GetLink(outside, inside))
+			}
+		}
+	}
+}
+
+func (s *swarm) degradeLinks(degrade func(out, in *Link)) {
+	side := s.drawNodes()
+	s.visitCrossingLinks(side, degrade)
+	s.sleepUpTo(maxFaultDuration)
+	s.Logf("the links of %s heal", side)
+	s.visitCrossingLinks(side, func(out, in *Link) {
+		out.heal()
+		in.heal()
+	})
+}
+
+func (s *swarm) cutOneWay() {
+	isOutbound := s.drawBool(0.5)
+	s.degradeLinks(func(out, in *Link) { out.IsCut, in.IsCut = isOutbound, !isOutbound })
+}
+
+func (s *swarm) cutPair() {
+	remainingCount := 1
+	s.degradeLinks(func(out, in *Link) {
+		if remainingCount > 0 && s.drawBool(0.5) {
+			out.IsCut, in.IsCut, remainingCount = true, true, 0
+		}
+	})
+}
+
+func (s *swarm) delayLinks() {
+	s.degradeLinks(func(out, in *Link) {
+		if link := drawElement(s.random, out, in); s.drawBool(0.5) {
+			link.Delay = s.drawDuration(0, 600*time.Millisecond)
+		} else {
+			link.BulkDelay = s.drawDuration(0, 2*time.Second)
+		}
+	})
+}
+
+func (s *swarm) stallDisks() {
+	nodes := s.drawNodes()
+	for _, node := range nodes {
+		node.StallDisk(maxFaultDuration)
+	}
+	s.sleepUpTo(maxFaultDuration)
+	s.Logf("the stall of %s ends", nodes)
+	for _, node := range nodes {
+		node.StallDisk(0)
+	}
+}
+
+func (s *swarm) fillDisk() {
+	node := s.drawNodes()[0]
+	node.SetDiskFull(true)
+	s.sleepUpTo(maxFaultDuration)
+	node.SetDiskFull(false)
+}
+
+func (s *swarm) stepClockInsideBound() {
+	if !s.faults.hasClockFault {
+		s.drawNode().SetClockOffset(s.drawError(maxOffset))
+	}
+}
+
+// stepClockBeyondBound steps one clock or, if the run allows for that, all of them by the same amount.
+func (s *swarm) stepClockBeyondBound() {
+	if s.faults.hasClockFault {
+		return
+	}
+	s.faults.hasClockFault = true
+	nodes, step := []*Node{s.drawNode()}, s.drawError(drawElement(s.random, time.Second, 5*time.Second, time.Hour))
+	if s.config.CommonClockError > 0 {
+		nodes, step = s.Nodes, s.drawError(s.config.CommonClockError)
+	}
+	for _, node := range nodes {
+		node.SetClockOffset(node.clock.offset + step)
+	}
+	s.sleepUpTo(maxFaultDuration)
+	for _, node := range nodes {
+		node.SetClockOffset(node.clock.offset - step)
+	}
+	s.faults.hasClockFault = false
+}
+
+// isRepaired reports whether every earlier loss of a disk is repaired, so that the cluster tolerates another.
+func (s *swarm) isRepaired() bool {
+	if !slices.ContainsFunc(s.Nodes, func(node *Node) bool { return node.lostID != 0 }) {
+		return true
+	}
+	return s.checkSettled() == nil
+}
+
+func (s *swarm) wipeDisk() {
+	if s.isRepaired() {
+		s.crashNodes([]*Node{s.drawNode()}, (*Node).WipeDisk)
+	}
+}
+
+// rollBackDisk restores an image only if every other node has durably witnessed a later state. S4 promises no more.
+func (s *swarm) rollBackDisk() {
+	node := s.drawNode()
+	if !node.instance.isOpen() {
+		return
+	}
+	// The image may hold one frame that is written but not synced.
+	id, image, sequence := node.id, node.CopyDisk(), uint64(node.instance.components.Log.SyncedSequence())+1
+	s.Sleep(300 * time.Millisecond)
+	s.sleepUpTo(maxFaultDuration / 2)
+	lacksWitness := func(other *Node) bool {
+		return other != node && !slices.ContainsFunc(s.monitor.durableRecords[other.id].GetWitnesses(), func(witness *wire.Witness) bool {
+			return witness.NodeId == uint64(id) && witness.Sequence > sequence
+		})
+	}
+	if node.id == id && s.isRepaired() && !slices.ContainsFunc(s.Nodes, lacksWitness) {
+		s.crashNodes([]*Node{node}, func(node *Node) { node.RestoreDisk(image, s.drawBool(0.5)) })
+	}
+}

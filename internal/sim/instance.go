@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/node/core"
+)
+
+const (
+	dataDirectory = "/data"
+	// enginePrefix starts every path that Pebble's goroutines use.
+	enginePrefix      = dataDirectory + "/engine"
+	engineMemoryBytes = 4 << 20
+	diskBytes         = 64 << 30
+)
+
+var errInjected = errors.New("injected sync failure")
+
+// instance is one run of a node's process.
+//
+// A killed instance is detached: it keeps a private fork of the disk, reaches no other process,
+// and shuts down in order. Nothing else would release its coroutines and Pebble's memory.
+type instance struct {
+	process
+	node *Node
+	// ctx ends when the instance is asked to stop.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// core is nil until the data directory is open. network and components are those of the newest node ID.
+	core       *core.Node
+	network    *peerNetwork
+	components core.Components
+
+	// isSyncDoomed makes the next sync outside the engine fail, which sets hasFailedSync.
+	isSyncDoomed, hasFailedSync bool
+	// engineCommitCount counts the engine's flushes and ingestions.
+	engineCommitCount atomic.Uint64
+}
+
+func (i *instance) isAttached() bool { return i.node.instance == i }
+
+func (i *instance) run(disk *fileSystem) {
+	c, node := i.node.cluster, i.node
+	disk.runSync, disk.getUsage = i.runSync, i.getDiskUsage
+	fingerprint := strconv.Itoa(node.copyCount)
+	var err error
+	i.core, err = core.Open(core.Config{
+		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(node.index%c.config.ZoneCount), Seeds: c.addresses,
+		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
+		WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
+		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes,
+		FS: disk, FingerprintFile: func(string) (string, error) { return fingerprint, nil },
+		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
+		OpenNetwork: func(config core.NetworkConfig) core.Network {
+			i.network = &peerNetwork{instance: i, config: config}
+			return i.network
+		},
+		OnStoreOpen: i.observeStore,
+		Logger:      slog.New(logHandler{instance: i}),
+	})
+	if err == nil {
+		i.Go(i.flushPeriodically)
+		err = i.core.Run(i.ctx)
+	}
+	if !i.isAttached() {
+		return
+	}
+	switch {
+	case i.hasFailedSync && errors.Is(err, errInjected):
+		c.counts["stop after a failed sync"]++
+	case err != nil || i.ctx.Err() == nil:
+		c.Errorf("%s stopped without an injected cause: %v", node, err)
+	}
+	if i.hasFailedSync {
+		node.CutPower(0.5) // The kernel may drop the pages whose sync failed.
+	} else {
+		node.Kill()
+	}
+}
+
+// isOpen reports whether components may be used.
+func (i *instance) isOpen() bool {
+	return i != nil && i.core != nil && i.core.CheckReady() == nil
+}
+
+func (i *instance) observeStore(components core.Components) {
+	c, node := i.node.cluster, i.node
+	if !i.isAttached() {
+		return
+	}
+	i.collectStats()
+	i.components = components
+	switch id := components.Node; {
+	case node.id == 0 || node.id == id:
+	case node.id != node.lostID:
+		c.Errorf("%s gave up ID %d for %d, although its disk was intact", node, node.id, id)
+	case node.isRolledBack:
+		c.counts["rollback detected"]++
+	default:
+		c.counts["rejoin with an empty disk"]++
+	}
+	node.id = components.Node
+	i.recordDurableMetadata()
+}
+
+// collectStats adds the counters of the newest store to the run's counts. It is called once for each store.
+func (i *instance) collectStats() {
+	if i.components.Store != nil {
+		counts, stats := i.node.cluster.counts, i.components.Store.Stats()
+		counts["election"] += stats.Elections
+		counts["handoff"] += stats.Handoffs
+		counts["Raft snapshot installed"] += stats.SnapshotsInstalled
+		counts["version swept"] += stats.VersionsRemoved
+	}
+}
+
+// flushPeriodically stands in for Pebble's background flushes, which ManualFlush turns off.
+func (i *instance) flushPeriodically() {
+	c := i.node.cluster
+	for c.sleep(i.ctx, c.drawDuration(0, 2*c.config.FlushInterval)) == nil {
+		if i.isOpen() {
+			if err := i.components.Engine.Flush(); err != nil {
+				c.Errorf("%s: %v", i.node, err)
+			}
+		}
+	}
+}
+
+// runSync takes virtual time, except in the engine: Pebble syncs on goroutines of its own and under its mutexes.
+func (i *instance) runSync(name string, makeDurable func()) error {
+	if strings.HasPrefix(name, enginePrefix) {
+		if strings.Contains(name, "MANIFEST") {
+			i.engineCommitCount.Add(1)
+		}
+		makeDurable()
+		return nil
+	}
+	c := i.node.cluster
+	c.Sleep(c.drawDuration(c.config.SyncLatency/4, c.config.SyncLatency))
+	for i.isAttached() && c.now < i.node.stalledUntil {
+		c.Sleep(min(i.node.stalledUntil-c.now, 100*time.Millisecond))
+	}
+	// Pebble ignores the result of syncing the ancestors of its directory.
+	if i.isSyncDoomed && strings.HasPrefix(name, dataDirectory+"/") {
+		i.isSyncDoomed, i.hasFailedSync = false, true
+		return errInjected
+	}
+	makeDurable()
+	if strings.HasSuffix(name, ".segment") && i.isAttached() && i.isOpen() {
+		i.recordDurableMetadata()
+	}
+	return nil
+}
+
+func (i *instance) getDiskUsage() vfs.DiskUsage {
+	if i.node.isDiskFull.Load() {
+		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}
+	}
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/node/core"
+)
+
+const (
+	maxReorderDelay = 300 * time.Millisecond
+	// preemptionRate is the share of sends at which a task yields, which is in the middle of a worker's cycle.
+	preemptionRate = 0.1
+)
+
+// Link is one direction between two nodes. A script may change it at any time.
+type Link struct {
+	// IsCut loses everything that is sent.
+	IsCut bool
+	// Delay is added to everything that is sent, and BulkDelay to everything but heartbeats.
+	Delay, BulkDelay time.Duration
+
+	// lastArrival and lastUrgentArrival keep each of the two streams in order.
+	lastArrival, lastUrgentArrival time.Duration
+}
+
+func (l *Link) heal() { l.IsCut, l.Delay, l.BulkDelay = false, 0, 0 }
+
+// GetLink returns the link from one node to another.
+func (c *Cluster) GetLink(from, to *Node) *Link { return &c.links[from.index*len(c.Nodes)+to.index] }
+
+// Partition cuts both directions between the given nodes and all others. Clients still reach every node.
+func (c *Cluster) Partition(side ...*Node) {
+	c.visitCrossingLinks(side, func(out, in *Link) { out.IsCut, in.IsCut = true, true })
+}
+
+// HealNetwork ends every cut and delay.
+func (c *Cluster) HealNetwork() {
+	for index := range c.links {
+		c.links[index].heal()
+	}
+}
+
+func (c *Cluster) drawNetworkLatency() time.Duration {
+	return c.drawDuration(c.config.NetworkLatency/2, c.config.NetworkLatency)
+}
+
+// peerNetwork implements core.Network for one node ID of one instance.
+type peerNetwork struct {
+	instance *instance
+	config   core.NetworkConfig
+	isClosed bool
+}
+
+// findNode returns nil if this side cannot send to the node ID.
+func (n *peerNetwork) findNode(id keyspace.NodeID) *Node {
+	address, _ := n.config.ResolveAddress(id)
+	if n.isClosed || !n.instance.isAttached() {
+		return nil
+	}
+	return n.instance.node.cluster.findByAddress(address)
+}
+
+// findHandler returns nil unless the instance is open under id.
+func (i *instance) findHandler(id keyspace.NodeID) core.PeerHandler {
+	if n := i.network; n != nil && i.isAttached() && !n.isClosed && n.config.Self == id {
+		return n.config.Handler
+	}
+	return nil
+}
+
+func (n *peerNetwork) Send(to keyspace.NodeID, frame []byte) {
+	n.sendFrame(to, frame, false)
+	if c := n.instance.node.cluster; c.current != nil && c.drawBool(preemptionRate) {
+		c.Sleep(0)
+	}
+}
+
+func (n *peerNetwork) SendUrgent(to keyspace.NodeID, frame []byte) { n.sendFrame(to, frame, true) }
+
+func (n *peerNetwork) sendFrame(to keyspace.NodeID, frame []byte, isUrgent bool) {
+	c, target := n.instance.node.cluster, n.findNode(to)
+	if target == nil || target.instance == nil {
+		return
+	}
+	c.trace.addBytes(frame)
+	link, receiver := c.GetLink(n.instance.node, target), target.instance
+	if link.IsCut || c.drawBool(c.config.LossRate) {
+		return
+	}
+	deliver := func(arrival time.Duration, frame []byte) {
+		c.scheduleCallback(&receiver.process, arrival-c.now, func() {
+			if handler := receiver.findHandler(to); handler != nil {
+				handler.HandleFrame(n.config.Self, frame)
+			}
+		})
+	}
+	arrival, lastArrival := c.now+link.Delay+c.drawNetworkLatency(), &link.lastUrgentArrival
+	if !isUrgent {
+		arrival, lastArrival = arrival+link.BulkDelay, &link.lastArrival
+	}
+	if c.drawBool(c.config.DuplicationRate) {
+		deliver(arrival+c.drawDuration(0, maxReorderDelay), bytes.Clone(frame))
+	}
+	if c.drawBool(c.config.ReorderRate) {
+		deliver(arrival+c.drawDuration(0, maxReorderDelay), frame)
+	} else {
+		*lastArrival = max(*lastArrival, arrival)
+		deliver(*lastArrival, frame)
+	}
+}
+
+var errWrongNode = errors.New("the node at the address does not have the expected ID")
+
+func (n *peerNetwork) Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error) {
+	return executeCall(ctx, n.instance.getEndpoint(), n.findNode(to), 0, func(server *instance, respond func([]byte, error)) {
+		server.Go(func() {
+			if handler := server.findHandler(to); handler != nil {
+				respond(handler.HandleCall(context.Background(), n.config.Self, payload))
+			} else {
+				respond(nil, errWrongNode)
+			}
+		})
+	})
+}
+
+func (n *peerNetwork) Close() { n.isClosed = true }

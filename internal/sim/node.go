@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/store"
+)
+
+// Node is one machine: an address, a clock, a disk, and at most one running process.
+type Node struct {
+	cluster *Cluster
+	index   int
+	address string
+	clock   *clock
+	// instance is nil while no process runs.
+	instance *instance
+	// id is the newest ID that a process has opened its store under. lostID is the newest that a fault has damaged.
+	id, lostID   keyspace.NodeID
+	isRolledBack bool
+
+	disk *fileSystem
+	// copyCount is the fingerprint of the disk's files.
+	copyCount    int
+	stalledUntil time.Duration
+	isDiskFull   atomic.Bool
+}
+
+func (n *Node) String() string { return n.address }
+
+// ID returns the newest ID that the node has served under.
+func (n *Node) ID() keyspace.NodeID { return n.id }
+
+// ListReplicas returns nothing unless the node's store is open.
+func (n *Node) ListReplicas() []store.ReplicaStatus {
+	if !n.instance.isOpen() {
+		return nil
+	}
+	return n.instance.components.Store.ListReplicas()
+}
+
+// Start starts a process, unless one is running.
+func (n *Node) Start() {
+	if n.instance != nil {
+		return
+	}
+	c := n.cluster
+	c.Logf("%s starts", n)
+	started, disk := &instance{process: process{scheduler: &c.scheduler, clock: n.clock}, node: n}, n.disk
+	started.ctx, started.cancel = context.WithCancel(context.Background())
+	n.instance = started
+	started.Go(func() { started.run(disk) })
+}
+
+// Stop asks the process to shut down in order, and does not wait for it.
+func (n *Node) Stop() {
+	if i := n.instance; i != nil {
+		n.cluster.scheduleCallback(&i.process, 0, i.cancel)
+	}
+}
+
+// Kill ends the process. The page cache keeps its unsynced writes.
+func (n *Node) Kill() {
+	killed := n.instance
+	if killed == nil {
+		return
+	}
+	n.cluster.Logf("%s is down", n)
+	n.Stop()
+	n.instance, n.disk = nil, n.disk.fork()
+	killed.collectStats()
+	killed.pauseCount, killed.afterStep, killed.isSyncDoomed = 0, nil, false
+	killed.resume()
+}
+
+// CutPower is Kill, and loses each unsynced sector with probability lossRate. The monotonic clock gets a new origin.
+func (n *Node) CutPower(lossRate float64) {
+	c := n.cluster
+	n.Kill()
+	c.Logf("%s loses unsynced writes at rate %.1f", n, lossRate)
+	n.disk.root.loseUnsynced("", c.random.Uint64(), lossRate)
+	n.clock = new(*n.clock) // The detached instance keeps the old origin.
+	n.clock.monotonicOrigin = c.drawDuration(time.Second, time.Minute) - (n.clock.Read().Monotonic - n.clock.monotonicOrigin)
+}
+
+// CutPowerAfterFlush calls CutPower right after the step in which the running process next flushes
+// its engine or installs a snapshot, before anything that the step has prompted.
+func (n *Node) CutPowerAfterFlush(lossRate float64) {
+	if i := n.instance; i.isOpen() {
+		commitCount := i.engineCommitCount.Load()
+		i.afterStep = func() {
+			if i.engineCommitCount.Load() != commitCount {
+				n.cluster.counts["power loss right after a flush"]++
+				n.CutPower(lossRate)
+			}
+		}
+	}
+}
+
+// Pause freezes the running process until resume is called. Its clocks keep running.
+func (n *Node) Pause() (resume func()) {
+	paused := n.instance
+	if paused == nil {
+		return func() {}
+	}
+	paused.pauseCount++
+	return paused.resume
+}
+
+// StallDisk makes syncs wait until duration has passed.
+func (n *Node) StallDisk(duration time.Duration) { n.stalledUntil = n.cluster.now + duration }
+
+// FailNextSync makes one sync of the running process fail.
+func (n *Node) FailNextSync() {
+	if n.instance != nil {
+		n.instance.isSyncDoomed = true
+	}
+}
+
+// SetDiskFull sets whether the volume reports that it has no free space.
+func (n *Node) SetDiskFull(isFull bool) { n.isDiskFull.Store(isFull) }
+
+// SetClockOffset steps the wall clock to true time plus offset.
+func (n *Node) SetClockOffset(offset time.Duration) {
+	n.cluster.Logf("%s steps its clock to offset %s", n, offset)
+	n.clock.offset = offset
+}
+
+// WipeDisk is Kill, and replaces the disk with an empty one.
+func (n *Node) WipeDisk() {
+	n.Kill()
+	n.cluster.Logf("%s loses its disk, and ID %d", n, n.id)
+	n.disk, n.lostID, n.isRolledBack = newFileSystem(), n.id, false
+}
+
+// DiskImage is an earlier state of a node's disk.
+type DiskImage struct{ disk *fileSystem }
+
+// CopyDisk returns the present state of the disk.
+func (n *Node) CopyDisk() DiskImage { return DiskImage{n.disk.fork()} }
+
+// RestoreDisk is Kill, and rolls the disk back to image. A file copy changes the files' fingerprint; a volume snapshot does not.
+func (n *Node) RestoreDisk(image DiskImage, isFileCopy bool) {
+	n.Kill()
+	n.cluster.Logf("%s has its disk rolled back under ID %d, file copy: %t", n, n.id, isFileCopy)
+	n.disk, n.lostID, n.isRolledBack = image.disk.fork(), n.id, true
+	if isFileCopy {
+		n.copyCount++
+	}
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seedCount = flag.Uint64("seeds", 0, "the number of seeds; 0 is the default set and its coverage check")
+	isTraced  = flag.Bool("trace", false, "print the logs, faults and operations of each run")
+)
+
+const defaultSeedCount = 200
+
+func TestMain(m *testing.M) {
+	// A run allocates much and keeps little, so the default would spend a third of the time in the collector.
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func getTraceOutput() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}
+
+func listSeeds(first, count uint64) (seeds []uint64) {
+	for offset := range count {
+		seeds = append(seeds, first+offset)
+	}
+	return seeds
+}
+
+// runSeeds runs seeds in parallel, and prints each failure at once.
+func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
+	var mutex sync.Mutex
+	var failed []uint64
+	var group errgroup.Group
+	totals = Counts{}
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, seed := range seeds {
+		group.Go(func() error {
+			result := RunSeed(seed, getTraceOutput())
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range result.Counts {
+				totals[name] += count
+			}
+			if result.Err != nil {
+				failed = append(failed, seed)
+				fmt.Printf("seed %d FAILED: %v\n", seed, result.Err)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	var table strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(&table, "\n%12d  %s", totals[name], name)
+	}
+	t.Logf("totals of %d seeds:%s", len(seeds), table.String())
+	if slices.Sort(failed); len(failed) > 0 {
+		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -trace", len(failed), failed, failed[0])
+	}
+	return totals
+}
+
+func TestSeeds(t *testing.T) {
+	if *seedCount > 0 {
+		runSeeds(t, listSeeds(*firstSeed, *seedCount))
+		return
+	}
+	totals := runSeeds(t, listSeeds(*firstSeed, defaultSeedCount))
+	expected := []string{
+		"election", "handoff", "Raft snapshot installed", "replica added", "split", "merge", "version swept",
+		"rollback detected", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush",
+		"tenant deleted", "snapshot created", "read answered by a follower", "timestamp checked against durable grants",
+		"outcome outcome_unknown", "outcome below_watermark", "outcome condition_failed", "outcome tenant_not_found",
+		"outcome disk_full", "outcome ceiling_exhausted", "outcome clock_skew", "outcome future_timestamp",
+		"check of durability", "check of timestamp-order", "check of exact-reads", "check of cleanup",
+		"check of clock-bound", "check of current-reads",
+	}
+	for _, fault := range allFaults {
+		expected = append(expected, "fault: "+fault.name)
+	}
+	for _, name := range expected {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
+func TestSameSeedGivesSameRun(t *testing.T) {
+	seeds := listSeeds(*firstSeed, max(*seedCount, 8))
+	goroutineCount := runtime.NumGoroutine()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	expected := make([]Result, len(seeds))
+	for index, seed := range seeds {
+		expected[index] = RunSeed(seed, nil)
+	}
+	require.NotEqual(t, expected[0].TraceHash, expected[1].TraceHash)
+
+	// The second runs are concurrent, on more threads, and traced.
+	runtime.GOMAXPROCS(4)
+	actual := make([]Result, len(seeds))
+	var group errgroup.Group
+	group.SetLimit(4)
+	for index, seed := range seeds {
+		group.Go(func() error {
+			actual[index] = RunSeed(seed, io.Discard)
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	for index, seed := range seeds {
+		require.Equal(t, expected[index].TraceHash, actual[index].TraceHash, "trace hash of seed %d", seed)
+		require.Equal(t, expected[index].Counts, actual[index].Counts, "counts of seed %d", seed)
+	}
+	_ = goroutineCount
+}

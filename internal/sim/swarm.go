@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/task"
+)
+
+const (
+	// One seed in longRunPeriod has a fault phase of longRunDuration.
+	longRunPeriod    = 16
+	longRunDuration  = 40 * time.Second
+	shortRunDuration = 8 * time.Second
+	// maxCommonClockStep bounds a step of all clocks together.
+	maxCommonClockStep = 5 * time.Second
+)
+
+// action is one kind of operation, administrative change or fault, with its weight before the seed's own choice.
+type action[T any] struct {
+	name   string
+	weight int
+	run    func(T)
+}
+
+// drawActions leaves out each action with probability omitRate, and repeats the others by a random multiple of their weight.
+// A run without some kinds of actions reaches states that the full mix keeps undoing (swarm testing).
+func drawActions[T any](random *rand.Rand, all []action[T], omitRate float64) (mix []action[T]) {
+	for _, candidate := range all {
+		if random.Float64() >= omitRate {
+			for range candidate.weight * drawElement(random, 1, 1, 3) {
+				mix = append(mix, candidate)
+			}
+		}
+	}
+	return mix
+}
+
+// swarm is the state that the tasks of a random run share.
+type swarm struct {
+	*Cluster
+	// end is when the tasks stop starting actions.
+	end      time.Duration
+	keyCount int
+	names    []string
+	// tenants holds every incarnation that a client has opened, oldest first.
+	tenants []kv.TenantInfo
+	// timestamps holds the timestamp of every served read and write, in order of completion.
+	timestamps []hlc.Timestamp
+	faults     faultState
+}
+
+// RunSeed runs a random cluster, workload and fault mix. trace may be nil.
+func RunSeed(seed uint64, trace io.Writer) Result {
+	random := rand.New(rand.NewPCG(seed, 1))
+	drawDuration := func(unit time.Duration, counts ...time.Duration) time.Duration {
+		return unit * drawElement(random, counts...)
+	}
+	drawRate := func() float64 { return drawElement(random, 0, 0, 0, 0.002, 0.02, 0.1) }
+	config := Config{
+		Seed: seed, Trace: trace,
+		NodeCount: drawElement(random, 3, 3, 3, 4, 4, 4, 5, 6), ZoneCount: drawElement(random, 1, 3, 3),
+		ShardCount: drawElement(random, 1, 1, 2, 4), WorkerCount: drawElement(random, 1, 2, 3),
+		Retention: drawDuration(time.Second, 2, 2, 3), GCInterval: drawDuration(time.Millisecond, 200, 500, 1000),
+		RepairDelay: drawDuration(time.Second, 1, 4, 60), CacheBytes: drawElement[int64](random, 0, 2<<10, 1<<20),
+		SegmentBytes: drawElement[int64](random, 16, 32, 128) << 10, FlushInterval: drawDuration(time.Second, 1, 2, 6),
+		NetworkLatency:    drawDuration(time.Microsecond, 200, 2000, 2000, 20_000),
+		SyncLatency:       drawDuration(time.Microsecond, 200, 2000, 10_000, 30_000),
+		SchedulingLatency: drawDuration(time.Microsecond, 20, 200, 2000), LongLatencyRate: drawElement(random, 0, 0.001, 0.01),
+		LossRate: drawRate(), DuplicationRate: drawRate(), ReorderRate: drawRate(), CallLossRate: drawRate() / 2,
+		HasClockErrors:   random.IntN(4) > 0,
+		CommonClockError: drawElement(random, 0, 0, 0, 0, 0, maxCommonClockStep),
+	}
+	duration := shortRunDuration
+	if random.IntN(longRunPeriod) == 0 {
+		duration = longRunDuration
+	}
+	return RunScript(config, func(c *Cluster) {
+		config.Trace = nil
+		c.Logf("%s of faults with %+v", duration, config)
+		runSwarm(c, duration)
+	})
+}
+
+func runSwarm(c *Cluster, duration time.Duration) {
+	s := &swarm{Cluster: c, keyCount: drawElement(c.random, 2, 6, 20)}
+	client := c.NewClient()
+	for index := range drawElement(c.random, 1, 2, 3) {
+		s.names = append(s.names, "tenant-"+strconv.Itoa(index))
+		s.tenants = append(s.tenants, client.MustCreateTenant(s.names[index]))
+	}
+	s.end = c.now + duration
+	tasks := task.NewGroup(&c.driver)
+
+	operations := drawActions(c.random, allOperations, 0.25)
+	for range drawElement(c.random, 2, 3, 5) {
+		w := &worker{swarm: s, client: c.NewClient(), maxThinkTime: drawElement[time.Duration](c.random, 30, 100, 300) * time.Millisecond}
+		tasks.Go(func() { repeatActions(s, w, operations, w.prepare) })
+	}
+	changes := drawActions(c.random, allChanges, 0.3)
+	for range drawElement(c.random, 1, 1, 2) {
+		a := &administrator{swarm: s, client: c.NewClient(), maxInterval: drawElement[time.Duration](c.random, 200, 1000, 3000) * time.Millisecond}
+		tasks.Go(func() { repeatActions(s, a, changes, a.prepare) })
+	}
+	faults := drawActions(c.random, allFaults, 0.6)
+	for range drawElement(c.random, 1, 2, 3) {
+		tasks.Go(func() { repeatActions(s, s, faults, func() { s.sleepUpTo(2 * time.Second) }) })
+	}
+	tasks.Wait()
+}
+
+func repeatActions[T any](s *swarm, actor T, mix []action[T], prepare func()) {
+	for prepare(); len(mix) > 0 && s.now < s.end && len(s.errors) == 0; prepare() {
+		chosen := drawElement(s.random, mix...)
+		if chosen.name != "" {
+			s.Logf("fault: %s", chosen.name)
+			s.counts["fault: "+chosen.name]++
+		}
+		chosen.run(actor)
+	}
+}
+
+// sleepUpTo sleeps for a random time that is often much shorter than limit, and not past the end.
+func (s *swarm) sleepUpTo(limit time.Duration) {
+	s.Sleep(min(s.drawDuration(0, limit/drawElement[time.Duration](s.random, 1, 1, 8)), s.end-s.now))
+}
+
+func (s *swarm) drawKey() string { return "key-" + strconv.Itoa(10+s.random.IntN(s.keyCount)) }
+
+// drawRecent returns an element that is usually among the last count.
+func drawRecent[T any](random *rand.Rand, elements []T, count int) T {
+	if random.IntN(8) > 0 {
+		elements = elements[max(len(elements)-count, 0):]
+	}
+	return drawElement(random, elements...)
+}
+
+// drawTenant usually returns a live tenant, and sometimes a stale handle.
+func (s *swarm) drawTenant() kv.TenantInfo {
+	tenant := drawElement(s.random, s.tenants...)
+	if s.drawBool(0.9) {
+		for _, other := range s.tenants {
+			if other.Name == tenant.Name && other.ID > tenant.ID {
+				tenant = other
+			}
+		}
+	}
+	return tenant
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// An idempotency key lasts only for the retention, so a repeat starts within repeatWindow and ends within repeatTimeout.
+const (
+	repeatWindow  = 300 * time.Millisecond
+	repeatTimeout = time.Second
+)
+
+// worker is one client of a random run.
+type worker struct {
+	*swarm
+	client       *Client
+	maxThinkTime time.Duration
+}
+
+var allOperations = []action[*worker]{
+	{weight: 30, run: func(w *worker) { w.observe(w.client.Write(w.drawHandle(), w.drawKey(), w.drawWrite())) }},
+	{weight: 10, run: (*worker).writeConditionally},
+	{weight: 6, run: (*worker).writeIdempotently},
+	{weight: 16, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), w.drawCurrentRead())) }},
+	{weight: 10, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), Read{At: w.drawTimestamp()})) }},
+	{weight: 10, run: (*worker).readFromNode},
+	{weight: 6, run: (*worker).scan},
+	{weight: 4, run: func(w *worker) { w.client.ReadHistory(w.drawHandle(), w.drawKey(), w.drawPagedRead()) }},
+	{weight: 3, run: func(w *worker) { w.client.ReadWatermark(w.drawTenant()) }},
+	{weight: 1, run: (*worker).holdSnapshot},
+	{weight: 1, run: (*worker).recreateTenant},
+}
+
+func (w *worker) prepare() {
+	w.sleepUpTo(w.maxThinkTime)
+	w.client.Timeout = drawElement[time.Duration](w.random, 100, 300, 1000, 3000) * time.Millisecond
+	// A session timestamp would hide a leader that starts too low.
+	if w.drawBool(0.3) {
+		w.client.ResetSession(0)
+	}
+}
+
+func (w *worker) observe(r *history.Record) {
+	if r.IsServed() {
+		w.timestamps = append(w.timestamps, r.Timestamp)
+	}
+}
+
+// drawHandle returns a tenant that is pinned to its ID, or addressed by name.
+func (w *worker) drawHandle() kv.TenantInfo {
+	if w.drawBool(0.3) {
+		return kv.TenantInfo{Name: drawElement(w.random, w.names...)}
+	}
+	return w.drawTenant()
+}
+
+// drawTimestamp returns one at or next to an earlier result, or one between the watermark and the fastest permitted clock.
+func (w *worker) drawTimestamp() hlc.Timestamp {
+	switch {
+	case len(w.timestamps) > 0 && w.drawBool(0.7):
+		return drawRecent(w.random, w.timestamps, 20) + hlc.Timestamp(w.random.IntN(3)) - 1
+	case w.drawBool(0.02):
+		return w.Now().Add(time.Hour).Timestamp()
+	case w.drawBool(0.4):
+		return w.Now().Add(w.drawDuration(0, maxClockSkew)).Timestamp()
+	}
+	return w.Now().Add(-w.drawDuration(0, w.config.Retention+2*time.Second)).Timestamp()
+}
+
+func (w *worker) drawWrite() Write {
+	return Write{IsDelete: w.drawBool(0.25), PaddingBytes: drawElement(w.random, 0, 0, 0, 0, 0, 100, 100, 2000)}
+}
+
+func (w *worker) drawCurrentRead() Read { return Read{RequireQuorum: w.drawBool(0.25)} }
+
+func (w *worker) drawPagedRead() Read {
+	read := w.drawCurrentRead()
+	if w.drawBool(0.5) {
+		read = Read{At: w.drawTimestamp()}
+	}
+	read.PageSize = drawElement(w.random, 0, 2, 5)
+	return read
+}
+
+func (w *worker) writeConditionally() {
+	tenant, key, write := w.drawTenant(), w.drawKey(), w.drawWrite()
+	write.Condition = wire.Condition_CONDITION_ABSENT
+	if version := w.client.Get(tenant, key, Read{}).Version; version != 0 && w.drawBool(0.9) {
+		write.Condition, write.Expected = wire.Condition_CONDITION_MATCH, version
+	}
+	w.sleepUpTo(w.maxThinkTime)
+	w.observe(w.client.Write(tenant, key, write))
+}
+
+func (w *worker) writeIdempotently() {
+	tenant, key, write := w.drawTenant(), w.drawKey(), w.drawWrite()
+	write.IdempotencyID = w.NewIdempotencyID()
+	write.Condition = drawElement(w.random, wire.Condition_CONDITION_NONE, wire.Condition_CONDITION_NONE, wire.Condition_CONDITION_ABSENT)
+	w.client.Timeout = w.drawDuration(time.Millisecond, repeatWindow)
+	first := w.client.Write(tenant, key, write)
+	w.Sleep(w.drawDuration(0, repeatWindow/4))
+	if w.Now() < first.Invoked.Add(repeatWindow) {
+		w.client.ResetSession(first.After)
+		w.client.Timeout = repeatTimeout
+		w.observe(w.client.Write(tenant, key, write))
+	}
+}
+
+// readFromNode reaches followers, and leaders that the routers have left.
+func (w *worker) readFromNode() {
+	read := Read{}
+	if w.drawBool(0.6) {
+		read.At = w.drawTimestamp()
+	}
+	w.observe(w.client.GetFromNode(drawElement(w.random, w.Nodes...), w.drawTenant(), w.drawKey(), read))
+}
+
+func (w *worker) scan() {
+	start, end := drawElement(w.random, "", w.drawKey()), drawElement(w.random, "", w.drawKey())
+	if start >= end {
+		end = ""
+	}
+	w.observe(w.client.Scan(w.drawHandle(), start, end, w.drawPagedRead())[0])
+}
+
+// holdSnapshot reads at a snapshot until after the retention would have passed it.
+func (w *worker) holdSnapshot() {
+	tenant, at := drawElement(w.random, kv.TenantInfo{}, w.drawTenant()), drawElement(w.random, 0, 0, w.drawTimestamp())
+	snapshot := w.client.CreateSnapshot(tenant, w.drawDuration(time.Second, 8*time.Second), at)
+	if !snapshot.IsServed() {
+		return
+	}
+	reader := w.NewClient()
+	w.Go(func() {
+		for w.now < w.end && w.Now() < snapshot.Returned.Add(snapshot.TTL) {
+			reader.Scan(w.drawTenant(), "", "", Read{At: snapshot.Timestamp})
+			w.sleepUpTo(2 * time.Second)
+		}
+		if w.drawBool(0.9) {
+			reader.DeleteSnapshot(tenant, snapshot.SnapshotID)
+		}
+	})
+}
+
+func (w *worker) recreateTenant() {
+	old := w.drawTenant()
+	w.client.DeleteTenant(old)
+	for range 3 {
+		tenant := w.client.OpenTenant(old.Name)
+		if tenant.ID != 0 && !slices.ContainsFunc(w.tenants, func(other kv.TenantInfo) bool { return other.ID == tenant.ID }) {
+			w.tenants = append(w.tenants, tenant)
+		}
+		if tenant.ID > old.ID {
+			return
+		}
+		w.sleepUpTo(time.Second)
+	}
+}
