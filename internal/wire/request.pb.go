@@ -70,6 +70,8 @@ const (
 	// Starts to merge right neighbour other_shard_id, whose replicas are on the same nodes, into this shard.
 	// The shards then complete or abort it by themselves. generation, other_shard_id -> route; or CODE_CONDITION_FAILED.
 	Operation_OPERATION_MERGE Operation = 16
+	// To any node of a secured cluster. value: TokenRequest -> value: TokenResponse.
+	Operation_OPERATION_TOKEN Operation = 32
 )
 
 // Enum value maps for Operation.
@@ -92,6 +94,7 @@ var (
 		14: "OPERATION_PING",
 		15: "OPERATION_SPLIT",
 		16: "OPERATION_MERGE",
+		32: "OPERATION_TOKEN",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":     0,
@@ -111,6 +114,7 @@ var (
 		"OPERATION_PING":            14,
 		"OPERATION_SPLIT":           15,
 		"OPERATION_MERGE":           16,
+		"OPERATION_TOKEN":           32,
 	}
 )
 
@@ -1221,7 +1225,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\x9f\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\xb4\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1240,7 +1244,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13OPERATION_DIRECTORY\x10\r\x12\x12\n" +
 	"\x0eOPERATION_PING\x10\x0e\x12\x13\n" +
 	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
-	"\x0fOPERATION_MERGE\x10\x10*J\n" +
+	"\x0fOPERATION_MERGE\x10\x10\x12\x13\n" +
+	"\x0fOPERATION_TOKEN\x10 *J\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +

@@ -1,0 +1,69 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// LoadClientConfig returns a client's configuration that trusts only the CAs in caFile.
+func LoadClientConfig(caFile string) (*tls.Config, error) {
+	data, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("read the CA certificate: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
+	}
+	return &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}, nil
+}
+
+// LoadNodeConfig returns the configuration of a node, for both ends of a connection. It fails unless
+// other nodes with the same CAFile would accept the certificate now.
+func LoadNodeConfig(directory string) (*tls.Config, error) {
+	config, err := LoadClientConfig(filepath.Join(directory, CAFile))
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, NodeFile)
+	pair, err := tls.LoadX509KeyPair(path, filepath.Join(directory, NodeKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load the node certificate in %s: %w", directory, err)
+	}
+	if err := verifyNodeCertificate(pair, config.RootCAs); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	config.Certificates = []tls.Certificate{pair}
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
+	config.SessionTicketsDisabled = true // Every handshake verifies against the current CAs.
+	return config, nil
+}
+
+func verifyNodeCertificate(pair tls.Certificate, authorities *x509.CertPool) error {
+	if name := pair.Leaf.Subject.CommonName; name != NodeCommonName {
+		return fmt.Errorf("the subject's common name is %q, expected %q", name, NodeCommonName)
+	}
+	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool()}
+	for _, encoded := range pair.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := pair.Leaf.Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsNode reports whether the other end of a connection proved a node certificate. state may be nil.
+func IsNode(state *tls.ConnectionState) bool {
+	return state != nil && len(state.VerifiedChains) > 0 && state.VerifiedChains[0][0].Subject.CommonName == NodeCommonName
+}

@@ -1,0 +1,94 @@
+package certs
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+)
+
+const reloadInterval = 2 * time.Second
+
+// Reloader holds the latest valid content of a node's certificate directory. Each handshake
+// uses the latest; established connections are not affected.
+type Reloader struct {
+	directory, host string
+	current         atomic.Pointer[tls.Config]
+}
+
+// NewReloader loads directory, whose certificate must be valid for host.
+func NewReloader(directory, host string) (*Reloader, error) {
+	reloader := &Reloader{directory: directory, host: host}
+	if _, err := reloader.reload(); err != nil {
+		return nil, err
+	}
+	return reloader, nil
+}
+
+func (r *Reloader) reload() (isChanged bool, err error) {
+	config, err := LoadNodeConfig(r.directory)
+	if err != nil {
+		return false, err
+	}
+	leaf := config.Certificates[0].Leaf
+	if err := leaf.VerifyHostname(r.host); err != nil {
+		return false, fmt.Errorf("%s does not cover the advertised host: %w", filepath.Join(r.directory, NodeFile), err)
+	}
+	previous := r.current.Swap(config)
+	return previous == nil || !previous.Certificates[0].Leaf.Equal(leaf) || !previous.RootCAs.Equal(config.RootCAs), nil
+}
+
+// Run reloads the directory periodically until ctx is done. Invalid files leave the earlier ones in use.
+func (r *Reloader) Run(ctx context.Context, logger *slog.Logger) {
+	for wasValid := true; ; {
+		select {
+		case <-time.After(reloadInterval):
+		case <-ctx.Done():
+			return
+		}
+		isChanged, err := r.reload()
+		if isChanged {
+			logger.Info("reloaded the certificates", "expires_at", r.GetExpiry())
+		} else if err != nil && wasValid {
+			logger.Warn("the certificate files are invalid; the earlier ones stay in use", "error", err)
+		}
+		wasValid = err == nil
+	}
+}
+
+// GetExpiry returns when the node certificate in use expires.
+func (r *Reloader) GetExpiry() time.Time { return r.current.Load().Certificates[0].Leaf.NotAfter }
+
+// WrapListener returns a listener that serves TLS.
+func (r *Reloader) WrapListener(listener net.Listener) net.Listener {
+	return tls.NewListener(listener, &tls.Config{
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return r.current.Load(), nil },
+	})
+}
+
+// NewTransportCredentials returns gRPC credentials for both a server and its outgoing connections.
+func (r *Reloader) NewTransportCredentials() credentials.TransportCredentials {
+	return reloadingCredentials{TransportCredentials: credentials.NewTLS(r.current.Load()), reloader: r}
+}
+
+// reloadingCredentials exists because tls.Config has no callback for a client's RootCAs.
+type reloadingCredentials struct {
+	credentials.TransportCredentials
+	reloader *Reloader
+}
+
+func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.reloader.current.Load()).ClientHandshake(ctx, authority, connection)
+}
+
+func (c reloadingCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(c.reloader.current.Load()).ServerHandshake(connection)
+}
+
+func (c reloadingCredentials) Clone() credentials.TransportCredentials { return c }
