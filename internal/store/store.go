@@ -78,6 +78,8 @@ type Store struct {
 	tasks      *task.Group
 	isFailed   atomic.Bool
 	isDraining atomic.Bool
+	// awaitsAllWitnesses holds from a start on a copied disk until every replica found on it is awake.
+	awaitsAllWitnesses atomic.Bool
 
 	workers  []*worker
 	registry registry
@@ -135,6 +137,7 @@ func Open(config Config) (*Store, error) {
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
 	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
 	s.safePoint.Store(&safePoint{})
+	s.awaitsAllWitnesses.Store(config.IsDiskCopied)
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))
 	}

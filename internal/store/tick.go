@@ -18,6 +18,9 @@ const (
 )
 
 func (s *Store) tick() {
+	if s.awaitsAllWitnesses.Load() && s.IsAwake() {
+		s.awaitsAllWitnesses.Store(false)
+	}
 	s.peers.EndSilentEpochs(s.config.Clock.Read())
 	s.tickWorkers()
 }
