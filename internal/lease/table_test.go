@@ -1,0 +1,104 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSilenceEndsTheEpochAndRaisesTheFloor(t *testing.T) {
+	network, holder, grantor := startPair()
+	grant, before := holder.findPeer(grantor).Grant, grantor.Snapshot()
+	require.NotZero(t, grant.Ceiling)
+	require.Zero(t, before.EndedFloor)
+
+	network.elapsed += Period - 1
+	grantor.EndSilentEpochs(grantor.read())
+	require.Equal(t, grant.Epoch, grantor.findPeer(holder).Epoch)
+
+	network.elapsed++
+	grantor.EndSilentEpochs(grantor.read())
+	require.False(t, grantor.findPeer(holder).IsAlive())
+	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
+	require.Greater(t, grantor.Snapshot().Version, before.Version)
+	require.True(t, before.GetPeer(holder.id).IsAlive(), "a snapshot is immutable")
+
+	holderVersion := holder.Snapshot().Version
+	reaction, _ := grantor.receive(holder.send(grantor))
+	require.True(t, reaction.IsFirst)
+	holder.receive(grantor.send(holder))
+	require.Greater(t, holder.findPeer(grantor).Grant.Epoch, grant.Epoch)
+	require.Greater(t, holder.Snapshot().Version, holderVersion)
+}
+
+func TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime(t *testing.T) {
+	network, holder, grantor := startPair()
+	for _, isAlive := range []bool{true, true, false} {
+		network.elapsed += Period
+		grantor.Admit(holder.id, holder.origin, grantor.read())
+		grantor.EndSilentEpochs(grantor.read())
+		require.Equal(t, isAlive, grantor.findPeer(holder).IsAlive())
+	}
+}
+
+// Idle replicas are ticked whenever the version changes.
+func TestRenewalsKeepTheVersion(t *testing.T) {
+	network, first, second := startPair()
+	version := first.Snapshot().Version
+	network.runRounds(20, first, second)
+	first.EndSilentEpochs(first.read())
+	require.Equal(t, version, first.Snapshot().Version)
+}
+
+func TestAnyFrameOfANewBootEndsTheEpoch(t *testing.T) {
+	_, holder, grantor := startPair()
+	grant := holder.findPeer(grantor).Grant
+	holder.restart()
+	_, isAdmitted := grantor.Admit(holder.id, holder.origin, grantor.read())
+	require.True(t, isAdmitted)
+	require.False(t, grantor.findPeer(holder).IsAlive())
+	require.Zero(t, grantor.findPeer(holder).Grant)
+	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
+}
+
+func TestRestartKeepsTheFloorAndStartsANewEpoch(t *testing.T) {
+	network, holder, grantor := startPair()
+	grant := holder.findPeer(grantor).Grant
+	grantor.wallOffset = -600 * time.Millisecond
+	grantor.restart()
+	require.GreaterOrEqual(t, grantor.Snapshot().EndedFloor, grant.Ceiling)
+	network.runRounds(2, holder, grantor)
+	require.NotContains(t, []Epoch{0, grant.Epoch}, holder.findPeer(grantor).Grant.Epoch)
+}
+
+func TestRolledBackDiskIsRefusedAcrossTheWitnessRestart(t *testing.T) {
+	network, node, witness := startPair()
+	oldSequence := node.origin.Sequence
+	network.runRounds(1, node, witness)
+	advertised := node.origin.Sequence
+	node.origin.Sequence = oldSequence
+	node.restart()
+	node.origin.Sequence += 100 // Syncs of the new run must not hide the rollback.
+	for range 2 {
+		remembered, isAdmitted := witness.Admit(node.id, node.origin, witness.read())
+		require.False(t, isAdmitted)
+		require.Equal(t, advertised, remembered)
+		node.receive(witness.send(node))
+		require.False(t, node.findPeer(witness).HasVouched)
+		witness.restart()
+	}
+}
+
+func TestIntactDiskIsVouchedForAndItsEarlierRunIsRefused(t *testing.T) {
+	network, node, witness := startPair()
+	lateFrame := node.send(witness)
+	node.restart()
+	network.runRounds(1, node, witness)
+	require.True(t, node.findPeer(witness).HasVouched)
+
+	epoch := witness.findPeer(node).Epoch
+	_, isAdmitted := witness.receive(lateFrame)
+	require.False(t, isAdmitted)
+	require.Equal(t, epoch, witness.findPeer(node).Epoch)
+}
