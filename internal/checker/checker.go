@@ -77,9 +77,10 @@ func Check(h *history.History, options Options) *Report {
 	linkIncarnations(tenants, &found)
 	runInParallel(tenants, func(t *tenant) { t.checkAll(snapshots) })
 
-	shards := map[keyspace.ShardID]*shard{}
+	shards, writeCount := map[keyspace.ShardID]*shard{}, 0
 	for _, t := range tenants {
 		found.merge(&t.results)
+		writeCount += len(t.appliedWrites)
 		for _, w := range t.appliedWrites {
 			if shards[w.Shard] == nil {
 				shards[w.Shard] = &shard{id: w.Shard}
@@ -88,7 +89,7 @@ func Check(h *history.History, options Options) *Report {
 		}
 	}
 	orderedShards := listValuesByKey(shards)
-	runInParallel(orderedShards, func(s *shard) { s.checkOrder(&options) })
+	runInParallel(orderedShards, func(s *shard) { s.checkOrder(&options, writeCount) })
 	for _, s := range orderedShards {
 		found.merge(&s.results)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -58,6 +59,18 @@ func TestUnknownShardLeavesOrderUnchecked(t *testing.T) {
 	require.Equal(t, Unchecked, b.check(newTestOptions()).Results[TimestampOrder].Verdict)
 }
 
+func TestFewWritesWithUnknownShardKeepOrderChecked(t *testing.T) {
+	b := newBuilder()
+	b.put("a").Shard = 0
+	for range 100 {
+		b.put("a")
+	}
+	last := b.put("b")
+	require.Equal(t, Passed, b.check(newTestOptions()).Results[TimestampOrder].Verdict)
+	last.Timestamp = b.records[100].Timestamp - 1
+	require.Equal(t, Violated, b.check(newTestOptions()).Results[TimestampOrder].Verdict)
+}
+
 func TestDefectFails(t *testing.T) {
 	b, readBack := buildCompleteHistory()
 	report := Check(&history.History{Records: b.records, Defects: []error{errors.New("file is truncated")}}, newTestOptions())
@@ -99,11 +112,48 @@ func TestLinearizabilityFindsAStaleRead(t *testing.T) {
 	require.Equal(t, Violated, b.check(options).Results[Linearizability].Verdict)
 }
 
+func TestLinearizabilityDecidesAfterManyUnknownWrites(t *testing.T) {
+	b := newBuilder()
+	first, second := b.put("a"), b.put("a")
+	for range 200 {
+		makeUnknown(b.put("a"))
+	}
+	makeUnknown(b.delete("a"))
+	get := b.get("a", 0, second)
+	b.get("a", 0, nil)
+	last := b.put("a")
+	lastGet := b.get("a", 0, last)
+	options := newTestOptions()
+	options.LinearizabilityTimeout = time.Minute
+	require.Equal(t, Passed, b.check(options).Results[Linearizability].Verdict)
+	setResult(get, first)
+	require.Equal(t, Violated, b.check(options).Results[Linearizability].Verdict)
+	setResult(get, second)
+	setResult(lastGet, nil) // The one unknown delete cannot take effect twice.
+	require.Equal(t, Violated, b.check(options).Results[Linearizability].Verdict)
+}
+
+func TestLinearizabilityDecidesOverlappingCallsInReverseOrder(t *testing.T) {
+	b := newBuilder()
+	var puts []*history.Record
+	for index := range 60 {
+		put := b.put("a")
+		put.Returned, put.Timestamp = testOrigin.Add(time.Second), testOrigin.Add(time.Second).Timestamp()-hlc.Timestamp(index)
+		puts = append(puts, put)
+	}
+	b.advance(time.Second)
+	b.get("a", 0, puts[0])
+	options := newTestOptions()
+	options.LinearizabilityTimeout = time.Minute
+	require.Equal(t, Passed, b.check(options).Results[Linearizability].Verdict)
+}
+
 func TestLinearizabilityTimeoutFails(t *testing.T) {
 	b := newBuilder()
 	for range 60 {
-		makeUnknown(b.put("a"))
+		b.put("a").Returned = testOrigin.Add(time.Second)
 	}
+	b.advance(time.Second)
 	b.get("a", 0, &history.Record{Timestamp: 1, Digest: 999}) // Refuting it takes every subset of the puts.
 	options := newTestOptions()
 	options.LinearizabilityTimeout = 10 * time.Millisecond

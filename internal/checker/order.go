@@ -16,10 +16,18 @@ type shard struct {
 	results results
 }
 
-func (s *shard) checkOrder(options *Options) {
+// maxUnattributedPercent bounds the applied writes that name no shard. A recorder cannot
+// name it for a write that was retried across a split or a merge.
+const maxUnattributedPercent = 1
+
+// checkOrder holds across splits and merges, because one log orders all that a shard ID ever stamps.
+// totalCount is the number of applied writes on all shards.
+func (s *shard) checkOrder(options *Options, totalCount int) {
 	if s.id == 0 {
-		s.results[TimestampOrder].Unchecked.add(
-			fmt.Sprintf("%d writes name no shard, so only their order on each key was checked", len(s.writes)), s.writes[0].Record)
+		if 100*len(s.writes) > maxUnattributedPercent*totalCount {
+			s.results[TimestampOrder].Unchecked.add(fmt.Sprintf("%d of %d writes name no shard, above the limit of %d%%; only their order on each key was checked",
+				len(s.writes), totalCount, maxUnattributedPercent), s.writes[0].Record)
+		}
 		return
 	}
 	slices.SortFunc(s.writes, compareWrites)

@@ -25,7 +25,7 @@ const (
 	ClockBound
 	// CurrentReads means that a read without a timestamp shows every write that completed before it.
 	CurrentReads
-	// Linearizability is the optional per-key check that does not use the order of the store's timestamps.
+	// Linearizability is the optional per-key check that does not trust the store's timestamps.
 	Linearizability
 
 	promiseCount

@@ -88,7 +88,7 @@ type Record struct {
 	Code      wire.Code
 	Condition wire.Condition
 	Tenant    keyspace.TenantID
-	// Shard holds Key during a write. Zero means unknown.
+	// Shard stamped the write, if any shard did. Zero means unknown.
 	Shard keyspace.ShardID
 	Key   string
 	// Digest identifies a value. Two different puts to one key never share it.

@@ -47,7 +47,7 @@ func classifyOperation(operation wire.Operation) retryClass {
 		return classDeduplicated
 	case wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_CHANGE_REPLICAS,
 		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL,
-		wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE:
+		wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE, wire.Operation_OPERATION_TOKEN:
 		return classIdempotent
 	default:
 		return classUnrepeatable
@@ -72,6 +72,8 @@ type delivery struct {
 	// refusal is the most informative response that was retried, and callError the last transport error.
 	refusal   *wire.Response
 	callError error
+	// receipt is nil unless the caller asked for one.
+	receipt *Receipt
 }
 
 func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class retryClass) delivery {
@@ -84,6 +86,7 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 		deadline: now.Add(timeout - min(responseMargin, timeout/2)),
 	}
 	if class == classDeduplicated {
+		d.receipt, _ = ctx.Value(receiptKey{}).(*Receipt)
 		request.FirstAttempt = max(request.After, uint64(r.clock.estimate(now)))
 		if d.ownsRequestID = len(request.RequestId) == 0; d.ownsRequestID {
 			request.RequestId = r.newRequestID()
@@ -131,10 +134,14 @@ func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response 
 			return nil, false
 		}
 		d.isUnresolved = true
+		d.receipt.addCandidate(keyspace.ShardID(request.ShardId))
 		if d.class == classUnrepeatable {
 			return wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN, "no response from node %d: %v", node, err), true
 		}
 		return nil, false
+	}
+	if response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
+		d.receipt.addCandidate(keyspace.ShardID(request.ShardId))
 	}
 	if response.Route != nil {
 		d.router.cache.mergeRoute(response.Route)

@@ -31,6 +31,8 @@ type Config struct {
 	Progress io.Writer
 	// OnStart, if not nil, is called between the load phase and the warm-up.
 	OnStart func()
+	// OnStop, if not nil, is called between the last write and the read-back of a run on a cluster.
+	OnStop func()
 }
 
 func newDefaultConfig() Config {

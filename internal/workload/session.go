@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -68,13 +69,11 @@ func (s *session) computeDigest(value []byte) uint64 {
 
 // write puts value, or deletes key if value is nil. expected applies to CONDITION_MATCH.
 func (s *session) write(ctx context.Context, t *tenant, key, value []byte, condition wire.Condition, expected hlc.Timestamp) (hlc.Timestamp, error) {
-	r := history.Record{Kind: history.KindPut, Tenant: t.id, Shard: t.shard.id, Digest: s.computeDigest(value), Condition: condition, Expected: expected}
-	if t.hasSeveralShards {
-		location, err := t.handle.Locate(ctx, key)
-		if err != nil {
-			return 0, err
-		}
-		r.Shard = keyspace.ShardID(location.ShardID)
+	r := history.Record{Kind: history.KindPut, Tenant: t.id, Digest: s.computeDigest(value), Condition: condition, Expected: expected}
+	var receipt *router.Receipt
+	if s.writer != nil {
+		receipt = &router.Receipt{}
+		ctx = router.WithReceipt(ctx, receipt)
 	}
 	var options []client.WriteOption
 	switch condition {
@@ -93,6 +92,9 @@ func (s *session) write(ctx context.Context, t *tenant, key, value []byte, condi
 		r.Timestamp, err = t.handle.Delete(ctx, key, options...)
 	} else {
 		r.Timestamp, err = t.handle.Put(ctx, key, value, options...)
+	}
+	if receipt != nil {
+		r.Shard = receipt.Shard()
 	}
 	return r.Timestamp, s.finish(id, &r, key, err)
 }
@@ -125,6 +127,8 @@ type cursor struct {
 	// start is the first key of a scan, or the key of a history.
 	start   []byte
 	isFinal bool
+	// replicas is the zero option, or client.AllowFollower for a scan at a held snapshot.
+	replicas client.ReadOption
 
 	token  string
 	isDone bool
@@ -146,7 +150,7 @@ func (s *session) scanPage(ctx context.Context, c *cursor) (byteCount int, err e
 	key := c.computeNextKey()
 	r := history.Record{Kind: history.KindScan, Tenant: c.tenant.id, At: c.at, IsFinal: c.isFinal, Detail: &history.Detail{}}
 	id := s.begin(&r, key)
-	page, err := c.tenant.handle.ScanPage(ctx, client.ScanQuery{Start: c.start, Limit: c.limit, PageToken: c.token}, listReadOptions(c.at)...)
+	page, err := c.tenant.handle.ScanPage(ctx, client.ScanQuery{Start: c.start, Limit: c.limit, PageToken: c.token}, append(listReadOptions(c.at), c.replicas)...)
 	s.describePage(&r, page)
 	if err := s.finish(id, &r, key, err); err != nil {
 		return 0, err

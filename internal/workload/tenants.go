@@ -18,8 +18,8 @@ import (
 // leaderRefreshInterval separates two Locate calls, each for the next shard.
 const leaderRefreshInterval = 50 * time.Millisecond
 
-// Every key of a workload lies between these.
-var lowestKey, highestKey = []byte{0}, []byte{0xff}
+// lowestKey is below every key of a workload.
+var lowestKey = []byte{0}
 
 // tenant is one incarnation.
 type tenant struct {
@@ -30,8 +30,6 @@ type tenant struct {
 	scope uint64
 	// shard holds lowestKey.
 	shard *shard
-	// hasSeveralShards makes each recorded write locate its key.
-	hasSeveralShards bool
 }
 
 // checkVersion checks one value that a read at timestamp at returned.
@@ -123,15 +121,9 @@ func (c *clusterRun) openTenant(ctx context.Context, kind history.Kind, suffix s
 	t.id, t.createdAt = t.handle.Info().ID, t.handle.Info().CreatedAt
 	return t, c.retry(ctx, func(ctx context.Context) error {
 		first, err := t.handle.Locate(ctx, lowestKey)
-		if err != nil {
-			return err
+		if err == nil {
+			t.shard = c.shards.update(first, t.handle)
 		}
-		t.shard = c.shards.update(first, t.handle)
-		if c.session.writer == nil {
-			return nil
-		}
-		last, err := t.handle.Locate(ctx, highestKey)
-		t.hasSeveralShards = last.ShardID != first.ShardID
 		return err
 	})
 }
@@ -156,6 +148,9 @@ func (c *clusterRun) readBack(ctx context.Context, t *tenant) error {
 
 // finishTenants waits for the last write of every process, and then reads back this process's tenants.
 func (c *clusterRun) finishTenants(ctx context.Context, shared, private []*tenant) error {
+	if c.OnStop != nil {
+		c.OnStop()
+	}
 	if err := c.WaitForProcesses(ctx, "finished"); err != nil || c.session.writer == nil {
 		return err
 	}
