@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newLocalCommand(),
 		newDemoCommand(),
+		newChaosCommand(),
 		newWorkloadCommand(),
 		newVerifyCommand(),
 		newPutCommand(),

@@ -40,6 +40,8 @@ type Config struct {
 	CPULists []string
 	// Logger receives a record for each node that exits without being stopped through this package.
 	Logger *slog.Logger
+	// OnExit, if not nil, gets the status and the end of the log of each such node.
+	OnExit func(error)
 }
 
 // normalize validates c, and makes its paths absolute so that commands work from any directory.
@@ -80,6 +82,7 @@ func (c *Config) describeNode(index int) *Node {
 		DataDirectory: filepath.Join(c.Directory, name),
 		LogPath:       filepath.Join(c.Directory, name+".log"),
 		logger:        c.Logger,
+		onExit:        c.OnExit,
 	}
 	seeds := make([]string, min(c.NodeCount, maxSeedCount))
 	for seedIndex := range seeds {

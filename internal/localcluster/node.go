@@ -29,6 +29,7 @@ type Node struct {
 	Command       []string `json:"command"`
 
 	logger *slog.Logger
+	onExit func(error)
 	// mutex serializes starting and ending the process with changes to the data directory.
 	mutex sync.Mutex
 	// process is the latest run, or nil before the first.
@@ -65,6 +66,9 @@ func (n *Node) Restart() error {
 	go func() {
 		if <-started.exited; !started.isExitExpected.Load() {
 			n.logger.Warn("node exited", "node", n.Name, "status", command.ProcessState.String(), "log", n.LogPath)
+			if n.onExit != nil {
+				n.onExit(n.describeExit(started))
+			}
 		}
 	}()
 	return nil
@@ -165,8 +169,10 @@ func (n *Node) ReadLogTail() string {
 }
 
 // makeExitError describes the latest run, which has exited.
-func (n *Node) makeExitError() error {
-	return fmt.Errorf("%s exited (%s); end of %s:\n%s", n.Name, n.process.Load().command.ProcessState, n.LogPath, n.ReadLogTail())
+func (n *Node) makeExitError() error { return n.describeExit(n.process.Load()) }
+
+func (n *Node) describeExit(run *process) error {
+	return fmt.Errorf("%s exited (%s); end of %s:\n%s", n.Name, run.command.ProcessState, n.LogPath, n.ReadLogTail())
 }
 
 // checkPorts fails if a port is taken, before another program's answers can be mistaken for the node's.
