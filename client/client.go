@@ -22,13 +22,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -66,15 +69,26 @@ func ParseTimestamp(text string) (Timestamp, error) { return hlc.Parse(text) }
 // Client is a connection to one cluster and one session. It is safe for concurrent use.
 type Client struct {
 	pool    *batchconn.Pool
+	router  *router.Router
 	session *kv.Session
 }
 
 // ConnectOption configures [Connect].
-type ConnectOption func(*batchconn.Config)
+type ConnectOption func(*connectConfig)
+
+type connectConfig struct {
+	batchconn.Config
+	zone string
+}
+
+// WithZone names the zone that the client runs in. Reads with [AllowFollower] prefer a replica there.
+func WithZone(zone string) ConnectOption {
+	return func(config *connectConfig) { config.zone = zone }
+}
 
 // WithDialOptions adds gRPC options to every connection. The default transport is plaintext.
 func WithDialOptions(options ...grpc.DialOption) ConnectOption {
-	return func(config *batchconn.Config) { config.DialOptions = append(config.DialOptions, options...) }
+	return func(config *connectConfig) { config.DialOptions = append(config.DialOptions, options...) }
 }
 
 // Connect returns once a node has answered. endpoints are the gRPC addresses (host:port) of
@@ -88,17 +102,17 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "endpoint %.128q is not of the form host:port", endpoint)
 		}
 	}
-	var config batchconn.Config
+	var config connectConfig
 	for _, option := range options {
 		option(&config)
 	}
-	pool := batchconn.NewPool(config)
-	shardRouter := router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints})
+	pool := batchconn.NewPool(config.Config)
+	shardRouter := router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints, Zone: config.zone})
 	if err := shardRouter.Refresh(ctx); err != nil {
 		pool.Close()
 		return nil, wrapError(ctx, err)
 	}
-	return &Client{pool: pool, session: kv.New(shardRouter, task.System{}).NewSession(0)}, nil
+	return &Client{pool: pool, router: shardRouter, session: kv.New(shardRouter, task.System{}).NewSession(0)}, nil
 }
 
 // Close ends the connections. Outstanding and later calls fail.

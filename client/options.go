@@ -6,6 +6,7 @@ import "github.com/driftproof/driftproof/internal/kv"
 type ReadOption struct {
 	at            kv.OptionalTimestamp
 	requireQuorum bool
+	allowFollower bool
 }
 
 // At reads exactly the writes at or below timestamp. Below the watermark it fails with [ErrBelowWatermark].
@@ -14,12 +15,18 @@ func At(timestamp Timestamp) ReadOption { return ReadOption{at: kv.Explicit(time
 // Quorum makes a current read confirm the leader by a round trip, so that it depends on no clock rate.
 func Quorum() ReadOption { return ReadOption{requireQuorum: true} }
 
+// AllowFollower lets any replica answer a read with [At] or a page token, preferably one in the zone of [WithZone].
+// The answer is exact, but a lagging follower may give it where the leader would return [ErrBelowWatermark].
+// A current read always goes to the leader.
+func AllowFollower() ReadOption { return ReadOption{allowFollower: true} }
+
 func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
 	for _, option := range options {
 		if option.at.IsSet {
 			merged.At = option.at
 		}
 		merged.RequireQuorum = merged.RequireQuorum || option.requireQuorum
+		merged.AllowFollower = merged.AllowFollower || option.allowFollower
 	}
 	return merged
 }

@@ -10,9 +10,13 @@ import (
 // ScanQuery selects the keys that have Prefix and lie in [Start, End). An empty field does not restrict.
 type ScanQuery struct {
 	Prefix, Start, End []byte
+	// Since, if not 0, selects the net change of each key between Since and the read timestamp: its new value, or a
+	// tombstone if it had a value at Since. It fails with [ErrBelowWatermark] if garbage collection has passed Since,
+	// and with [ErrInvalidArgument] if another tenant had the name then.
+	Since Timestamp
 	// Limit is the most items in a page. 0 is the default.
 	Limit int
-	// PageToken is empty for the first page, then the previous NextPageToken. Prefix, Start and End must not change.
+	// PageToken is empty for the first page, then the previous NextPageToken. Prefix, Start, End and Since must not change.
 	PageToken string
 }
 
@@ -29,7 +33,7 @@ type Item struct {
 	Key, Value []byte
 	// Timestamp is that of the write.
 	Timestamp Timestamp
-	// IsDeleted marks a tombstone, which only a history shows.
+	// IsDeleted marks a tombstone, which only a history and a scan with Since show.
 	IsDeleted bool
 }
 

@@ -87,11 +87,13 @@ type Item struct {
 	Key       []byte        `json:"key"`
 	Value     []byte        `json:"value"`
 	Timestamp hlc.Timestamp `json:"timestamp"`
+	// IsDeleted is set only in a scan of changes.
+	IsDeleted bool `json:"deleted,omitempty"`
 }
 
 // NewItem converts item.
 func NewItem(item kv.Item) Item {
-	return Item{Key: item.Key, Value: replaceNil(item.Value), Timestamp: item.Timestamp}
+	return Item{Key: item.Key, Value: replaceNil(item.Value), Timestamp: item.Timestamp, IsDeleted: item.IsDeleted}
 }
 
 // GetResult is one key of a multi-get.

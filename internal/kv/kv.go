@@ -45,12 +45,22 @@ func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Resp
 type Session struct {
 	db        *DB
 	timestamp atomic.Uint64
+	// scope, unless it is zero, is the only tenant that a handle from Tenant can reach.
+	scope TenantInfo
 }
 
 // NewSession returns a session that has seen after, which may be 0.
 func (db *DB) NewSession(after hlc.Timestamp) *Session {
 	session := &Session{db: db}
 	session.timestamp.Store(uint64(after))
+	return session
+}
+
+// NewScopedSession is NewSession for a caller that is limited to one tenant, unless scope is zero.
+// Its handles never reach another tenant of that name, and need no name resolution.
+func (db *DB) NewScopedSession(after hlc.Timestamp, scope TenantInfo) *Session {
+	session := db.NewSession(after)
+	session.scope = scope
 	return session
 }
 
@@ -94,8 +104,8 @@ func Explicit(timestamp hlc.Timestamp) OptionalTimestamp {
 	return OptionalTimestamp{Value: timestamp, IsSet: true}
 }
 
-// encode returns the wire form, in which 0 means none. An explicit 0 becomes 1: both precede every write and tenant.
-func (o OptionalTimestamp) encode() hlc.Timestamp {
+// Encode returns the wire form, in which 0 means none. An explicit 0 becomes 1: both precede every write and tenant.
+func (o OptionalTimestamp) Encode() hlc.Timestamp {
 	if !o.IsSet {
 		return 0
 	}

@@ -14,6 +14,8 @@ type ReadOptions struct {
 	At OptionalTimestamp
 	// RequireQuorum makes a current read confirm leadership by a round trip, even under a lease.
 	RequireQuorum bool
+	// AllowFollower lets any replica answer a read at a given timestamp (T10), even one below the leader's watermark.
+	AllowFollower bool
 }
 
 // Result is one key as a read saw it.
@@ -29,17 +31,21 @@ type Result struct {
 
 // readView is the tenant and the timestamp that name resolution has chosen for a read.
 type readView struct {
-	tenant keyspace.TenantID
+	tenant    keyspace.TenantID
+	createdAt hlc.Timestamp
+	// since is 0 unless the read is a scan of changes.
+	since hlc.Timestamp
 	// at is 0 for a current read, which is above after.
 	at, after     hlc.Timestamp
 	isResolved    bool
 	requireQuorum bool
+	allowFollower bool
 }
 
 func (v readView) newRequest(operation wire.Operation, key []byte) *wire.Request {
 	request := requestPool.Get().(*wire.Request)
 	request.Operation, request.TenantId, request.Key = operation, uint64(v.tenant), key
-	request.At, request.Resolved = uint64(v.at), v.isResolved
+	request.At, request.Since, request.Resolved, request.AllowFollower = uint64(v.at), uint64(v.since), v.isResolved, v.allowFollower
 	if v.at == 0 {
 		request.After, request.RequireQuorum = uint64(v.after), v.requireQuorum
 	}
@@ -54,7 +60,7 @@ type readFunction func(ctx context.Context, view readView) *wire.Response
 // It returns the last response and the tenant that it is about. key is any key of the read.
 func (t *Tenant) read(ctx context.Context, key []byte, options ReadOptions, execute readFunction) (response *wire.Response, tenant keyspace.TenantID) {
 	if options.At.IsSet {
-		response, tenant = t.readAt(ctx, key, options.At.encode(), execute)
+		response, tenant = t.readAt(ctx, key, options, execute)
 	} else {
 		response, tenant = t.readCurrent(ctx, options.RequireQuorum, execute)
 	}
@@ -70,10 +76,10 @@ func isReadComplete(response *wire.Response) bool {
 
 func isFenced(response *wire.Response) bool { return response.Code == wire.Code_CODE_TENANT_NOT_FOUND }
 
-func (t *Tenant) readAt(ctx context.Context, key []byte, at hlc.Timestamp, execute readFunction) (*wire.Response, keyspace.TenantID) {
-	known := t.findKnown()
+func (t *Tenant) readAt(ctx context.Context, key []byte, options ReadOptions, execute readFunction) (*wire.Response, keyspace.TenantID) {
+	known, at := t.findKnown(), options.At.Encode()
 	if known.ID != 0 && at >= known.CreatedAt {
-		response := execute(ctx, readView{tenant: known.ID, at: at})
+		response := execute(ctx, readView{tenant: known.ID, createdAt: known.CreatedAt, at: at, allowFollower: options.AllowFollower})
 		if response.Code == wire.Code_CODE_BELOW_WATERMARK && t.pinnedID == 0 {
 			// The watermark is final only if the cached tenant still has the name. A successor
 			// may be on other shards, which a snapshot holds back. A current read shows a fence.
@@ -89,7 +95,8 @@ func (t *Tenant) readAt(ctx context.Context, key []byte, at hlc.Timestamp, execu
 	defer cancel()
 	info, _, err := t.resolveName(ctx, at, 0)
 	if err == nil {
-		return execute(ctx, readView{tenant: info.ID, at: at, isResolved: true}), info.ID
+		view := readView{tenant: info.ID, createdAt: info.CreatedAt, at: at, isResolved: true, allowFollower: options.AllowFollower}
+		return execute(ctx, view), info.ID
 	}
 	// The catalog's watermark can trail the shard's, and below the shard's every read is below_watermark.
 	if known.ID != 0 && wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND {
@@ -106,7 +113,7 @@ func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute re
 	var fencedID keyspace.TenantID
 	// executeUnlessFenced returns nil at a fence, whose timestamp the next catalog read must exceed.
 	executeUnlessFenced := func(ctx context.Context, info TenantInfo) *wire.Response {
-		response := execute(ctx, readView{tenant: info.ID, after: max(after, info.CreatedAt), requireQuorum: requireQuorum})
+		response := execute(ctx, readView{tenant: info.ID, createdAt: info.CreatedAt, after: max(after, info.CreatedAt), requireQuorum: requireQuorum})
 		if !isFenced(response) {
 			return response
 		}
@@ -127,7 +134,7 @@ func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute re
 		}
 		if info.ID == fencedID {
 			// The deletion has not committed at timestamp, which is above the fence and so above every write.
-			return execute(ctx, readView{tenant: info.ID, at: timestamp, isResolved: true}), info.ID
+			return execute(ctx, readView{tenant: info.ID, createdAt: info.CreatedAt, at: timestamp, isResolved: true}), info.ID
 		}
 		if response := executeUnlessFenced(ctx, info); response != nil {
 			return response, info.ID

@@ -22,9 +22,11 @@ const (
 // ScanQuery selects the keys that have Prefix and lie in [Start, End). An empty field does not restrict.
 type ScanQuery struct {
 	Prefix, Start, End []byte
+	// Since, if not 0, selects the net changes above it, deletes included.
+	Since hlc.Timestamp
 	// Limit is the most items in a page. 0 is the default.
 	Limit int
-	// PageToken is empty for the first page. Later pages repeat Prefix, Start and End.
+	// PageToken is empty for the first page. Later pages repeat Prefix, Start, End and Since.
 	PageToken string
 }
 
@@ -41,7 +43,7 @@ type Item struct {
 	Key, Value []byte
 	// Timestamp is that of the write.
 	Timestamp hlc.Timestamp
-	// IsDeleted marks a tombstone, which only a history shows.
+	// IsDeleted marks a tombstone, which only a history and a scan with Since show.
 	IsDeleted bool
 }
 
@@ -112,7 +114,7 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	if err != nil {
 		return Page{}, err
 	}
-	digest := digestQuery("scan", t.name, query.Prefix, query.Start, query.End)
+	digest := digestQuery("scan", t.name, query.Prefix, query.Start, query.End) ^ queryDigest(query.Since)
 	if query.PageToken != "" {
 		var token pageToken
 		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
@@ -126,6 +128,10 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
 	response, tenant := t.read(ctx, keys.start, options, func(ctx context.Context, view readView) *wire.Response {
+		view, err := t.restrictToChanges(ctx, view, &query)
+		if err != nil {
+			return wire.ErrorResponse(err)
+		}
 		return t.scanRange(ctx, view, keys, limit)
 	})
 	if err := response.Err(); err != nil {

@@ -77,7 +77,7 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 		return Snapshot{}, invalidArgumentf("ttl is %v, expected a positive duration", ttl)
 	}
 	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{
-		CreateSnapshot: &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.encode())},
+		CreateSnapshot: &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())},
 	}})
 	return decodeSnapshot(response.GetSnapshot()), err
 }

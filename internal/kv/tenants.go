@@ -39,6 +39,11 @@ type Tenant struct {
 // Tenant returns a handle for name without any I/O. If id is not 0, operations fail
 // with CODE_TENANT_NOT_FOUND rather than reach another tenant of that name.
 func (s *Session) Tenant(name string, id keyspace.TenantID) *Tenant {
+	if s.scope.ID != 0 {
+		if id = s.scope.ID; name == s.scope.Name {
+			return s.PinTenant(s.scope)
+		}
+	}
 	return &Tenant{session: s, name: name, pinnedID: id}
 }
 
@@ -72,7 +77,7 @@ func (s *Session) GetTenant(ctx context.Context, name string) (TenantInfo, error
 
 // GetTenantAt returns the tenant that had name at timestamp.
 func (s *Session) GetTenantAt(ctx context.Context, name string, timestamp hlc.Timestamp) (TenantInfo, error) {
-	info, _, err := s.Tenant(name, 0).resolveName(ctx, Explicit(timestamp).encode(), 0)
+	info, _, err := s.Tenant(name, 0).resolveName(ctx, Explicit(timestamp).Encode(), 0)
 	return info, err
 }
 

@@ -41,7 +41,7 @@ func (w *Write) newRequest(tenant TenantInfo, after hlc.Timestamp) *wire.Request
 	if w.IfAbsent {
 		request.Condition = wire.Condition_CONDITION_ABSENT
 	} else if w.IfMatch.IsSet {
-		request.Condition, request.ExpectedTimestamp = wire.Condition_CONDITION_MATCH, uint64(w.IfMatch.encode())
+		request.Condition, request.ExpectedTimestamp = wire.Condition_CONDITION_MATCH, uint64(w.IfMatch.Encode())
 	}
 	if w.IdempotencyKey != "" {
 		digest := sha256.Sum256([]byte(w.IdempotencyKey))

@@ -38,12 +38,15 @@ type Config struct {
 	Runtime task.Runtime
 	// Seeds are the addresses that are asked for the directory, beside the nodes that it lists.
 	Seeds []string
+	// Zone is where the router runs, or empty. Follower reads prefer a replica there.
+	Zone string
 }
 
 // Router is safe for concurrent use. Its background tasks end by themselves, so it needs no Close.
 type Router struct {
 	caller    Caller
 	runtime   task.Runtime
+	zone      string
 	cache     *cache
 	refresher *refresher
 	probes    probeTable
@@ -56,6 +59,7 @@ func New(config Config) *Router {
 	return &Router{
 		caller:    config.Caller,
 		runtime:   config.Runtime,
+		zone:      config.Zone,
 		cache:     cache,
 		refresher: newRefresher(config, cache),
 		clock:     clusterClock{origin: config.Runtime.Now()},
@@ -63,7 +67,7 @@ func New(config Config) *Router {
 }
 
 // Do sends request to the leader of the shard that holds (tenant_id, key), and retries until ctx's
-// deadline. The response is never nil and never has an internal code.
+// deadline. The response is never nil and never has an internal code. With allow_follower it tries a replica first.
 //
 // Do overwrites shard_id and timeout_ms, and for a put or delete first_attempt and is_first_attempt.
 // A write with an empty request_id gets a random one for the duration of the call.
@@ -74,7 +78,7 @@ func (r *Router) Do(ctx context.Context, request *wire.Request) *wire.Response {
 func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, class retryClass) *wire.Response {
 	delivery := r.startDelivery(ctx, request, class)
 	defer delivery.close()
-	search := leaderSearch{router: r}
+	search := leaderSearch{router: r, allowsFollower: request.AllowFollower}
 	defer search.close()
 	for delivery.canAttempt(ctx) {
 		route := r.cache.findRoute(keyspace.TenantID(request.TenantId), request.Key)
@@ -140,6 +144,9 @@ func (r *Router) Refresh(ctx context.Context) error {
 				return nil
 			}
 		}
+		if refusal, _ := errors.AsType[*wire.Error](cause); refusal != nil && refusal.Code == wire.Code_CODE_UNAUTHENTICATED {
+			return refusal
+		}
 		if errors.Is(cause, ErrClosed) {
 			return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "%v", ErrClosed)
 		}
@@ -165,6 +172,9 @@ func (r *Router) Learn(directory *wire.Directory) {
 
 // Directory returns the cache, routes by start key and nodes by ID. The caller must not modify the elements.
 func (r *Router) Directory() *wire.Directory { return r.cache.exportDirectory() }
+
+// GetClusterID returns the first cluster ID that the router learned, or "".
+func (r *Router) GetClusterID() string { return r.cache.getClusterID() }
 
 // FindAddress returns the cached address of node.
 func (r *Router) FindAddress(node keyspace.NodeID) (string, bool) { return r.cache.findAddress(node) }

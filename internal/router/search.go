@@ -23,6 +23,8 @@ const (
 type leaderSearch struct {
 	router *Router
 	shard  keyspace.ShardID
+	// allowsFollower starts the search of each shard at a replica, which need not be the leader.
+	allowsFollower bool
 	// hint is the node that the last response pointed to, or 0.
 	hint       keyspace.NodeID
 	tried      [maxRoundAttempts]keyspace.NodeID
@@ -37,6 +39,9 @@ type leaderSearch struct {
 func (s *leaderSearch) selectNode(route *wire.Route) keyspace.NodeID {
 	if shard := route.Shard.ID(); shard != s.shard {
 		s.shard, s.hint, s.triedCount = shard, 0, 0
+		if s.allowsFollower {
+			s.hint = s.router.selectReplica(route)
+		}
 	}
 	if hint := s.hint; s.claimNode(hint) {
 		return hint

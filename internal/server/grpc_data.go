@@ -40,6 +40,7 @@ type readRequest interface {
 	tenantRequest
 	GetAfter() uint64
 	GetConsistency() pb.Consistency
+	GetAllowFollower() bool
 }
 
 func serveRead[T any](ctx context.Context, service *grpcService, request readRequest, at *uint64,
@@ -50,7 +51,9 @@ func serveRead[T any](ctx context.Context, service *grpcService, request readReq
 		if _, known := pb.Consistency_name[int32(consistency)]; !known {
 			return nil, invalidArgumentf("consistency is %d, expected CONSISTENCY_LEASE or CONSISTENCY_QUORUM", consistency)
 		}
-		options := kv.ReadOptions{At: decodeOptionalTimestamp(at), RequireQuorum: consistency == pb.Consistency_CONSISTENCY_QUORUM}
+		options := kv.ReadOptions{
+			At: decodeOptionalTimestamp(at), RequireQuorum: consistency == pb.Consistency_CONSISTENCY_QUORUM, AllowFollower: request.GetAllowFollower(),
+		}
 		return read(ctx, openTenant(session, request), options)
 	})
 }
@@ -123,10 +126,11 @@ func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Sc
 	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.ScanResponse, error) {
 		page, err := tenant.ScanPage(ctx, kv.ScanQuery{
 			Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: decodeLimit(request.Limit), PageToken: request.PageToken,
+			Since: decodeOptionalTimestamp(request.Since).Encode(),
 		}, options)
 		items := make([]*pb.Item, len(page.Items))
 		for index, item := range page.Items {
-			items[index] = &pb.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp)}
+			items[index] = &pb.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted}
 		}
 		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, err
 	})

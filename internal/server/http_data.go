@@ -90,7 +90,7 @@ func decodeMultiGet(in *input) operation {
 func decodeScan(in *input) operation {
 	query := kv.ScanQuery{
 		Prefix: []byte(in.query.Get("prefix")), Start: []byte(in.query.Get("start")), End: []byte(in.query.Get("end")),
-		Limit: in.getLimit(), PageToken: in.query.Get("page_token"),
+		Limit: in.getLimit(), PageToken: in.query.Get("page_token"), Since: in.parseTimestamp("since", in.query.Get("since")).Encode(),
 	}
 	options := in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {

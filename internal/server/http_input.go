@@ -108,7 +108,11 @@ func (in *input) getReadOptions() kv.ReadOptions {
 	if consistency != "" && consistency != "lease" && consistency != "quorum" {
 		in.failf("consistency is %.64q, expected lease or quorum", consistency)
 	}
-	return kv.ReadOptions{At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum"}
+	allowFollower := in.query.Get("allow_follower")
+	if allowFollower != "" && allowFollower != "true" && allowFollower != "false" {
+		in.failf("allow_follower is %.64q, expected true or false", allowFollower)
+	}
+	return kv.ReadOptions{At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum", AllowFollower: allowFollower == "true"}
 }
 
 func (in *input) parseID(name, text string) uint64 {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 )
@@ -27,6 +28,8 @@ type operation func(context.Context, *kv.Session) (response, error)
 // route is one method on one path pattern.
 type route struct {
 	method, pattern string
+	// access is what a secured node requires of the caller.
+	access auth.Access
 	// parameters lists the query parameters that the route takes, beside timeout.
 	parameters []string
 	// headers lists the restrictedHeaders that the route implements.
@@ -45,29 +48,29 @@ type route struct {
 func listAPIRoutes() []route {
 	const tenant = "/v1/tenants/" + tenantVariable
 	pinned := []string{"tenant_id"}
-	read := []string{"tenant_id", "at", "consistency"}
+	read := []string{"tenant_id", "at", "consistency", "allow_follower"}
 	conditions := []string{ifMatchHeader, ifNoneMatchHeader}
 	return []route{
-		{method: "GET", pattern: tenant + "/keys/{key}", decode: decodeGet, parameters: read},
-		{method: "PUT", pattern: tenant + "/keys/{key}", decode: decodePut, parameters: pinned, headers: conditions, maxBodyBytes: keyspace.MaxValueBytes},
-		{method: "DELETE", pattern: tenant + "/keys/{key}", decode: decodeDelete, parameters: pinned, headers: conditions},
-		{method: "GET", pattern: tenant + "/keys", decode: decodeScan, parameters: append([]string{"prefix", "start", "end", "limit", "page_token"}, read...)},
-		{method: "GET", pattern: tenant + "/history/{key}", decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},
-		{method: "POST", pattern: tenant + "/multi-get", decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
-		{method: "POST", pattern: tenant + "/write-batch", decode: decodeWriteBatch, parameters: pinned, maxBodyBytes: maxBatchBodyBytes},
+		{method: "GET", pattern: tenant + "/keys/{key}", access: auth.AccessRead, decode: decodeGet, parameters: read},
+		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: pinned, headers: conditions, maxBodyBytes: keyspace.MaxValueBytes},
+		{method: "DELETE", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodeDelete, parameters: pinned, headers: conditions},
+		{method: "GET", pattern: tenant + "/keys", access: auth.AccessRead, decode: decodeScan, parameters: append([]string{"prefix", "start", "end", "since", "limit", "page_token"}, read...)},
+		{method: "GET", pattern: tenant + "/history/{key}", access: auth.AccessRead, decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},
+		{method: "POST", pattern: tenant + "/multi-get", access: auth.AccessRead, decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
+		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: "/v1/tenants", decode: decodeCreateTenant, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: "/v1/tenants", decode: decodeListTenants},
-		{method: "GET", pattern: tenant, decode: decodeGetTenant, parameters: pinned},
+		{method: "GET", pattern: tenant, access: auth.AccessRead, decode: decodeGetTenant, parameters: pinned},
 		{method: "DELETE", pattern: tenant, decode: decodeDeleteTenant, parameters: []string{"id", "tenant_id"}},
-		{method: "POST", pattern: tenant + "/snapshots", decode: decodeCreateSnapshot, parameters: pinned, maxBodyBytes: maxDocumentBytes},
-		{method: "GET", pattern: tenant + "/snapshots", decode: decodeListSnapshots, parameters: pinned},
-		{method: "DELETE", pattern: tenant + "/snapshots/{id}", decode: decodeDeleteSnapshot, parameters: pinned},
+		{method: "POST", pattern: tenant + "/snapshots", access: auth.AccessRead, decode: decodeCreateSnapshot, parameters: pinned, maxBodyBytes: maxDocumentBytes},
+		{method: "GET", pattern: tenant + "/snapshots", access: auth.AccessRead, decode: decodeListSnapshots, parameters: pinned},
+		{method: "DELETE", pattern: tenant + "/snapshots/{id}", access: auth.AccessRead, decode: decodeDeleteSnapshot, parameters: pinned},
 		{method: "POST", pattern: "/v1/snapshots", decode: decodeCreateSnapshot, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: "/v1/snapshots", decode: decodeListSnapshots},
 		{method: "DELETE", pattern: "/v1/snapshots/{id}", decode: decodeDeleteSnapshot},
-		{method: "GET", pattern: tenant + "/watermark", decode: decodeGetWatermark, parameters: pinned},
-		{method: "GET", pattern: tenant + "/locate/{key}", decode: decodeLocate, parameters: pinned},
-		{method: "GET", pattern: "/v1/status", decode: decodeGetStatus},
+		{method: "GET", pattern: tenant + "/watermark", access: auth.AccessRead, decode: decodeGetWatermark, parameters: pinned},
+		{method: "GET", pattern: tenant + "/locate/{key}", access: auth.AccessRead, decode: decodeLocate, parameters: pinned},
+		{method: "GET", pattern: "/v1/status", access: auth.AccessMonitor, decode: decodeGetStatus},
 	}
 }
 

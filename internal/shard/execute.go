@@ -31,13 +31,21 @@ func (read Read) Execute(reader *mvcc.Reader) error {
 		response = wire.ErrorResponse(err)
 	case !read.view.IsValid():
 		response = &wire.Response{Code: wire.Code_CODE_REDIRECT}
-	case uint64(read.Timestamp) < read.view.watermark.Load():
+	case read.getOldestTimestamp() < read.view.watermark.Load():
 		response = read.describeWatermark()
 	default:
 		response.Timestamp, response.Route = uint64(read.Timestamp), read.route
 	}
 	read.Call.Finish(response)
 	return err
+}
+
+// getOldestTimestamp returns the lowest timestamp whose versions the read needs.
+func (read Read) getOldestTimestamp() uint64 {
+	if since := read.Call.Request.Since; since != 0 {
+		return min(since, uint64(read.Timestamp))
+	}
+	return uint64(read.Timestamp)
 }
 
 func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error) {
@@ -50,7 +58,11 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 		if span.IsEmpty() {
 			return response, nil
 		}
-		response.Items, response.ResumeKey, err = reader.Scan(span, read.Timestamp, int(request.Limit))
+		if since := hlc.Timestamp(request.Since); since != 0 {
+			response.Items, response.ResumeKey, err = reader.ScanChanges(span, since, read.Timestamp, int(request.Limit))
+		} else {
+			response.Items, response.ResumeKey, err = reader.Scan(span, read.Timestamp, int(request.Limit))
+		}
 		if response.ResumeKey == nil && !bytes.Equal(span.End, requested.End) {
 			response.ResumeKey = span.End.UserKey()
 		}
@@ -88,10 +100,10 @@ func (read Read) describeVersion(version mvcc.Version) *wire.Response {
 func (read Read) describeWatermark() *wire.Response {
 	watermark := read.view.watermark.Load()
 	code := wire.Code_CODE_BELOW_WATERMARK
-	if read.Call.Request.At == 0 {
+	if read.Call.Request.At == 0 && read.Call.Request.Since == 0 {
 		code = wire.Code_CODE_UNAVAILABLE // A current read that cleanup overtook succeeds when it is retried.
 	}
-	response := wire.Refusef(code, "timestamp %s is below shard %d's watermark %d", read.Timestamp, read.view.Shard, watermark)
+	response := wire.Refusef(code, "timestamp %d is below shard %d's watermark %d", read.getOldestTimestamp(), read.view.Shard, watermark)
 	response.Watermark = watermark
 	return response
 }

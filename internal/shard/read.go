@@ -169,7 +169,7 @@ func (r *Replica) startRead(read Read) {
 		r.host.Redirect(call)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
 		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.currentRoute()})
-	case uint64(read.Timestamp) < r.state.Watermark:
+	case read.getOldestTimestamp() < r.state.Watermark:
 		call.Finish(read.describeWatermark())
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route = r.currentRoute()

@@ -35,7 +35,7 @@ const (
 	Operation_OPERATION_DELETE Operation = 2
 	// at or after, resolved -> timestamp, value, version_timestamp; or CODE_KEY_NOT_FOUND with timestamp.
 	Operation_OPERATION_GET Operation = 3
-	// One page of [key, end_key) within this shard. at or after, resolved, limit -> timestamp, items, resume_key.
+	// One page of [key, end_key) within this shard. at or after, resolved, limit, since -> timestamp, items, resume_key.
 	Operation_OPERATION_SCAN Operation = 4
 	// One page of key's versions at or below the read timestamp, newest first.
 	// at or after, resolved, limit -> timestamp, items, has_more.
@@ -342,6 +342,8 @@ type Request struct {
 	// With at: a follower that has applied a stamp at or above at answers instead of redirecting (T10).
 	// A leader commits such a stamp if needed, so that followers can answer the next request.
 	AllowFollower bool `protobuf:"varint,25,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	// If not 0, a scan returns the net changes above this timestamp, tombstones included. The watermark must not be above it.
+	Since         uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *Request) GetAllowFollower() bool {
 		return x.AllowFollower
 	}
 	return false
+}
+
+func (x *Request) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1143,7 +1152,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xe0\x06\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xf6\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1175,7 +1184,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vadd_node_id\x18\x16 \x01(\x04R\taddNodeId\x12$\n" +
 	"\x0eremove_node_id\x18\x17 \x01(\x04R\fremoveNodeId\x12$\n" +
 	"\x0eother_shard_id\x18\x18 \x01(\x04R\fotherShardId\x12%\n" +
-	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\"\xea\x01\n" +
+	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12\x14\n" +
+	"\x05since\x18\x1a \x01(\x06R\x05since\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -987,8 +987,11 @@ type GetRequest struct {
 	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Key      []byte                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// The timestamp to read at, in the tenant that had the name then. Unset for a current read.
-	At            *uint64     `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
-	Consistency   Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	At          *uint64     `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	Consistency Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	// With at or a page token, any replica may answer, preferably one in the called node's zone. The answer
+	// is exact, but a lagging follower may give it where the leader would return below_watermark.
+	AllowFollower bool `protobuf:"varint,7,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1068,13 @@ func (x *GetRequest) GetConsistency() Consistency {
 	return Consistency_CONSISTENCY_UNSPECIFIED
 }
 
+func (x *GetRequest) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
+	}
+	return false
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The timestamp read at.
@@ -1137,6 +1147,7 @@ type MultiGetRequest struct {
 	Keys          [][]byte    `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	At            *uint64     `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	Consistency   Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	AllowFollower bool        `protobuf:"varint,7,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1222,13 @@ func (x *MultiGetRequest) GetConsistency() Consistency {
 		return x.Consistency
 	}
 	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *MultiGetRequest) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
+	}
+	return false
 }
 
 type GetResult struct {
@@ -1353,8 +1371,14 @@ type ScanRequest struct {
 	// The most items in a page, or 0 for the default. A page may be short, or even empty.
 	Limit uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The previous page's next_page_token. The other fields repeat those of the first page.
-	PageToken     string      `protobuf:"bytes,9,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	Consistency   Consistency `protobuf:"varint,10,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	PageToken   string      `protobuf:"bytes,9,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Consistency Consistency `protobuf:"varint,10,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	// As in GetRequest.
+	AllowFollower bool `protobuf:"varint,11,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	// Returns only the net change of each key between this timestamp and the one read at: its new value, or
+	// a delete if it had a value then. Fails with below_watermark if garbage collection has passed it,
+	// and with invalid_argument if another tenant had the name then.
+	Since         *uint64 `protobuf:"varint,12,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,12 +1483,28 @@ func (x *ScanRequest) GetConsistency() Consistency {
 	return Consistency_CONSISTENCY_UNSPECIFIED
 }
 
+func (x *ScanRequest) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
+	}
+	return false
+}
+
+func (x *ScanRequest) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The timestamp of the write that stored value.
-	Timestamp     uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The change is a delete. Set only in a scan with since.
+	Deleted       bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1518,6 +1558,13 @@ func (x *Item) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *Item) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -1594,6 +1641,7 @@ type HistoryRequest struct {
 	Limit         uint32      `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken     string      `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	Consistency   Consistency `protobuf:"varint,8,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	AllowFollower bool        `protobuf:"varint,9,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1682,6 +1730,13 @@ func (x *HistoryRequest) GetConsistency() Consistency {
 		return x.Consistency
 	}
 	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *HistoryRequest) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
+	}
+	return false
 }
 
 type Version struct {
@@ -2692,7 +2747,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"h\n" +
 	"\x12WriteBatchResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x124\n" +
-	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xc3\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xea\x01\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -2700,19 +2755,21 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x13\n" +
 	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01\x12<\n" +
-	"\vconsistency\x18\x06 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistencyB\x05\n" +
+	"\vconsistency\x18\x06 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
+	"\x0eallow_follower\x18\a \x01(\bR\rallowFollowerB\x05\n" +
 	"\x03_at\"n\n" +
 	"\vGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12+\n" +
-	"\x11version_timestamp\x18\x03 \x01(\x04R\x10versionTimestamp\"\xca\x01\n" +
+	"\x11version_timestamp\x18\x03 \x01(\x04R\x10versionTimestamp\"\xf1\x01\n" +
 	"\x0fMultiGetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x13\n" +
 	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01\x12<\n" +
-	"\vconsistency\x18\x06 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistencyB\x05\n" +
+	"\vconsistency\x18\x06 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
+	"\x0eallow_follower\x18\a \x01(\bR\rallowFollowerB\x05\n" +
 	"\x03_at\"g\n" +
 	"\tGetResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -2721,7 +2778,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"d\n" +
 	"\x10MultiGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x122\n" +
-	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xa7\x02\n" +
+	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xf3\x02\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -2734,16 +2791,20 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\t \x01(\tR\tpageToken\x12<\n" +
 	"\vconsistency\x18\n" +
-	" \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistencyB\x05\n" +
-	"\x03_at\"L\n" +
+	" \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
+	"\x0eallow_follower\x18\v \x01(\bR\rallowFollower\x12\x19\n" +
+	"\x05since\x18\f \x01(\x04H\x01R\x05since\x88\x01\x01B\x05\n" +
+	"\x03_atB\b\n" +
+	"\x06_since\"f\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\x7f\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x7f\n" +
 	"\fScanResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12)\n" +
 	"\x05items\x18\x02 \x03(\v2\x13.driftproof.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xfc\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa3\x02\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -2753,7 +2814,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12<\n" +
-	"\vconsistency\x18\b \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistencyB\x05\n" +
+	"\vconsistency\x18\b \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
+	"\x0eallow_follower\x18\t \x01(\bR\rallowFollowerB\x05\n" +
 	"\x03_at\"W\n" +
 	"\aVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x14\n" +

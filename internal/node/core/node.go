@@ -118,7 +118,7 @@ func Open(config Config) (*Node, error) {
 		controlTasks:   taskLimit{limit: maxControlTasks},
 	}
 	n.space.Store(&datadir.Space{})
-	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds})
+	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone})
 	n.member = membership.New(membership.Config{
 		Address:     config.Address,
 		HTTPAddress: config.HTTPAddress,

@@ -1,0 +1,56 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// ScanChanges returns one page of the difference between what span shows at since and at at: each value
+// written in (since, at], and a tombstone for each key that had a value at since and has none at at.
+// The result is exact only if the watermark is at or below since. Pages are bounded as in Scan.
+func (r *Reader) ScanChanges(span keyspace.Span, since, at hlc.Timestamp, limit int) (items []*wire.Item, resumeUserKey []byte, err error) {
+	if r.err != nil || span.IsEmpty() {
+		return nil, nil, r.err
+	}
+	cursor, err := newVersionCursor(r.iterator, makeSpanRange(tagVersion, span))
+	if err != nil {
+		return nil, nil, r.engine.fail(err)
+	}
+	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
+	var prefix, target []byte
+	// findVersion returns the zero suffix if the key has no stored version at or below timestamp.
+	findVersion := func(timestamp hlc.Timestamp) suffix {
+		target = appendSeekSuffix(append(target[:0], prefix...), timestamp)
+		if cursor.advanceTo(target); cursor.state != pebble.IterValid || !bytes.HasPrefix(cursor.key, prefix) {
+			return suffix{}
+		}
+		return decodeSuffix(cursor.key)
+	}
+	result := newPage(limit)
+	for cursor.isPositioned() {
+		prefix = append(prefix[:0], getPrefix(cursor.key)...)
+		if cursor.stepCount > maxScanSteps || result.isFull() {
+			return result.items, appendUserKey(nil, prefix), nil
+		}
+		switch newest := findVersion(at); {
+		case newest.timestamp <= since:
+		case newest.kind == kindValue:
+			value, err := cursor.iterator.ValueAndErr()
+			if err != nil {
+				return nil, nil, err
+			}
+			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Value: bytes.Clone(value), Timestamp: uint64(newest.timestamp)})
+		case findVersion(since).kind == kindValue:
+			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Deleted: true, Timestamp: uint64(newest.timestamp)})
+		}
+		target = appendPrefixEnd(target[:0], prefix)
+		cursor.advanceTo(target)
+	}
+	return result.items, nil, cursor.iterator.Error()
+}
