@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -71,7 +72,9 @@ func (p *parcelWorkload) runBilling(ctx, running context.Context) {
 }
 
 func (p *parcelWorkload) billTenant(ctx, running context.Context, random *rand.Rand, held *snapshot) {
-	position := &cursor{tenant: p.shippers[p.tenantRanks.drawRank(random)].tenant, at: held.Timestamp, limit: p.config.BillingPageItems}
+	position := &cursor{
+		tenant: p.shippers[p.tenantRanks.drawRank(random)].tenant, at: held.Timestamp, limit: p.config.BillingPageItems, replicas: client.AllowFollower(),
+	}
 	for !position.isDone && p.waitForBillingBudget(running) {
 		byteCount, isRead := p.scanSnapshotPage(ctx, held, position)
 		if !isRead {
