@@ -63,12 +63,16 @@ func newKVCommand() *cobra.Command {
 	command.Flags().IntVar(&b.spec.Concurrency, "concurrency", 0, "number of clients (default: a sweep)")
 	command.Flags().IntVar(&b.roundCount, "rounds", 3, "rounds; the result is the median of each round's best run")
 	command.Flags().BoolVar(&b.isOnlyDriftproof, "only-driftproof", false, "skip etcd and the ratio")
+	command.Flags().BoolVar(&b.isSecure, "secure", false, "use TLS and a token; requires --only-driftproof")
 	return command
 }
 
 func (b *kvBenchmark) run(ctx context.Context) error {
 	if err := checkPositive("rounds", b.roundCount); err != nil {
 		return err
+	}
+	if b.isSecure && !b.isOnlyDriftproof {
+		return errors.New("--secure requires --only-driftproof, because etcd runs without TLS")
 	}
 	if b.spec.Concurrency < 0 {
 		return checkPositive("concurrency", b.spec.Concurrency)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/workload"
 )
 
@@ -40,6 +41,7 @@ type loadSpec struct {
 	// The remaining fields are set by rig.runLoad.
 	Store                      storeName
 	Endpoints                  []string
+	Credentials                auth.CredentialSource
 	Retention                  time.Duration
 	RunID                      string
 	Seed                       uint64
@@ -74,6 +76,11 @@ func newLoadCommand() *cobra.Command {
 func (s *loadSpec) runWorkload(ctx context.Context, onStart func()) (*workload.Summary, error) {
 	target := workload.DefaultTarget()
 	target.Endpoints, target.RunID, target.Retention, target.ClockOffset = s.Endpoints, s.RunID, s.Retention, s.ClockOffset
+	credentials, err := s.Credentials.Load()
+	if err != nil {
+		return nil, err
+	}
+	target.Credentials = credentials
 	if s.IsParcel {
 		config := workload.DefaultParcelConfig()
 		s.configure(&config.Config, onStart)

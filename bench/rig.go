@@ -35,6 +35,8 @@ type rig struct {
 	binary          string
 	parentDirectory string
 	needsFaults     bool
+	// isSecure gives Driftproof TLS, and its load an administrator's token.
+	isSecure bool
 
 	// The remaining fields are set by open.
 	executable string
@@ -151,7 +153,7 @@ func (r *rig) startServers(ctx context.Context, store storeName) (*servers, erro
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: r.binary, Directory: directory, NodeCount: r.nodeCount, ShardCount: r.shardCount, BasePort: r.basePort,
 		Retention: r.retention, GCInterval: r.gcInterval, Memory: r.memory, CPULists: r.cores.nodes,
-		FaultInjection: r.needsFaults || r.profilePath != "", Logger: slog.Default(),
+		FaultInjection: r.needsFaults || r.profilePath != "", IsSecure: r.isSecure, Logger: slog.Default(),
 	})
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/workload"
 )
 
@@ -27,6 +28,9 @@ func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, obser
 	}
 	spec.Store, spec.Endpoints, spec.Retention = target.store, target.endpoints, r.retention
 	spec.Seed, spec.ProcessCount = rand.Uint64(), min(r.loadProcessCount, spec.Concurrency)
+	if r.isSecure {
+		spec.Credentials = auth.CredentialSource{CAFile: target.cluster.Security.CAFile, TokenFile: target.cluster.Security.AdminTokenFile}
+	}
 	spec.RunID = strconv.FormatUint(spec.Seed, 36)
 
 	// A failure of any process or observer cancels ctx, which kills the other processes.
@@ -65,7 +69,7 @@ func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, obser
 		}
 		if r.profilePath != "" && target.cluster != nil {
 			group.Go(func() error {
-				return saveProfile(ctx, target.cluster.Nodes[0].HTTPAddress, spec.Duration, r.profilePath)
+				return saveProfile(ctx, target.cluster.GetNodeCredentials(), target.cluster.Nodes[0].HTTPAddress, spec.Duration, r.profilePath)
 			})
 		}
 		busyCores, err = measureBusyCores(ctx, pids, spec.Duration)
@@ -127,13 +131,9 @@ func startWithPipes(command *exec.Cmd) (input io.Closer, output io.Reader, err e
 	return input, output, command.Start()
 }
 
-func saveProfile(ctx context.Context, httpAddress string, duration time.Duration, path string) error {
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", httpAddress, max(int(duration.Seconds()), 1))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
+func saveProfile(ctx context.Context, credentials auth.Credentials, httpAddress string, duration time.Duration, path string) error {
+	url := fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(int(duration.Seconds()), 1))
+	response, err := credentials.SendHTTP(ctx, http.MethodGet, httpAddress, url, nil)
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,29 @@ type ConnectOption func(*connectConfig)
 
 type connectConfig struct {
 	batchconn.Config
-	zone string
+	zone        string
+	credentials auth.CredentialSource
+	tls         *tls.Config
+}
+
+// WithCAFile selects TLS, and trusts only the certificate authorities in a PEM file, such as the cluster's ca.crt.
+func WithCAFile(path string) ConnectOption {
+	return func(config *connectConfig) { config.credentials.CAFile = path }
+}
+
+// WithTLS selects TLS with any configuration. It takes precedence over [WithCAFile].
+func WithTLS(tlsConfig *tls.Config) ConnectOption {
+	return func(config *connectConfig) { config.tls = tlsConfig }
+}
+
+// WithToken authenticates with a token. It selects TLS, by default with the system's certificate authorities.
+func WithToken(token string) ConnectOption {
+	return func(config *connectConfig) { config.credentials.Token = token }
+}
+
+// WithTokenFile is [WithToken] with the content of a file, which [Connect] reads once.
+func WithTokenFile(path string) ConnectOption {
+	return func(config *connectConfig) { config.credentials.TokenFile = path }
 }
 
 // WithZone names the zone that the client runs in. Reads with [AllowFollower] prefer a replica there.
@@ -106,8 +128,18 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 	for _, option := range options {
 		option(&config)
 	}
+	credentials, err := config.credentials.Load()
+	if wire.CodeOf(err) == wire.Code_CODE_UNAUTHENTICATED {
+		return nil, err
+	} else if err != nil {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	credentials.TLS = cmp.Or(config.tls, credentials.TLS)
+	var shardRouter *router.Router
+	sendClusterID := batchconn.SendClusterID(func() string { return shardRouter.GetClusterID() })
+	config.DialOptions = append(append(credentials.DialOptions(), sendClusterID), config.DialOptions...)
 	pool := batchconn.NewPool(config.Config)
-	shardRouter := router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints, Zone: config.zone})
+	shardRouter = router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints, Zone: config.zone})
 	if err := shardRouter.Refresh(ctx); err != nil {
 		pool.Close()
 		return nil, wrapError(ctx, err)

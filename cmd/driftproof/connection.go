@@ -36,11 +36,18 @@ func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Cont
 	if err != nil {
 		return err
 	}
+	credentials, err := f.endpoints.loadCredentials()
+	if err != nil {
+		return err
+	}
 	connectCtx, cancelConnect := context.WithTimeout(command.Context(), min(*f.timeout, defaultTimeout))
 	defer cancelConnect()
-	cluster, err := client.Connect(connectCtx, addresses)
+	cluster, err := client.Connect(connectCtx, addresses, client.WithTLS(credentials.TLS), client.WithToken(credentials.Token))
+	if errors.Is(err, client.ErrUnauthenticated) {
+		return fmt.Errorf("%w\nSet --token-file or $%s to a token of this cluster", err, tokenVariable)
+	}
 	if err != nil {
-		return fmt.Errorf("cannot reach a cluster at %s: %w\nSet --endpoints or $%s to a node's gRPC address, or start a cluster with 'driftproof local'",
+		return fmt.Errorf("cannot reach a cluster at %s: %w\nSet --endpoints or $%s to a node's gRPC address, or start a cluster with 'driftproof local'. A secured cluster, and no other, needs --ca-file",
 			strings.Join(addresses, ","), err, endpointsVariable)
 	}
 	defer cluster.Close()

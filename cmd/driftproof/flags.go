@@ -20,13 +20,17 @@ const (
 	defaultTimeout    = 5 * time.Second
 )
 
-// endpointsFlag is --endpoints.
-type endpointsFlag struct{ text string }
+// endpointsFlag is --endpoints, with the credentials for them.
+type endpointsFlag struct {
+	text string
+	credentialFlags
+}
 
 func addEndpointsFlag(command *cobra.Command) *endpointsFlag {
 	flag := &endpointsFlag{}
 	command.Flags().StringVar(&flag.text, "endpoints", "",
 		"comma-separated gRPC addresses of any nodes (default $"+endpointsVariable+", else "+defaultEndpoint+")")
+	flag.addTo(command)
 	return flag
 }
 

@@ -21,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Create a cluster from running, uninitialized nodes",
 		Long: "Create a cluster from the uninitialized nodes that one endpoint can find through --join addresses.\n" +
-			"Run it once. Nodes that start later join by themselves.",
+			"Run it once. Nodes that start later join by themselves. Secured nodes require --cert-dir.",
 		Example: "  driftproof init --endpoints 10.0.0.1:7400 --nodes 3 --shards 16",
 		Args:    cobra.NoArgs,
 	}
@@ -39,6 +39,10 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		credentials, err := endpoints.loadCredentials()
+		if err != nil {
+			return err
+		}
 		for _, text := range splitKeys {
 			key, err := parseSplitKey(text)
 			if err != nil {
@@ -48,7 +52,7 @@ func newInitCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		response, err := node.InitCluster(ctx, addresses, request)
+		response, err := node.InitCluster(ctx, addresses, request, credentials.DialOptions()...)
 		if err != nil {
 			return err
 		}

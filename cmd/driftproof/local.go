@@ -30,6 +30,7 @@ SIGTERM, then stops its nodes. It does not restart a node that dies.`,
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first port; each node takes two, for gRPC and HTTP")
 	flags.StringVar(&config.Memory, "memory", "", "each node's --memory (default: the node's)")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "serve PUT /debug/faults on every node")
+	flags.BoolVar(&config.IsSecure, "secure", false, "require TLS and tokens; creates a CA and admin.token in the data directory")
 	retention := addPositiveDurationFlag(command, "retention", 0, "each node's --retention (default: the node's)")
 	gcInterval := addPositiveDurationFlag(command, "gc-interval", 0, "each node's --gc-interval (default: the node's)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -49,10 +50,14 @@ SIGTERM, then stops its nodes. It does not restart a node that dies.`,
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NODE\tZONE\tGRPC\tHTTP\tPID\tLOG")
 		for _, node := range cluster.Nodes {
-			fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s\t%d\t%s\n", node.Name, node.Zone, node.Address, node.HTTPAddress, node.PID(), node.LogPath)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Zone, node.Address,
+				cluster.GetNodeCredentials().FormatURL(node.HTTPAddress, ""), node.PID(), node.LogPath)
 		}
 		fmt.Fprintf(table, "\nEvery shard is serving. Wrote %s. Press Ctrl-C to stop.\nexport %s=%s\n",
 			filepath.Join(config.Directory, localcluster.ManifestName), endpointsVariable, strings.Join(cluster.Endpoints(), ","))
+		if config.IsSecure {
+			fmt.Fprintf(table, "export %s=%q\nexport %s=%q\n", caFileVariable, cluster.Security.CAFile, tokenFileVariable, cluster.Security.AdminTokenFile)
+		}
 		_ = table.Flush()
 		<-ctx.Done()
 		return cluster.Stop()

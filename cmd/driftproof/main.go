@@ -47,6 +47,8 @@ func newRootCommand() *cobra.Command {
 		newTenantCommand(),
 		newSnapshotCommand(),
 		newClusterCommand(),
+		newCertCommand(),
+		newTokenCommand(),
 		newVersionCommand(),
 	)
 	return root

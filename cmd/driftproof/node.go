@@ -19,7 +19,7 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: "Run one node until SIGINT or SIGTERM. A node with an empty data directory joins the cluster of its\n" +
 			"--join addresses, or waits for 'driftproof init' if they have none yet.",
-		Example: "  driftproof node --data-dir /var/lib/driftproof --zone a --listen 10.0.0.1:7400 --insecure \\\n" +
+		Example: "  driftproof node --data-dir /var/lib/driftproof --zone a --listen 10.0.0.1:7400 --cert-dir certs-a \\\n" +
 			"    --join 10.0.0.1:7400,10.0.1.1:7400,10.0.2.1:7400",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -47,6 +47,7 @@ func newNodeCommand() *cobra.Command {
 	flags.BoolVar(&config.TrustCopiedData, "trust-copied-data", false,
 		"serve from a copied data directory without waiting for every peer to confirm that it is current")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")
+	flags.StringVar(&config.CertDirectory, "cert-dir", "", "directory from 'cert create-node'; makes every connection need TLS and credentials")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without encryption or authentication")
 	flags.StringVar(&logFormat, "log-format", "json", "json or text")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

@@ -94,6 +94,9 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 		if target.Endpoints, err = endpoints.resolveAddresses(); err != nil {
 			return err
 		}
+		if target.Credentials, err = endpoints.loadCredentials(); err != nil {
+			return err
+		}
 		if flags.Changed("seed") {
 			c.Seed = *seed
 		}

@@ -235,8 +235,9 @@ func (c *connection) failCalls(cause error) {
 	if len(c.calls) > 0 {
 		c.isInDemand.Store(true)
 	}
+	isRefused := isStreamRefused(cause)
 	for id := range c.calls {
-		if id > c.sentID {
+		if id > c.sentID || isRefused {
 			c.finishCall(id, callResult{err: c.failure})
 		} else {
 			c.finishCall(id, callResult{err: unresolved})

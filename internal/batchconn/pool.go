@@ -63,7 +63,11 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
 		}
 	}
-	return target.call(ctx, request)
+	response, err := target.call(ctx, request)
+	if err != nil {
+		return convertCallError(err)
+	}
+	return response, nil
 }
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {

@@ -87,13 +87,28 @@ func (s *server) Stream(stream grpc.BidiStreamingServer[wire.RequestBatch, wire.
 	return ctx.Err()
 }
 
-// boundedBatch refuses a large batch of small requests, which would take a hundred times its size to decode.
+// maxRequestFields is above the step count of the catalog's largest transaction.
+const maxRequestFields = 1 << 16
+
+// boundedBatch refuses a large batch of small requests, or a request of many small steps, which would take a hundred times its size to decode.
 type boundedBatch struct{ wire.RequestBatch }
 
 // UnmarshalVTUnsafe is what wire.Codec calls.
 func (b *boundedBatch) UnmarshalVTUnsafe(data []byte) error {
 	if _, _, firstLength := protowire.ConsumeField(data); len(data) > 2*maxBatchBytes && firstLength != len(data) {
 		return fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
+	}
+	// A field has at least 2 bytes, so only a long request can exceed maxRequestFields.
+	for rest := data; len(rest) > 2*maxRequestFields; {
+		_, _, tagLength := protowire.ConsumeTag(rest)
+		_, _, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		if request, _ := protowire.ConsumeBytes(rest[tagLength:length]); len(request) > 2*maxRequestFields && wire.CountFields(request) > maxRequestFields {
+			return fmt.Errorf("a request has more than %d fields and steps, which is the limit", maxRequestFields)
+		}
+		rest = rest[length:]
 	}
 	return b.RequestBatch.UnmarshalVTUnsafe(data)
 }

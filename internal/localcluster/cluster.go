@@ -31,7 +31,8 @@ const (
 
 // Cluster is a running local cluster. AddNode and Stop must not run concurrently with its other methods.
 type Cluster struct {
-	Nodes []*Node
+	Nodes    []*Node
+	Security SecurityFiles
 
 	config Config
 	// lock is the open Config.Directory, which holds an exclusive flock.
@@ -49,8 +50,12 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{config: config, lock: lock}
+	if err := cluster.createCertificates(); err != nil {
+		cluster.Kill()
+		return nil, err
+	}
 	for index := range config.NodeCount {
-		cluster.Nodes = append(cluster.Nodes, config.describeNode(index))
+		cluster.Nodes = append(cluster.Nodes, cluster.config.describeNode(index))
 	}
 	if err := cluster.start(ctx); err != nil {
 		cluster.Kill()
@@ -102,6 +107,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.WaitUntilServing(ctx); err != nil {
 		return err
 	}
+	if err := c.createAdminToken(ctx); err != nil {
+		return err
+	}
 	return c.writeManifest()
 }
 
@@ -126,6 +134,10 @@ func startWatched(ctx context.Context, cancel context.CancelCauseFunc, node *Nod
 func (c *Cluster) initialize(ctx context.Context) error {
 	command := exec.CommandContext(ctx, c.config.Binary, "init", "--endpoints", strings.Join(c.Endpoints(), ","),
 		"--shards", strconv.Itoa(c.config.ShardCount), "--nodes", strconv.Itoa(c.config.NodeCount))
+	command.Env = listNodeEnvironment()
+	if c.config.IsSecure {
+		command.Args = append(command.Args, "--cert-dir", c.Security.CertDirectory)
+	}
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	started, err := startProcess(command)

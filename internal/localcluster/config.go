@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/auth"
 )
 
 // PortsPerNode is how many consecutive ports a node takes: gRPC, then HTTP.
@@ -32,6 +34,8 @@ type Config struct {
 
 	Retention, GCInterval time.Duration
 	FaultInjection        bool
+	// IsSecure makes the nodes require TLS and tokens. See Cluster.Security.
+	IsSecure bool
 	// Memory is each node's --memory, such as "256MiB".
 	Memory string
 	// ExtraFlags are appended to every node's command.
@@ -42,6 +46,9 @@ type Config struct {
 	Logger *slog.Logger
 	// OnExit, if not nil, gets the status and the end of the log of each such node.
 	OnExit func(error)
+
+	// credentials are set by Start.
+	credentials auth.Credentials
 }
 
 // normalize validates c, and makes its paths absolute so that commands work from any directory.
@@ -82,6 +89,7 @@ func (c *Config) describeNode(index int) *Node {
 		DataDirectory: filepath.Join(c.Directory, name),
 		LogPath:       filepath.Join(c.Directory, name+".log"),
 		logger:        c.Logger,
+		credentials:   c.credentials,
 		onExit:        c.OnExit,
 	}
 	seeds := make([]string, min(c.NodeCount, maxSeedCount))
@@ -105,6 +113,9 @@ func (c *Config) describeNode(index int) *Node {
 	}
 	if c.FaultInjection {
 		command = append(command, "--fault-injection")
+	}
+	if c.IsSecure {
+		command = append(command, "--cert-dir", c.getSecurityFiles().CertDirectory)
 	}
 	command = append(command, c.ExtraFlags...)
 	node.Command = command

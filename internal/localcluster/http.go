@@ -14,8 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/faults"
 )
 
-// httpClient keeps no connection, because a kept one would fail once after each restart.
-var httpClient = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+const httpTimeout = 10 * time.Second
 
 // Status is the part of GET /v1/status that tells whether a cluster serves.
 type Status struct {
@@ -76,12 +75,9 @@ func (n *Node) ReadMetric(ctx context.Context, series string) (float64, error) {
 }
 
 func (n *Node) sendRequest(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.HTTPAddress+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := httpClient.Do(request)
+	ctx, cancel := context.WithTimeout(ctx, httpTimeout)
+	defer cancel()
+	response, err := n.credentials.SendHTTP(ctx, method, n.HTTPAddress, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.Name, err)
 	}

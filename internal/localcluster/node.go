@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/auth"
 )
 
 const (
@@ -28,8 +30,9 @@ type Node struct {
 	LogPath       string   `json:"log"`
 	Command       []string `json:"command"`
 
-	logger *slog.Logger
-	onExit func(error)
+	logger      *slog.Logger
+	credentials auth.Credentials
+	onExit      func(error)
 	// mutex serializes starting and ending the process with changes to the data directory.
 	mutex sync.Mutex
 	// process is the latest run, or nil before the first.
@@ -57,6 +60,7 @@ func (n *Node) Restart() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
+	command.Env = listNodeEnvironment()
 	command.Stdout, command.Stderr = logFile, logFile
 	started, err := startProcess(command)
 	if err != nil {

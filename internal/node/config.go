@@ -49,6 +49,8 @@ type Config struct {
 	Zone          string
 	DataDirectory string
 	Seeds         []string
+	// CertDirectory is empty on an unsecured node.
+	CertDirectory string
 
 	Retention, GCInterval, MaxClockSkew time.Duration
 	Memory                              ByteSize
@@ -68,6 +70,9 @@ type endpoints struct {
 func (c *Config) validate() error {
 	if c.DataDirectory == "" {
 		return errors.New("--data-dir is required")
+	}
+	if c.CertDirectory != "" && c.Insecure {
+		return errors.New("--cert-dir and --insecure contradict each other")
 	}
 	if !zonePattern.MatchString(c.Zone) {
 		return fmt.Errorf("--zone %.80q must be 1 to 64 characters of A-Za-z0-9._-", c.Zone)
@@ -142,9 +147,9 @@ func (c *Config) resolveListener(flag, address string) (*net.TCPAddr, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", flag, address, err)
 	}
-	if !resolved.IP.IsLoopback() && !c.Insecure {
+	if !resolved.IP.IsLoopback() && c.CertDirectory == "" && !c.Insecure {
 		return nil, fmt.Errorf("%s %s is not a loopback address, and traffic is neither encrypted nor authenticated: "+
-			"pass --insecure if the network is trusted", flag, address)
+			"pass --cert-dir (see 'driftproof cert --help'), or --insecure if the network is trusted", flag, address)
 	}
 	return resolved, nil
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -71,13 +72,16 @@ func createConnection(address string, options []grpc.DialOption) (*grpc.ClientCo
 }
 
 // InitCluster waits until one of addresses answers, and asks that node to create the cluster.
-func InitCluster(ctx context.Context, addresses []string, request *wire.InitRequest) (*wire.InitResponse, error) {
-	connection, err := connectToAny(ctx, addresses)
+func InitCluster(ctx context.Context, addresses []string, request *wire.InitRequest, options ...grpc.DialOption) (*wire.InitResponse, error) {
+	connection, err := connectToAny(ctx, addresses, options)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
 	response, err := wire.NewMembershipClient(connection).Init(ctx, request)
+	if status.Code(err) == codes.PermissionDenied {
+		return nil, errors.New(status.Convert(err).Message())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("init did not finish, and 'driftproof cluster status' shows whether the cluster exists: %w", err)
 	}
@@ -87,9 +91,9 @@ func InitCluster(ctx context.Context, addresses []string, request *wire.InitRequ
 	return response, nil
 }
 
-func connectToAny(ctx context.Context, addresses []string) (*grpc.ClientConn, error) {
+func connectToAny(ctx context.Context, addresses []string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	for attempt := 0; ; attempt++ {
-		connection, err := createConnection(addresses[attempt%len(addresses)], nil)
+		connection, err := createConnection(addresses[attempt%len(addresses)], options)
 		if err != nil {
 			return nil, err
 		}

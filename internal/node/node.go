@@ -18,7 +18,9 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
@@ -42,6 +44,9 @@ type process struct {
 	dialOptions   []grpc.DialOption
 	serverOptions []grpc.ServerOption
 	setFaults     func(faults.Settings) error
+	// These two are nil on an unsecured node.
+	certificates  *certs.Reloader
+	authenticator *auth.Authenticator
 
 	node        *core.Node
 	peerService transport.Service
@@ -72,8 +77,11 @@ func Run(ctx context.Context, config Config) error {
 	configureGarbageCollector(config.Memory)
 
 	p := newProcess(config, endpoints)
+	if err := p.loadCertificates(); err != nil {
+		return err
+	}
 	pool := batchconn.NewPool(batchconn.Config{
-		DialOptions:  append(slices.Clone(p.dialOptions), sendClusterID(p.getClusterID)),
+		DialOptions:  append(slices.Clone(p.dialOptions), batchconn.SendClusterID(p.getClusterID)),
 		LocalAddress: endpoints.grpcAdvertised,
 		Local:        func(requests []*wire.Request, respond func(*wire.Response)) { p.node.Submit(requests, respond) },
 	})
@@ -82,7 +90,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
-		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection)
+		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection,
+		"secure", p.certificates != nil)
 	if err := p.serve(ctx, grpcListener, httpListener); err != nil {
 		config.Logger.Error("the node failed", "error", err)
 		return err
@@ -161,16 +170,18 @@ func (p *process) readSample() sample {
 
 func (p *process) createServers() (*grpc.Server, *http.Server) {
 	db := kv.New(p.node.Router(), task.System{})
+	registry := newRegistry(p.readSample)
 	api := server.Config{
 		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
 		CheckReady: p.node.CheckReady,
-		Metrics:    newRegistry(p.readSample),
+		Metrics:    registry,
 		SetFaults:  p.setFaults,
 		Logger:     p.config.Logger,
 	}
-	grpcServer := grpc.NewServer(slices.Concat(transport.ServerOptions(), p.serverOptions, []grpc.ServerOption{checkClusterID(p.getClusterID)})...)
+	authOptions := p.configureAccess(&api, db, registry)
+	grpcServer := grpc.NewServer(slices.Concat(authOptions, transport.ServerOptions(), p.serverOptions, []grpc.ServerOption{batchconn.CheckClusterID(p.getClusterID)})...)
 	p.peerService.Register(grpcServer)
-	wire.RegisterShardsServer(grpcServer, batchconn.NewServer(p.node.Submit))
+	wire.RegisterShardsServer(grpcServer, shardsServer{authenticator: p.authenticator, submit: p.node.Submit})
 	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
 	server.RegisterGRPC(grpcServer, api)
 	return grpcServer, server.NewHTTPServer(api)
@@ -180,6 +191,7 @@ func (p *process) createServers() (*grpc.Server, *http.Server) {
 func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	grpcServer, httpServer := p.createServers()
 	group, ctx := errgroup.WithContext(ctx)
+	httpListener = p.startSecurity(ctx, group, httpListener)
 	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
 	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
 	group.Go(func() error {

@@ -99,11 +99,14 @@ func (c *cache) listNodes() []*wire.Node {
 	return slices.SortedFunc(maps.Values(*c.nodes.Load()), func(a, b *wire.Node) int { return cmp.Compare(a.Id, b.Id) })
 }
 
-func (c *cache) exportDirectory() *wire.Directory {
+func (c *cache) getClusterID() string {
 	c.mutex.Lock()
-	directory := &wire.Directory{ClusterId: c.clusterID}
-	c.mutex.Unlock()
-	directory.Nodes = c.listNodes()
+	defer c.mutex.Unlock()
+	return c.clusterID
+}
+
+func (c *cache) exportDirectory() *wire.Directory {
+	directory := &wire.Directory{ClusterId: c.getClusterID(), Nodes: c.listNodes()}
 	c.routes.Load().Ascend(func(item routeItem) bool {
 		directory.Routes = append(directory.Routes, item.route)
 		return true

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -69,25 +68,13 @@ type validatedRequest struct {
 }
 
 func (r *validatedRequest) UnmarshalVTUnsafe(data []byte) error {
-	if countFields(data) > maxRequestFields {
+	if wire.CountFields(data) > maxRequestFields {
 		r.err = wire.Errorf(wire.Code_CODE_TOO_LARGE,
 			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kv.MaxBatchLength)
 	} else if err := r.generatedMessage.UnmarshalVTUnsafe(data); err != nil {
 		r.err = invalidArgumentf("the request is not a valid protobuf message: %v", err)
 	}
 	return nil
-}
-
-// countFields counts a malformed remainder as the most fields that it could hold.
-func countFields(data []byte) (count int) {
-	for ; len(data) > 0; count++ {
-		_, _, length := protowire.ConsumeField(data)
-		if length < 0 {
-			return count + len(data)/2
-		}
-		data = data[length:]
-	}
-	return count
 }
 
 func validateBeforeDecoding(handler grpc.MethodHandler) grpc.MethodHandler {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -55,8 +54,6 @@ type httpHandler struct {
 	routes []route
 	// bodyBudget counts the bytes of the large request bodies in memory.
 	bodyBudget *semaphore.Weighted
-	// origins refuses browsers' cross-origin writes, which need no preflight because any content type is accepted.
-	origins http.CrossOriginProtection
 }
 
 // response is a complete HTTP response.
@@ -72,13 +69,17 @@ type response struct {
 
 func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-store")
+	setSecurityHeaders(header)
 	// EscapedPath alone would turn %2F into a slash if the client left another reserved byte unescaped.
 	path := cmp.Or(request.URL.RawPath, request.URL.EscapedPath())
 	route, variables, allowedMethods := findRoute(h.routes, request.Method, path)
+	request, err := h.authorize(request, route, variables)
 	var result response
 	switch {
+	case err != nil:
+		if result = convertToHTTPError(err); result.status == http.StatusUnauthorized {
+			header["WWW-Authenticate"] = authenticationChallenges
+		}
 	case route == nil && len(allowedMethods) == 0:
 		result = newErrorResponse(http.StatusNotFound, "not_found", fmt.Sprintf("no endpoint has the path %.256q; GET / lists them", path))
 	case route == nil:
@@ -90,7 +91,6 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		route.handler.ServeHTTP(writer, request)
 		return
 	default:
-		var err error
 		if result, err = h.serveRoute(request, route, variables); err != nil {
 			result = convertToHTTPError(err)
 		}
@@ -103,9 +103,6 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 }
 
 func (h *httpHandler) serveRoute(request *http.Request, route *route, variables pathVariables) (response, error) {
-	if err := h.origins.Check(request); err != nil {
-		return response{}, wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
-	}
 	in := parseInput(request, route, variables)
 	timeout, after := in.getTimeout(), in.getAfter()
 	if in.err != nil {

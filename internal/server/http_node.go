@@ -11,15 +11,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/faults"
 )
 
 // appendNodeRoutes adds the endpoints that are about this node, and work before it has joined a cluster.
 func appendNodeRoutes(routes []route, config *Config) []route {
 	routes = append(routes,
-		route{method: "GET", pattern: "/healthz", serveLocally: newProbe(func() error { return nil })},
-		route{method: "GET", pattern: "/readyz", serveLocally: newProbe(config.CheckReady)},
-		route{method: "GET", pattern: "/metrics", handler: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{})},
+		route{method: "GET", pattern: "/healthz", access: auth.AccessPublic, serveLocally: newProbe(func() error { return nil })},
+		route{method: "GET", pattern: "/readyz", access: auth.AccessPublic, serveLocally: newProbe(config.CheckReady)},
+		route{method: "GET", pattern: "/metrics", access: auth.AccessMonitor, handler: promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{})},
 	)
 	if config.SetFaults != nil {
 		routes = append(routes,
@@ -30,7 +31,7 @@ func appendNodeRoutes(routes []route, config *Config) []route {
 			route{method: "GET", pattern: "/debug/pprof/" + idVariable, handler: http.HandlerFunc(pprof.Index)},
 		)
 	}
-	return append(routes, route{method: "GET", pattern: "/", handler: newIndexPage(routes)})
+	return append(routes, route{method: "GET", pattern: "/", access: auth.AccessMonitor, handler: newIndexPage(routes)})
 }
 
 func newProbe(check func() error) func(*input) (response, error) {

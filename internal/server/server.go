@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -36,6 +37,10 @@ type Config struct {
 	Metrics prometheus.Gatherer
 	// SetFaults is nil without fault injection. /debug/faults and /debug/pprof then do not exist.
 	SetFaults func(faults.Settings) error
+	// Authenticator is nil on an unsecured node. A gRPC server needs NewAuthOptions too.
+	Authenticator *auth.Authenticator
+	// LoopbackHost, unless it is empty, is the only DNS name beside localhost that a Host header may have.
+	LoopbackHost string
 	// Logger receives the HTTP server's connection errors.
 	Logger *slog.Logger
 }
@@ -50,7 +55,11 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return operation(ctx, db.NewSession(after))
+	var scope kv.TenantInfo
+	if principal := auth.GetPrincipal(ctx); principal != nil {
+		scope = principal.GetTenant()
+	}
+	return operation(ctx, db.NewScopedSession(after, scope))
 }
 
 // getTenant returns the tenant that has name and, unless it is 0, id.

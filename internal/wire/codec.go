@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -68,6 +69,18 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 		return proto.Unmarshal(data.Materialize(), message)
 	}
 	return fmt.Errorf("cannot unmarshal into %T: not a protobuf message", value)
+}
+
+// CountFields counts the fields of an encoded message, and a malformed remainder as the most fields that it could hold.
+func CountFields(data []byte) (count int) {
+	for ; len(data) > 0; count++ {
+		_, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return count + len(data)/2
+		}
+		data = data[length:]
+	}
+	return count
 }
 
 var marshalBuffers bufferPool

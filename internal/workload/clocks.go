@@ -33,7 +33,7 @@ func (c *clusterRun) spreadClocks(ctx context.Context) (stop func(), err error) 
 	setOffsets := func(ctx context.Context) (err error) {
 		for index, address := range addresses {
 			offset := c.target.ClockOffset * time.Duration(2*index-len(addresses)+1) / time.Duration(max(len(addresses)-1, 1))
-			err = errors.Join(err, c.callWithTimeout(ctx, func(ctx context.Context) error { return setClockOffset(ctx, address, offset) }))
+			err = errors.Join(err, c.callWithTimeout(ctx, func(ctx context.Context) error { return c.setClockOffset(ctx, address, offset) }))
 		}
 		return err
 	}
@@ -44,19 +44,15 @@ func (c *clusterRun) spreadClocks(ctx context.Context) (stop func(), err error) 
 	return startPeriodic(ctx, clockRefreshInterval, func(ctx context.Context) { _ = setOffsets(ctx) }), nil
 }
 
-func setClockOffset(ctx context.Context, httpAddress string, offset time.Duration) error {
+func (c *clusterRun) setClockOffset(ctx context.Context, httpAddress string, offset time.Duration) error {
 	body := fmt.Sprintf(`{"clock_offset_ms": %d}`, offset.Milliseconds())
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+httpAddress+"/debug/faults", strings.NewReader(body))
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.target.Credentials.SendHTTP(ctx, http.MethodPut, httpAddress, "/debug/faults", strings.NewReader(body))
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("PUT %s returned %s", request.URL, response.Status)
+		return fmt.Errorf("PUT %s returned %s", response.Request.URL, response.Status)
 	}
 	return nil
 }

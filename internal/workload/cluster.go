@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -18,7 +19,8 @@ import (
 
 // Target is the Driftproof cluster that a workload runs on.
 type Target struct {
-	Endpoints []string
+	Endpoints   []string
+	Credentials auth.Credentials
 	// RunID is part of every tenant name, so runs never meet. The processes of one run share it.
 	// A single process may leave it empty for a random one.
 	RunID string
@@ -83,7 +85,7 @@ func runOnCluster(ctx context.Context, workload string, target Target, config *C
 		namePrefix: workload + "-" + target.RunID + "-", shards: shardSet{byID: map[keyspace.ShardID]*shard{}},
 	}
 	err = c.callWithTimeout(ctx, func(ctx context.Context) (err error) {
-		c.session.client, err = client.Connect(ctx, target.Endpoints)
+		c.session.client, err = client.Connect(ctx, target.Endpoints, client.WithTLS(target.Credentials.TLS), client.WithToken(target.Credentials.Token))
 		return err
 	})
 	if err != nil {

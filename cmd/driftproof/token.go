@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+func newTokenCommand() *cobra.Command {
+	return newGroupCommand("token", "Create, list and revoke the access tokens of a secured cluster",
+		newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
+}
+
+// tokenDocument is a token in JSON. Only a creation has the secret.
+type tokenDocument struct {
+	ID          uint64           `json:"id,string"`
+	Role        client.Role      `json:"role"`
+	Tenant      string           `json:"tenant,omitempty"`
+	TenantID    client.TenantID  `json:"tenant_id,string,omitempty"`
+	Description string           `json:"description"`
+	CreatedAt   client.Timestamp `json:"created_at"`
+	Secret      string           `json:"token,omitempty"`
+}
+
+func newTokenDocument(token client.TokenInfo, secret string) tokenDocument {
+	return tokenDocument{token.ID, token.Role, token.Tenant, token.TenantID, token.Description, token.CreatedAt, secret}
+}
+
+func formatTokens(tokens ...client.TokenInfo) table {
+	rows := table{{"ID", "ROLE", "TENANT", "TENANT_ID", "CREATED", "DESCRIPTION"}}
+	for _, token := range tokens {
+		name, id := "-", "-"
+		if token.TenantID != 0 {
+			name, id = formatText(token.Tenant), fmt.Sprint(token.TenantID)
+		}
+		rows.addRow(token.ID, token.Role, name, id, formatTime(token.CreatedAt), formatText(token.Description))
+	}
+	return rows
+}
+
+// runSecured is runConnected for a command that an unsecured cluster does not have.
+func (f *clientFlags) runSecured(command *cobra.Command, run func(context.Context, *connection) error) error {
+	if credentials, err := f.endpoints.loadCredentials(); err == nil && !credentials.IsSecure() {
+		return errors.New("only a secured cluster has tokens: pass --ca-file and --token-file, or a node's --cert-dir for the first token")
+	}
+	return f.runConnected(command, run)
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create",
+		Short: "Create a token and print it, once",
+		Example: "  driftproof token create --role admin --cert-dir certs-a > admin.token\n" +
+			"  driftproof token create --role read-only --tenant acme --description billing",
+		Args: requireArguments,
+	}
+	flags, tenant := addClientFlags(command, defaultTimeout), addTenantFlags(command, "tenant of a read-write or read-only token")
+	role := command.Flags().String("role", "", "admin, read-write, read-only or monitor (required)")
+	cobra.CheckErr(command.MarkFlagRequired("role"))
+	description := command.Flags().String("description", "", "a note for 'token list'")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if tenant.isGiven() {
+			if err := tenant.requireName(); err != nil {
+				return err
+			}
+		}
+		return flags.runSecured(command, func(ctx context.Context, cluster *connection) error {
+			secret, token, err := cluster.CreateToken(ctx, client.TokenSpec{
+				Role: client.Role(*role), Tenant: tenant.name, TenantID: client.TenantID(tenant.id), Description: *description,
+			})
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Created token %d. It cannot be shown again.\n", token.ID)
+			return cluster.printResult(newTokenDocument(token, secret), table{{secret}})
+		})
+	}
+	return command
+}
+
+func newTokenListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tokens that are not revoked", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runSecured(command, func(ctx context.Context, cluster *connection) error {
+			tokens, err := cluster.ListTokens(ctx)
+			if err != nil {
+				return err
+			}
+			documents := make([]tokenDocument, len(tokens))
+			for index, token := range tokens {
+				documents[index] = newTokenDocument(token, "")
+			}
+			return cluster.printResult(map[string]any{"tokens": documents}, formatTokens(tokens...))
+		})
+	}
+	return command
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token, also on open connections", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := strconv.ParseUint(arguments[0], 10, 64)
+		if err != nil { // The argument is not quoted, because it may be the token itself.
+			return errors.New("ID is not a number; 'driftproof token list' shows the IDs")
+		}
+		return flags.runSecured(command, func(ctx context.Context, cluster *connection) error {
+			token, err := cluster.RevokeToken(ctx, id)
+			if err != nil {
+				return err
+			}
+			return cluster.printResult(newTokenDocument(token, ""), formatTokens(token))
+		})
+	}
+	return command
+}

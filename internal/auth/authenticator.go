@@ -1,0 +1,179 @@
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// refreshInterval is how long a revocation takes to reach a node.
+	refreshInterval = time.Second
+	// minRefreshInterval bounds the catalog reads that unknown tokens cause, however many arrive.
+	minRefreshInterval = 100 * time.Millisecond
+	// lookupTimeout bounds the wait of a request with an unknown token, and the read of one page.
+	lookupTimeout = 2 * time.Second
+)
+
+// Config holds an Authenticator's dependencies.
+type Config struct {
+	// Send delivers a request to its shard, as router.Router.Do does.
+	Send func(context.Context, *wire.Request) *wire.Response
+	// ResolveTenant returns the tenant that has a name now.
+	ResolveTenant func(ctx context.Context, name string) (kv.TenantInfo, error)
+	// CheckReady returns why Send cannot be called yet, or nil.
+	CheckReady func() error
+	Logger     *slog.Logger
+}
+
+// Authenticator holds a node's copy of the tokens. It is safe for concurrent use.
+type Authenticator struct {
+	config Config
+	table  *table
+	// nextRefresh has not started, so it will see every token that exists now.
+	nextRefresh atomic.Pointer[refresh]
+	// refreshWake has capacity 1.
+	refreshWake chan struct{}
+	// refreshedAt is the start of the last successful refresh, or nil.
+	refreshedAt atomic.Pointer[time.Time]
+	// appendLock keeps this node's changes from competing for one sequence number.
+	appendLock *semaphore.Weighted
+}
+
+// refresh is one read of the log, shared by all requests that wait for it.
+type refresh struct {
+	finished chan struct{}
+	// err is written before finished is closed.
+	err error
+}
+
+// NewAuthenticator returns an authenticator that knows no token until Run is called.
+func NewAuthenticator(config Config) *Authenticator {
+	a := &Authenticator{config: config, table: newTable(), refreshWake: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
+	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
+	return a
+}
+
+// Run keeps the tokens current until ctx is done. While the catalog is unavailable, they stay as they are.
+func (a *Authenticator) Run(ctx context.Context) {
+	for wasCurrent := false; ctx.Err() == nil; {
+		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
+		if current.err = a.readLog(ctx); current.err == nil {
+			a.refreshedAt.Store(&startedAt)
+		} else if wasCurrent && ctx.Err() == nil {
+			a.config.Logger.Warn("cannot read the tokens; creations and revocations do not reach this node", "error", current.err)
+		}
+		close(current.finished)
+		sleep(ctx, minRefreshInterval, nil)
+		if wasCurrent = current.err == nil; wasCurrent {
+			sleep(ctx, refreshInterval-minRefreshInterval, a.refreshWake)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) {
+	select {
+	case <-time.After(duration):
+	case <-wake:
+	case <-ctx.Done():
+	}
+}
+
+// readLog applies every entry that was committed before the call.
+func (a *Authenticator) readLog(ctx context.Context) error {
+	if err := a.config.CheckReady(); err != nil {
+		return err
+	}
+	for {
+		entryCount, _ := a.table.getCounts()
+		pageContext, cancel := context.WithTimeout(ctx, lookupTimeout)
+		page := a.config.Send(pageContext, &wire.Request{
+			Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1), EndKey: []byte(logEnd),
+		})
+		cancel()
+		for _, item := range page.Items {
+			if err := a.table.applyItem(item); err != nil {
+				return err
+			}
+		}
+		if len(page.ResumeKey) == 0 {
+			return page.Err()
+		}
+	}
+}
+
+// GetRefreshTime returns when the tokens were last known to be current, or the zero time.
+func (a *Authenticator) GetRefreshTime() time.Time {
+	if refreshedAt := a.refreshedAt.Load(); refreshedAt != nil {
+		return *refreshedAt
+	}
+	return time.Time{}
+}
+
+// Authenticate returns the caller with these Authorization headers on a connection with state, which may be nil.
+// A token takes precedence over a node certificate. No error contains any part of a header.
+func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionState, headers []string) (*Principal, error) {
+	if len(headers) == 0 && certs.IsNode(state) {
+		return nodePrincipal, nil
+	}
+	secret, err := parseAuthorization(headers)
+	if err != nil {
+		return nil, err
+	}
+	hash := tokenHash(sha256.Sum256([]byte(secret)))
+	principal := a.table.findByHash(hash)
+	if principal == nil {
+		err := a.awaitRefresh(ctx)
+		if principal = a.table.findByHash(hash); principal == nil && err != nil {
+			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "this node does not know the token, and cannot read the catalog")
+		}
+	}
+	if principal == nil {
+		return nil, wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the token is not one of this cluster's")
+	}
+	return principal, principal.CheckRevocation()
+}
+
+func (a *Authenticator) awaitRefresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	awaited := a.nextRefresh.Load()
+	select {
+	case a.refreshWake <- struct{}{}:
+	default:
+	}
+	select {
+	case <-awaited.finished:
+		return awaited.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// parseAuthorization accepts a bearer token and, for browsers, Basic with any user and the token as password.
+func parseAuthorization(headers []string) (secret string, err error) {
+	if len(headers) != 1 {
+		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the request has %d Authorization headers, expected one with 'Bearer TOKEN'", len(headers))
+	}
+	scheme, secret, _ := strings.Cut(headers[0], " ")
+	secret = strings.TrimSpace(secret)
+	if strings.EqualFold(scheme, "Basic") {
+		decoded, _ := base64.StdEncoding.DecodeString(secret) // ValidateSecret refuses a partial result.
+		_, secret, _ = strings.Cut(string(decoded), ":")
+	} else if !strings.EqualFold(scheme, "Bearer") {
+		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the scheme of the Authorization header is neither Bearer nor Basic")
+	}
+	return secret, ValidateSecret(secret)
+}

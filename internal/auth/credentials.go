@@ -1,0 +1,102 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/driftproof/driftproof/internal/certs"
+)
+
+// Credentials are a client's. The zero value is for an unsecured cluster.
+type Credentials struct {
+	// TLS may be nil with a Token, which then selects the system's CAs. A token is never sent in plaintext.
+	TLS   *tls.Config
+	Token string
+}
+
+// CredentialSource names a client's credentials. Any field may be empty.
+type CredentialSource struct {
+	CAFile string
+	// CertDirectory is a node's. It takes precedence over CAFile.
+	CertDirectory string
+	// Token takes precedence over TokenFile.
+	Token, TokenFile string
+}
+
+// Load reads the files. No error contains a token.
+func (s CredentialSource) Load() (loaded Credentials, err error) {
+	for _, path := range []string{s.CAFile, s.CertDirectory, s.TokenFile} {
+		if ValidateSecret(strings.TrimSpace(path)) == nil {
+			return loaded, errors.New("a token was given where a path is expected")
+		}
+	}
+	if s.CertDirectory != "" {
+		loaded.TLS, err = certs.LoadNodeConfig(s.CertDirectory)
+	} else if s.CAFile != "" {
+		loaded.TLS, err = certs.LoadClientConfig(s.CAFile)
+	}
+	if err != nil || (s.Token == "" && s.TokenFile == "") {
+		return loaded, err
+	}
+	if s.Token == "" {
+		data, err := os.ReadFile(s.TokenFile)
+		if err != nil {
+			return loaded, fmt.Errorf("read the token file: %w", err)
+		}
+		s.Token = strings.TrimPrefix(string(data), "\ufeff")
+	}
+	loaded.Token = strings.TrimSpace(s.Token)
+	return loaded, ValidateSecret(loaded.Token)
+}
+
+// IsSecure reports whether connections use TLS.
+func (c Credentials) IsSecure() bool { return c.TLS != nil || c.Token != "" }
+
+// DialOptions returns the options of a gRPC connection. They override an earlier plaintext transport.
+func (c Credentials) DialOptions() (options []grpc.DialOption) {
+	if c.IsSecure() {
+		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(c.TLS)))
+	}
+	if c.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.Token)))
+	}
+	return options
+}
+
+// FormatURL returns the URL of path on the node with an HTTP address.
+func (c Credentials) FormatURL(address, path string) string {
+	if c.IsSecure() {
+		return "https://" + address + path
+	}
+	return "http://" + address + path
+}
+
+// SendHTTP sends one request on a connection of its own. The caller closes the response's body.
+func (c Credentials) SendHTTP(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.FormatURL(address, path), body)
+	if err != nil {
+		return nil, err
+	}
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	return (&http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true}).RoundTrip(request)
+}
+
+// bearerToken implements credentials.PerRPCCredentials.
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return true }

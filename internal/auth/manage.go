@@ -1,0 +1,158 @@
+package auth
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxActiveTokens keeps the list of all tokens within one message.
+	maxActiveTokens     = 100_000
+	maxDescriptionBytes = 256
+)
+
+// handleRequest executes OPERATION_TOKEN. It blocks until the request's timeout at most.
+func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, request *wire.Request) *wire.Response {
+	timeout := router.DefaultTimeout
+	if request.TimeoutMs > 0 {
+		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	decoded := &wire.TokenRequest{}
+	if err := decoded.UnmarshalVT(request.Value); err != nil {
+		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token request: %v", err)
+	}
+	tokens, err := a.executeRequest(ctx, caller, decoded)
+	if err != nil {
+		return wire.ErrorResponse(err)
+	}
+	return encodeResponse(&wire.TokenResponse{Tokens: tokens})
+}
+
+func encodeResponse(message interface{ MarshalVT() ([]byte, error) }) *wire.Response {
+	value, _ := message.MarshalVT() // Generated marshalers of proto3 messages never fail.
+	return &wire.Response{Value: value}
+}
+
+func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, request *wire.TokenRequest) ([]*wire.Token, error) {
+	var changed *Principal
+	var err error
+	switch operation := request.Operation.(type) {
+	case *wire.TokenRequest_List:
+		err = a.readLog(ctx)
+		return a.table.listActive(), err
+	case *wire.TokenRequest_Create:
+		changed, err = a.createToken(ctx, operation.Create)
+	case *wire.TokenRequest_RevokeId:
+		changed, err = a.revokeToken(ctx, operation.RevokeId)
+	default:
+		err = refuseArgument("the token request has no operation that this node knows")
+	}
+	if err != nil {
+		return nil, err
+	}
+	token := changed.token
+	a.config.Logger.Info("changed a token", "token_id", token.Id, "revoked", changed.isRevoked.Load(),
+		"role", FormatRole(token.Role), "tenant_id", token.Tenant.GetId(), "caller_token_id", caller.token.GetId())
+	return []*wire.Token{token}, nil
+}
+
+func refuseArgument(format string, arguments ...any) error {
+	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+func validateCreation(creation *wire.TokenCreation) error {
+	token := creation.GetToken()
+	role := token.GetRole()
+	needsTenant := role == wire.TokenRole_TOKEN_ROLE_READ_WRITE || role == wire.TokenRole_TOKEN_ROLE_READ_ONLY
+	switch {
+	case len(creation.GetHash()) != len(tokenHash{}):
+		return refuseArgument("the hash has %d bytes, expected %d", len(creation.GetHash()), len(tokenHash{}))
+	case roleNames[role] == "":
+		return refuseArgument("role %d is unknown", role)
+	case needsTenant && token.Tenant == nil:
+		return refuseArgument("a token with the role %s requires a tenant", FormatRole(role))
+	case !needsTenant && token.Tenant != nil:
+		return refuseArgument("a token with the role %s cannot be limited to a tenant", FormatRole(role))
+	case len(token.Description) > maxDescriptionBytes:
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the description has %d bytes; the limit is %d", len(token.Description), maxDescriptionBytes)
+	}
+	return nil
+}
+
+func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCreation) (*Principal, error) {
+	if err := validateCreation(creation); err != nil {
+		return nil, err
+	}
+	token := &wire.Token{Role: creation.Token.Role, Description: creation.Token.Description}
+	if requested := creation.Token.Tenant; requested != nil {
+		tenant, err := a.config.ResolveTenant(ctx, requested.Name)
+		if err != nil {
+			return nil, err
+		}
+		if requested.Id != 0 && requested.Id != uint64(tenant.ID) {
+			return nil, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q does not have ID %d", requested.Name, requested.Id)
+		}
+		token.Tenant = &wire.Tenant{Id: uint64(tenant.ID), Name: tenant.Name, CreatedAt: uint64(tenant.CreatedAt)}
+	}
+	return a.appendEntry(ctx, &wire.TokenLogEntry{Creation: &wire.TokenCreation{Hash: creation.Hash, Token: token}}, func() (*Principal, error) {
+		created := a.table.findByHash(tokenHash(creation.Hash))
+		if _, activeCount := a.table.getCounts(); created == nil && activeCount >= maxActiveTokens {
+			return nil, wire.Errorf(wire.Code_CODE_OVERLOADED, "%d tokens exist, which is the limit", activeCount)
+		}
+		return created, nil
+	})
+}
+
+func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal, error) {
+	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: id}, func() (*Principal, error) {
+		switch principal := a.table.findByID(id); {
+		case principal == nil:
+			return nil, refuseArgument("no token has ID %d", id)
+		case principal.isRevoked.Load():
+			return principal, nil
+		}
+		return nil, nil
+	})
+}
+
+// appendEntry appends entry until findResult, which sees the whole log, returns its effect or an error.
+func (a *Authenticator) appendEntry(ctx context.Context, entry *wire.TokenLogEntry, findResult func() (*Principal, error)) (*Principal, error) {
+	if err := a.appendLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.appendLock.Release(1)
+	entry.FormatVersion = logFormatVersion
+	value := encodeResponse(entry).Value
+	if err := a.readLog(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		// The count is read first: the put fails if findResult saw any later entry.
+		entryCount, _ := a.table.getCounts()
+		if result, err := findResult(); result != nil || err != nil {
+			return result, err
+		}
+		response := a.config.Send(ctx, &wire.Request{
+			Operation: wire.Operation_OPERATION_PUT, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1),
+			Value: value, Condition: wire.Condition_CONDITION_ABSENT,
+		})
+		var err error
+		switch response.Code {
+		case wire.Code_CODE_OK:
+			err = a.table.applyItem(&wire.Item{Key: makeLogKey(entryCount + 1), Value: value, Timestamp: response.Timestamp})
+		case wire.Code_CODE_CONDITION_FAILED:
+			err = a.readLog(ctx)
+		default:
+			err = response.Err()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// secretPrefix holds the format version, and lets a scanner recognize a leaked token.
+	secretPrefix = "dp1_"
+	// secretLength covers 26 base32 characters, which are 130 random bits.
+	secretLength = len(secretPrefix) + 26
+)
+
+// tokenHash needs no salt and no stretching, because a secret is random.
+type tokenHash [sha256.Size]byte
+
+// GenerateSecret returns the text of a new token, and the hash to store.
+func GenerateSecret() (secret string, hash []byte) {
+	secret = (secretPrefix + rand.Text())[:secretLength]
+	digest := sha256.Sum256([]byte(secret))
+	return secret, digest[:]
+}
+
+// errMalformedSecret does not quote the text, which may be a token with a typing error.
+var errMalformedSecret = wire.Errorf(wire.Code_CODE_UNAUTHENTICATED,
+	"the token is malformed: expected %d characters that start with %s", secretLength, secretPrefix)
+
+// ValidateSecret checks the form of a token's text.
+func ValidateSecret(secret string) error {
+	isInvalid := func(character rune) bool {
+		return (character < 'A' || character > 'Z') && (character < '2' || character > '7')
+	}
+	if random, hasPrefix := strings.CutPrefix(secret, secretPrefix); !hasPrefix || len(secret) != secretLength || strings.ContainsFunc(random, isInvalid) {
+		return errMalformedSecret
+	}
+	return nil
+}
+
+var roleNames = map[wire.TokenRole]string{
+	wire.TokenRole_TOKEN_ROLE_ADMIN:      "admin",
+	wire.TokenRole_TOKEN_ROLE_READ_WRITE: "read-write",
+	wire.TokenRole_TOKEN_ROLE_READ_ONLY:  "read-only",
+	wire.TokenRole_TOKEN_ROLE_MONITOR:    "monitor",
+}
+
+// FormatRole returns the documented name of role.
+func FormatRole(role wire.TokenRole) string {
+	if name, isKnown := roleNames[role]; isKnown {
+		return name
+	}
+	return fmt.Sprintf("unknown-%d", role)
+}
+
+// ParseRole is the inverse of FormatRole.
+func ParseRole(text string) (wire.TokenRole, error) {
+	for role, name := range roleNames {
+		if name == text {
+			return role, nil
+		}
+	}
+	return 0, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the role is %.24q, expected admin, read-write, read-only or monitor", text)
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// loadCertificates makes the node's connections, in both directions, use TLS if it has --cert-dir.
+func (p *process) loadCertificates() (err error) {
+	if p.config.CertDirectory == "" {
+		return nil
+	}
+	if p.certificates, err = certs.NewReloader(p.config.CertDirectory, getHost(p.endpoints.grpcAdvertised)); err != nil {
+		return fmt.Errorf("--cert-dir: %w", err)
+	}
+	credentials := p.certificates.NewTransportCredentials()
+	p.dialOptions = append(p.dialOptions, grpc.WithTransportCredentials(credentials))
+	p.serverOptions = append(p.serverOptions, grpc.Creds(credentials))
+	return nil
+}
+
+// getHost takes a validated address.
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+// configureAccess completes api, and returns the first options of the gRPC server.
+func (p *process) configureAccess(api *server.Config, db *kv.DB, registry prometheus.Registerer) []grpc.ServerOption {
+	if p.certificates == nil {
+		if p.endpoints.httpListen.IP.IsLoopback() {
+			api.LoopbackHost = getHost(p.endpoints.httpAdvertised)
+		}
+		return nil
+	}
+	p.authenticator = auth.NewAuthenticator(auth.Config{
+		Send: p.node.Router().Do, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
+		ResolveTenant: func(ctx context.Context, name string) (kv.TenantInfo, error) {
+			return db.NewSession(0).GetTenant(ctx, name)
+		},
+	})
+	checkReady := api.CheckReady
+	api.Authenticator, api.CheckReady = p.authenticator, func() error {
+		if err := checkReady(); err != nil || !p.authenticator.GetRefreshTime().IsZero() {
+			return err
+		}
+		return errors.New("the node has not read the tokens from the catalog yet")
+	}
+	registry.MustRegister(
+		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use expires.", p.certificates.GetExpiry),
+		newTimeGauge("driftproof_tokens_refresh_timestamp_seconds", "When the node last read the tokens, or 0.", p.authenticator.GetRefreshTime))
+	return server.NewAuthOptions(p.authenticator)
+}
+
+func newTimeGauge(name, help string, getTime func() time.Time) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(max(getTime().Unix(), 0)) })
+}
+
+// startSecurity starts the tasks of a secured node in group, and returns the listener to serve HTTP on.
+func (p *process) startSecurity(ctx context.Context, group *errgroup.Group, httpListener net.Listener) net.Listener {
+	if p.certificates == nil {
+		return httpListener
+	}
+	group.Go(func() error { p.certificates.Run(ctx, p.config.Logger); return nil })
+	group.Go(func() error { p.authenticator.Run(ctx); return nil })
+	return p.certificates.WrapListener(httpListener)
+}
+
+// shardsServer limits each stream to what its caller may do.
+type shardsServer struct {
+	wire.UnimplementedShardsServer
+	// authenticator is nil on an unsecured node.
+	authenticator *auth.Authenticator
+	submit        batchconn.SubmitFunction
+}
+
+func (s shardsServer) Stream(stream wire.Shards_StreamServer) error {
+	submit := s.submit
+	if ctx := stream.Context(); s.authenticator != nil {
+		submit = s.authenticator.GuardStream(ctx, auth.GetPrincipal(ctx), submit)
+	}
+	return batchconn.NewServer(submit).Stream(stream)
+}

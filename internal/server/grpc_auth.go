@@ -1,0 +1,150 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"path"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	reflectionalphapb "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/tap"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// methodAccess is by method, or by "/" and a service. Every other method requires auth.AccessAdmin.
+var methodAccess = map[string]auth.Access{
+	"/" + healthpb.Health_ServiceDesc.ServiceName:                    auth.AccessPublic,
+	"/" + reflectionpb.ServerReflection_ServiceDesc.ServiceName:      auth.AccessAuthenticated,
+	"/" + reflectionalphapb.ServerReflection_ServiceDesc.ServiceName: auth.AccessAuthenticated,
+	"/" + wire.Peer_ServiceDesc.ServiceName:                          auth.AccessNode,
+	"/" + wire.Membership_ServiceDesc.ServiceName:                    auth.AccessNode,
+	// Its handler authorizes each request with auth.Authenticator.GuardStream.
+	wire.Shards_Stream_FullMethodName: auth.AccessAuthenticated,
+
+	pb.Driftproof_Put_FullMethodName:            auth.AccessWrite,
+	pb.Driftproof_Delete_FullMethodName:         auth.AccessWrite,
+	pb.Driftproof_WriteBatch_FullMethodName:     auth.AccessWrite,
+	pb.Driftproof_Get_FullMethodName:            auth.AccessRead,
+	pb.Driftproof_MultiGet_FullMethodName:       auth.AccessRead,
+	pb.Driftproof_Scan_FullMethodName:           auth.AccessRead,
+	pb.Driftproof_History_FullMethodName:        auth.AccessRead,
+	pb.Driftproof_GetTenant_FullMethodName:      auth.AccessRead,
+	pb.Driftproof_CreateSnapshot_FullMethodName: auth.AccessRead,
+	pb.Driftproof_DeleteSnapshot_FullMethodName: auth.AccessRead,
+	pb.Driftproof_ListSnapshots_FullMethodName:  auth.AccessRead,
+	pb.Driftproof_GetWatermark_FullMethodName:   auth.AccessRead,
+	pb.Driftproof_Locate_FullMethodName:         auth.AccessRead,
+	pb.Driftproof_GetStatus_FullMethodName:      auth.AccessMonitor,
+}
+
+func findMethodAccess(method string) auth.Access {
+	if access, isListed := methodAccess[method]; isListed {
+		return access
+	}
+	return methodAccess[path.Dir(method)]
+}
+
+// NewAuthOptions returns the options that authenticate and authorize every service of a gRPC server.
+// They must precede any other interceptor. A handler finds its caller with auth.GetPrincipal.
+func NewAuthOptions(authenticator *auth.Authenticator) []grpc.ServerOption {
+	guard := grpcGuard{authenticator}
+	return []grpc.ServerOption{
+		grpc.InTapHandle(checkNodeProtocol), grpc.ChainUnaryInterceptor(guard.serveUnary), grpc.ChainStreamInterceptor(guard.serveStream),
+	}
+}
+
+// checkNodeProtocol runs before any message is decoded, which an interceptor does not. It must not block.
+func checkNodeProtocol(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if findMethodAccess(info.FullMethodName) == auth.AccessNode && !certs.IsNode(getTLSState(ctx)) {
+		return nil, convertToGRPCError(auth.ErrNodeOnly)
+	}
+	return ctx, nil
+}
+
+func getTLSState(ctx context.Context) *tls.ConnectionState {
+	if caller, hasCaller := peer.FromContext(ctx); hasCaller {
+		if info, isTLS := caller.AuthInfo.(credentials.TLSInfo); isTLS {
+			return &info.State
+		}
+	}
+	return nil
+}
+
+type grpcGuard struct{ authenticator *auth.Authenticator }
+
+// authorize returns ctx with the caller. request is nil for a stream.
+func (g grpcGuard) authorize(ctx context.Context, method string, request any) (context.Context, error) {
+	access := findMethodAccess(method)
+	if access == auth.AccessPublic {
+		return ctx, nil
+	}
+	principal, err := g.authenticator.Authenticate(ctx, getTLSState(ctx), metadata.ValueFromIncomingContext(ctx, "authorization"))
+	if err == nil {
+		name, id := findRequestTenant(request)
+		err = principal.Authorize(access, name, keyspace.TenantID(id))
+	}
+	if err != nil {
+		return nil, convertToGRPCError(err)
+	}
+	return auth.WithPrincipal(ctx, principal), nil
+}
+
+func findRequestTenant(request any) (name string, id uint64) {
+	switch request := request.(type) {
+	case tenantRequest:
+		return request.GetTenant(), request.GetTenantId()
+	case *pb.GetTenantRequest:
+		return request.Name, request.Id
+	default:
+		return "", 0
+	}
+}
+
+func (g grpcGuard) serveUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	ctx, err := g.authorize(ctx, info.FullMethod, request)
+	if err != nil {
+		return nil, err
+	}
+	return handle(ctx, request)
+}
+
+func (g grpcGuard) serveStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	ctx, err := g.authorize(stream.Context(), info.FullMethod, nil)
+	if err != nil {
+		return err
+	}
+	authorized := &authorizedStream{ServerStream: stream, ctx: ctx}
+	if info.FullMethod != wire.Shards_Stream_FullMethodName {
+		authorized.revocable = auth.GetPrincipal(ctx)
+	}
+	return handle(service, authorized)
+}
+
+// authorizedStream carries the caller in its context.
+type authorizedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+	// revocable, unless it is nil, ends the stream at the first response after its revocation.
+	revocable *auth.Principal
+}
+
+func (s *authorizedStream) Context() context.Context { return s.ctx }
+
+func (s *authorizedStream) SendMsg(message any) error {
+	if s.revocable != nil {
+		if err := s.revocable.CheckRevocation(); err != nil {
+			return convertToGRPCError(err)
+		}
+	}
+	return s.ServerStream.SendMsg(message)
+}

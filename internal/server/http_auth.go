@@ -1,0 +1,77 @@
+package server
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// authorize returns request with its caller in the context. route is nil for an unknown endpoint.
+func (h *httpHandler) authorize(request *http.Request, route *route, variables pathVariables) (*http.Request, error) {
+	access := auth.AccessAuthenticated
+	if route != nil {
+		access = route.access
+	}
+	if access == auth.AccessPublic {
+		return request, nil
+	}
+	if err := checkHost(request.Host, h.config.LoopbackHost); err != nil {
+		return request, err
+	}
+	if err := checkOrigin(request); err != nil || h.config.Authenticator == nil {
+		return request, err
+	}
+	principal, err := h.config.Authenticator.Authenticate(request.Context(), request.TLS, request.Header["Authorization"])
+	if err != nil {
+		return request, err
+	}
+	var id keyspace.TenantID
+	if principal.GetTenant().ID != 0 { // The route's decoder reports a malformed ID.
+		id = (&input{query: request.URL.Query()}).getTenantID("tenant_id")
+	}
+	return request.WithContext(auth.WithPrincipal(request.Context(), principal)), principal.Authorize(access, variables.tenant, id)
+}
+
+// checkHost stops DNS rebinding, by which a page has this node as its own origin under the page's DNS name.
+func checkHost(header, loopbackHost string) error {
+	host := (&url.URL{Host: header}).Hostname()
+	if loopbackHost == "" || host == "" || net.ParseIP(host) != nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, loopbackHost) {
+		return nil
+	}
+	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
+		"the Host header is %.64q; an unsecured loopback node accepts only an IP address, localhost or %s", header, loopbackHost)
+}
+
+// checkOrigin refuses what a page of another origin makes a browser send, with the browser's network
+// access and saved password. Reads count too, unlike in http.CrossOriginProtection. A link to / works.
+func checkOrigin(request *http.Request) error {
+	header := request.Header
+	switch site := header.Get("Sec-Fetch-Site"); {
+	case site == "same-origin" || site == "none":
+		return nil
+	case site == "":
+		origin, err := url.Parse(header.Get("Origin"))
+		if len(header["Origin"]) == 0 || (err == nil && origin.Host != "" && origin.Host == request.Host) {
+			return nil
+		}
+	case request.Method == http.MethodGet && request.URL.Path == "/" && header.Get("Sec-Fetch-Dest") == "document":
+		return nil
+	}
+	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "the Origin or Sec-Fetch-Site header shows a request from a web page of another origin")
+}
+
+// setSecurityHeaders keeps a response from being cached, reinterpreted, or embedded in another origin's page.
+func setSecurityHeaders(header http.Header) {
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Frame-Options", "DENY")
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+}
+
+// authenticationChallenges make a browser ask for the token as a password.
+var authenticationChallenges = []string{`Basic realm="Driftproof"`, `Bearer realm="Driftproof"`}
