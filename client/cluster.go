@@ -32,6 +32,7 @@ type NodeStatus struct {
 	ReplicaCount, LeaderCount int
 	// IsRetired is set once another data directory has taken over the address.
 	IsRetired bool
+	Mode      NodeMode
 }
 
 // Status returns the state of the nodes and shards.
@@ -60,6 +61,7 @@ func convertNodeStatus(status *wire.NodeStatus) NodeStatus {
 		ReplicaCount:   int(status.ReplicaCount),
 		LeaderCount:    int(status.LeaderCount),
 		IsRetired:      status.Retired,
+		Mode:           NodeMode(status.Mode),
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Inspect the cluster", newClusterStatusCommand(), newClusterCheckCommand())
+	return newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
+		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand())
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -71,6 +72,10 @@ func describeNodeState(node client.NodeStatus) string {
 		return "down"
 	case !node.IsClockHealthy:
 		return "clock_skew"
+	case node.Mode == client.NodeDrained:
+		return "drained"
+	case node.Mode == client.NodeDecommissioned:
+		return "decommissioning"
 	}
 	return "live"
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	config := node.Config{Memory: node.DefaultMemory}
+	config := node.Config{Memory: node.DefaultMemory, SplitSize: node.DefaultSplitSize}
 	var logFormat, logLevel string
 	command := &cobra.Command{
 		Use:   "node",
@@ -44,6 +44,10 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
 	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew, "clock difference between nodes above which writes are refused")
 	flags.Var(&config.Memory, "memory", "memory budget, half of it for the storage engine")
+	flags.DurationVar(&config.RepairDelay, "repair-delay", node.DefaultRepairDelay, "how long a node is down before its replicas are rebuilt elsewhere")
+	flags.Var(&config.SplitSize, "split-size", "size above which a shard splits")
+	flags.IntVar(&config.SplitRate, "split-rate", node.DefaultSplitRate, "requests a second above which a shard splits even if the load is balanced")
+	flags.DurationVar(&config.MergeDelay, "merge-delay", node.DefaultMergeDelay, "how long two small shards are cold before they merge")
 	flags.BoolVar(&config.TrustCopiedData, "trust-copied-data", false,
 		"serve from a copied data directory without waiting for every peer to confirm that it is current")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")

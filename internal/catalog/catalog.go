@@ -25,7 +25,7 @@ import (
 )
 
 // formatVersion identifies the layout in keys.go and the meaning of the records.
-const formatVersion = 1
+const formatVersion = 2
 
 // ErrDeposed means that a later controller has taken over the catalog.
 var ErrDeposed = errors.New("another controller has taken over the catalog")
@@ -46,10 +46,11 @@ type Config struct {
 // Catalog is one controller's handle, valid for one epoch. It is safe for concurrent use.
 // Methods that change the catalog need a running call of Run.
 type Catalog struct {
-	config    Config
-	clusterID string
-	epoch     uint64
-	queue     updateQueue
+	config           Config
+	clusterID        string
+	epoch            uint64
+	lastInitialShard keyspace.ShardID
+	queue            updateQueue
 	// highWater is a timestamp that the catalog's shard has reached. Later transactions read and commit above it.
 	highWater atomic.Uint64
 }
@@ -70,10 +71,14 @@ func Acquire(ctx context.Context, config Config, term uint64, plan *wire.Bootstr
 		return nil, errors.New("the catalog is not initialized, and this node has no bootstrap plan")
 	case !root.Seeded:
 		root.FormatVersion, root.ClusterId = formatVersion, plan.ClusterId
+		for _, shard := range plan.Shards {
+			root.LastInitialShardId = max(root.LastInitialShardId, shard.ShardId)
+		}
+		root.LastShardId = root.LastInitialShardId
 	}
 	root.Epoch++
 	root.Term, root.MonotonicNs = term, int64(t.clock.Monotonic)
-	c.clusterID, c.epoch = root.ClusterId, root.Epoch
+	c.clusterID, c.epoch, c.lastInitialShard = root.ClusterId, root.Epoch, keyspace.ShardID(root.LastInitialShardId)
 	t.isDirty = true
 	if _, err := t.commit(); err != nil {
 		return nil, err

@@ -41,12 +41,30 @@ func TestPlanDoesNotOverwriteNewerDescriptors(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		newer := f.plan.Shards[1].CloneVT()
 		newer.Generation = 5
-		require.NoError(f, f.catalog.PutDescriptors(f.ctx, []*wire.Descriptor{newer}))
-		require.NoError(f, f.catalog.PutDescriptors(f.ctx, f.plan.Shards))
+		require.NoError(f, f.catalog.PutDescriptors(f.ctx, []*wire.Descriptor{newer}, nil))
+		require.NoError(f, f.catalog.PutDescriptors(f.ctx, f.plan.Shards, nil))
 		f.takeOver()
 		descriptors, err := f.catalog.ListDescriptors(f.ctx)
 		require.NoError(f, err)
-		require.EqualValues(f, 5, descriptors[1].Generation)
+		require.EqualValues(f, 5, descriptors[len(descriptors)-1].Generation)
+	})
+}
+
+func TestShardIDsAreNeverReused(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		last := f.plan.Shards[len(f.plan.Shards)-1].ID()
+		require.NoError(f, f.catalog.PutDescriptors(f.ctx, nil, []keyspace.ShardID{last}))
+		first, err := f.catalog.AllocateShardIDs(f.ctx, 3)
+		require.NoError(f, err)
+		require.Equal(f, last+1, first)
+		f.takeOver()
+		next, err := f.catalog.AllocateShardIDs(f.ctx, 1)
+		require.NoError(f, err)
+		require.Equal(f, first+3, next)
+		require.Equal(f, last, f.catalog.LastInitialShard())
+		descriptors, err := f.catalog.ListDescriptors(f.ctx)
+		require.NoError(f, err)
+		require.Len(f, descriptors, len(f.plan.Shards)-1)
 	})
 }
 

@@ -31,7 +31,7 @@ const (
 type fixture struct {
 	*testing.T
 	ctx     context.Context
-	clock   *hlc.SystemClock
+	clock   *catalogtest.Clock
 	plan    *wire.BootstrapPlan
 	cluster *catalogtest.Cluster
 	// catalog is the handle that was acquired last.
@@ -55,7 +55,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 	}
 	plan, err := controller.PlanBootstrap("cluster", nodes, shardCount, []keyspace.Key{keyspace.MakeKey(1, []byte("m"))})
 	require.NoError(t, err)
-	clock := hlc.NewSystemClock()
+	clock := catalogtest.NewClock()
 	// A router's directory refresh may outlast the test function.
 	t.Cleanup(func() { time.Sleep(time.Second) })
 	return &fixture{T: t, ctx: t.Context(), clock: clock, plan: plan, cluster: catalogtest.NewCluster(plan, clock)}

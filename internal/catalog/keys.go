@@ -13,6 +13,7 @@ const (
 	rootKey      = "root"       // wire.CatalogRoot
 	safePointKey = "safe-point" // wire.SafePoint
 	samplesKey   = "samples"    // wire.RetentionSamples
+	silencesKey  = "silences"   // wire.NodeSilences
 
 	namePrefix     = "name/"     // name: wire.Tenant, whose created_at is 0 in the version that created it
 	tenantPrefix   = "tenant/"   // ID: wire.Tenant with only the name

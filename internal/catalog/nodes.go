@@ -1,17 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
-	"slices"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	maxNodeFieldBytes = 512
-	// descriptorChunkSize keeps an update below fullTransactionBytes even with keys of the greatest length.
-	descriptorChunkSize = 100
-)
+const maxNodeFieldBytes = 512
 
 // ValidateNode checks the fields that a node supplies about itself.
 func ValidateNode(node *wire.Node) error {
@@ -33,7 +30,7 @@ func ValidateNode(node *wire.Node) error {
 }
 
 // RegisterNode returns the record of node.DiskToken, updated if node.StartCount is higher and the
-// node is not retired. An unknown token gets a new ID, and retires the node that has its address (S3).
+// node is not retired. That ends a drain. An unknown token gets a new ID, and retires the node that has its address (S3).
 func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
 	if err := ValidateNode(node); err != nil {
 		return nil, err
@@ -49,6 +46,9 @@ func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (*wire.Node
 			stored = &wire.NodeRecord{Node: &wire.Node{Id: t.root.LastNodeId}, ReplacedNodeId: t.retireNodeAt(node.Address)}
 		case stored.Retired || node.StartCount <= stored.Node.StartCount:
 			return nil
+		}
+		if stored.Mode == wire.NodeMode_NODE_MODE_DRAINED {
+			stored.Mode = wire.NodeMode_NODE_MODE_ACTIVE
 		}
 		id := stored.Node.Id
 		stored.Node = node.CloneVT()
@@ -85,6 +85,7 @@ func (t *transaction) getIndexedNode(indexKey string) *wire.NodeRecord {
 
 func (t *transaction) putNode(stored *wire.NodeRecord) {
 	node := stored.Node
+	stored.Version++
 	t.put(makeIDKey(nodePrefix, node.Id), stored)
 	t.put(tokenPrefix+node.DiskToken, &wire.Node{Id: node.Id})
 	t.put(addressPrefix+node.Address, &wire.Node{Id: node.Id})
@@ -99,33 +100,50 @@ func (c *Catalog) ListNodes(ctx context.Context) ([]*wire.NodeRecord, error) {
 	return decodeItems[wire.NodeRecord](items)
 }
 
-// ListDescriptors returns the stored descriptors, in ID order. A shard's own may be newer.
-func (c *Catalog) ListDescriptors(ctx context.Context) ([]*wire.Descriptor, error) {
-	items, err := c.scanPrefix(ctx, shardPrefix, 0)
+// SetNodeMode returns the node's record with mode, or unchanged if the node is retired.
+func (c *Catalog) SetNodeMode(ctx context.Context, id keyspace.NodeID, mode wire.NodeMode) (*wire.NodeRecord, error) {
+	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Mode = mode })
+}
+
+// RetireDecommissioned retires the node unless its decommission has been canceled, and returns its record.
+func (c *Catalog) RetireDecommissioned(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
+	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Retired = stored.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED })
+}
+
+func (c *Catalog) updateNode(ctx context.Context, id keyspace.NodeID, change func(*wire.NodeRecord)) (*wire.NodeRecord, error) {
+	key := makeIDKey(nodePrefix, uint64(id))
+	var stored *wire.NodeRecord
+	_, err := c.submit(ctx, 0, func(t *transaction) error {
+		if stored, _ = getRecord[wire.NodeRecord](t, key); stored == nil {
+			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "no node has ID %d", id)
+		}
+		if !stored.Retired {
+			change(stored)
+			stored.Version++
+			t.put(key, stored)
+		}
+		return nil
+	}, key)
 	if err != nil {
 		return nil, err
 	}
-	return decodeItems[wire.Descriptor](items)
+	return stored, nil
 }
 
-// PutDescriptors stores each descriptor whose generation is higher than the stored one's.
-func (c *Catalog) PutDescriptors(ctx context.Context, descriptors []*wire.Descriptor) error {
-	for chunk := range slices.Chunk(descriptors, descriptorChunkSize) {
-		keys := make([]string, len(chunk))
-		for index, descriptor := range chunk {
-			keys[index] = makeIDKey(shardPrefix, descriptor.ShardId)
-		}
-		_, err := c.submit(ctx, 0, func(t *transaction) error {
-			for index, descriptor := range chunk {
-				if stored, _ := getRecord[wire.Descriptor](t, keys[index]); descriptor.Generation > stored.GetGeneration() {
-					t.put(keys[index], descriptor)
-				}
-			}
-			return nil
-		}, keys...)
-		if err != nil {
-			return err
-		}
+// ReadSilences returns the last record that any controller passed to PutSilences, or an empty one.
+func (c *Catalog) ReadSilences(ctx context.Context) (*wire.NodeSilences, error) {
+	item, _, err := c.readItem(ctx, silencesKey, 0, 0)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return decodeItem[wire.NodeSilences](cmp.Or(item, &wire.Item{}))
+}
+
+// PutSilences replaces the stored record.
+func (c *Catalog) PutSilences(ctx context.Context, silences *wire.NodeSilences) error {
+	_, err := c.submit(ctx, 0, func(t *transaction) error {
+		t.put(silencesKey, silences)
+		return nil
+	})
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -19,6 +20,8 @@ const (
 	reportTimeout = time.Second
 	// leaderlessDelay is how long a replica has no leader before the agent asks whether it has been removed.
 	leaderlessDelay = 3 * time.Second
+	// auditCount is how many other replicas each report asks about, in turn. A removed one may still believe in a leader.
+	auditCount = 8
 	// unreachableDelay is how long reports fail before the agent logs a warning.
 	unreachableDelay = 10 * time.Second
 )
@@ -29,14 +32,19 @@ type AgentConfig struct {
 	Node    *wire.Node
 	Router  *router.Router
 	Store   Store
+	Engine  Engine
 	Runtime task.Runtime
 	Logger  *slog.Logger
+	// IsDiskFull reports whether the node refuses puts for lack of space.
+	IsDiskFull func() bool
 	// RetiredNodes returns the earlier IDs of this node whose data it still keeps.
 	RetiredNodes func() []keyspace.NodeID
 	// OnRetiredNodeEmpty is called after each report that shows that no shard needs such an ID's data.
 	OnRetiredNodeEmpty func(keyspace.NodeID)
 	// OnRetired is called if the cluster has retired Node itself, which must then join again under a new ID.
 	OnRetired func()
+	// OnDecommissioned is called if an operator has removed Node from the cluster, which must then stop.
+	OnDecommissioned func()
 }
 
 // Agent reports a node's state to the controller, and applies the responses.
@@ -47,21 +55,48 @@ type Agent struct {
 	safePointVersion uint64
 	// leaderlessSince holds the local replicas that had no leader in the last report.
 	leaderlessSince map[keyspace.ShardID]time.Time
+	auditIndex      int
+	meter           *meter
+	// acknowledged holds the served shards as of the last report that a controller accepted.
+	acknowledged map[keyspace.ShardID]*servedShard
+	// baseSequence is that report's sequence, or 0 if the next report must be complete.
+	baseSequence uint64
+}
+
+type servedShard struct {
+	generation, term uint64
+	load             *wire.ShardLoad
+	// sequence is that of the last report that was built while the node served the shard.
+	sequence uint64
 }
 
 // NewAgent returns an agent that does nothing until Run is called.
 func NewAgent(config AgentConfig) *Agent {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Agent{config: config}
+	a := &Agent{config: config, acknowledged: map[keyspace.ShardID]*servedShard{}}
+	a.meter = newMeter(&a.config)
+	return a
 }
 
 // Run returns when ctx is done or the node has been retired.
 func (a *Agent) Run(ctx context.Context) {
 	runtime := a.config.Runtime
+	ctx, cancel := context.WithCancel(ctx)
+	group := task.NewGroup(runtime)
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { a.meter.run(ctx) })
 	for warnAt := runtime.Now().Add(unreachableDelay); ; {
 		interval := busyInterval
 		response, err := a.sendReport(ctx)
 		switch now := runtime.Now(); {
+		case response.GetDecommissioned():
+			if a.config.OnDecommissioned != nil {
+				a.config.OnDecommissioned()
+			}
+			return
+		case response.GetNeedsCompleteReport():
+			interval = minTickInterval
 		case err == nil:
 			a.applyResponse(response)
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, minTickInterval), maxReportInterval)
@@ -86,31 +121,86 @@ func (a *Agent) Run(ctx context.Context) {
 func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
 	ctx, cancel := a.config.Runtime.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	response, err := a.config.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: a.buildReport()}})
+	report := a.buildReport()
+	a.baseSequence = 0
+	response, err := a.config.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: report}})
+	if err == nil && !response.GetReport().GetNeedsCompleteReport() {
+		a.acknowledgeReport(report)
+	}
 	return response.GetReport(), err
+}
+
+func (a *Agent) acknowledgeReport(report *wire.NodeReport) {
+	a.baseSequence = report.Sequence
+	for _, id := range report.StoppedShardIds {
+		delete(a.acknowledged, keyspace.ShardID(id))
+	}
+	for _, served := range report.Serving {
+		route := served.Route
+		a.acknowledged[route.Shard.ID()] = &servedShard{generation: route.Shard.Generation, term: route.Term, load: served.Load}
+	}
+}
+
+// addServedShards adds the shards that differ from a.acknowledged or, to a complete report, all of them.
+func (a *Agent) addServedShards(report *wire.NodeReport, replicas []store.ReplicaStatus) {
+	retainedCount := 0
+	for _, replica := range replicas {
+		if !replica.IsLeader || !replica.IsServing {
+			continue
+		}
+		route := replica.Route
+		load, last := a.meter.getLoad(route), a.acknowledged[route.Shard.ID()]
+		if last != nil {
+			last.sequence = report.Sequence
+			retainedCount++
+		}
+		isSameTerm := last != nil && last.term == route.Term
+		if report.BaseSequence == 0 || !isSameTerm || last.generation != route.Shard.Generation || last.load != load {
+			report.Serving = append(report.Serving, &wire.ShardReport{Route: route, Load: load, TermAcknowledged: isSameTerm})
+		}
+	}
+	if retainedCount == len(a.acknowledged) {
+		return
+	}
+	for id, last := range a.acknowledged {
+		if last.sequence != report.Sequence {
+			report.StoppedShardIds = append(report.StoppedShardIds, uint64(id))
+		}
+	}
+	slices.Sort(report.StoppedShardIds)
+}
+
+func (a *Agent) listUnconfirmed(replicas []store.ReplicaStatus) (descriptors []*wire.Descriptor) {
+	now, leaderlessSince := a.config.Runtime.Now(), map[keyspace.ShardID]time.Time{}
+	if a.auditIndex += auditCount; a.auditIndex >= len(replicas) {
+		a.auditIndex = 0
+	}
+	for index, replica := range replicas {
+		switch route := replica.Route; {
+		case route.GetShard() == nil || replica.IsServing:
+		case route.LeaderNodeId == 0:
+			since := cmp.Or(a.leaderlessSince[route.Shard.ID()], now)
+			if leaderlessSince[route.Shard.ID()] = since; now.Sub(since) >= leaderlessDelay {
+				descriptors = append(descriptors, route.Shard)
+			}
+		case a.auditIndex <= index && index < a.auditIndex+auditCount:
+			descriptors = append(descriptors, route.Shard)
+		}
+	}
+	a.leaderlessSince = leaderlessSince
+	return descriptors
 }
 
 func (a *Agent) buildReport() *wire.NodeReport {
 	a.sequence++
 	offset, isHealthy := a.config.Store.ClockStatus()
+	replicas := a.config.Store.ListReplicas()
 	report := &wire.NodeReport{
-		Node: a.config.Node, Sequence: a.sequence, ClockOffsetMs: offset.Milliseconds(), ClockHealthy: isHealthy,
+		Node: a.config.Node, Sequence: a.sequence, BaseSequence: a.baseSequence, ClockOffsetMs: offset.Milliseconds(), ClockHealthy: isHealthy,
+		DiskFull: a.config.IsDiskFull != nil && a.config.IsDiskFull(), Unconfirmed: a.listUnconfirmed(replicas),
 		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion,
 	}
-	now, leaderlessSince := a.config.Runtime.Now(), map[keyspace.ShardID]time.Time{}
-	for _, replica := range a.config.Store.ListReplicas() {
-		switch route := replica.Route; {
-		case route.GetShard() == nil:
-		case replica.IsLeader && replica.IsServing:
-			report.Serving = append(report.Serving, route)
-		case route.LeaderNodeId == 0:
-			since := cmp.Or(a.leaderlessSince[route.Shard.ID()], now)
-			if leaderlessSince[route.Shard.ID()] = since; now.Sub(since) >= leaderlessDelay {
-				report.Leaderless = append(report.Leaderless, route.Shard)
-			}
-		}
-	}
-	a.leaderlessSince = leaderlessSince
+	a.addServedShards(report, replicas)
 	if a.config.RetiredNodes != nil {
 		for _, id := range a.config.RetiredNodes() {
 			report.RetiredNodeIds = append(report.RetiredNodeIds, uint64(id))
@@ -128,16 +218,17 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 		a.config.Store.SetSafePoint(hlc.Timestamp(safePoint.Timestamp), holds)
 		a.safePointVersion = safePoint.Version
 	}
+	a.meter.setThresholds(response.GetSplitBytes(), response.GetSplitRate())
 	a.directoryVersion = response.GetDirectoryVersion()
 	if directory := response.GetDirectory(); directory != nil {
 		a.config.Router.Learn(directory)
-		// A removed learner never campaigns, so it keeps its leader and is not reported as leaderless.
+		// A removed learner never campaigns, so it keeps its leader.
 		for _, route := range directory.Routes {
 			a.observeDescriptor(route.Shard)
 		}
 	}
 	for _, descriptor := range response.GetDescriptors() {
-		a.observeDescriptor(descriptor)
+		a.config.Store.ObserveDescriptor(descriptor)
 	}
 	if a.config.OnRetiredNodeEmpty != nil {
 		for _, id := range response.GetEmptyNodeIds() {

@@ -6,6 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/driftproof/driftproof/internal/catalog"
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -16,9 +20,12 @@ const nodeTimeout = 3 * time.Second
 // cluster is one controller's knowledge of nodes and shards: the catalog's records plus the reports
 // since it took over. It does no I/O. Its nodes, routes and descriptors are immutable once stored.
 type cluster struct {
-	id        string
-	epoch     uint64
-	startedAt time.Time
+	id               string
+	epoch            uint64
+	startedAt        time.Time
+	policy           Policy
+	repairDelay      time.Duration
+	lastInitialShard keyspace.ShardID
 	// tickInterval is the interval between advances of the safe point, and between reports.
 	tickInterval time.Duration
 
@@ -30,7 +37,7 @@ type cluster struct {
 	nodeCount int
 	// claims holds the disk token that was last active at each address.
 	claims map[string]addressClaim
-	// shards starts with the catalog.
+	// shards is in key order and starts with the catalog. Its spans do not overlap, and may leave gaps.
 	shards     []*shardEntry
 	shardsByID map[keyspace.ShardID]*shardEntry
 	// replicaCounts agrees with the descriptors in shards.
@@ -39,8 +46,19 @@ type cluster struct {
 	routeChanges  changeLog[keyspace.ShardID]
 	// descriptorChanges lists what the catalog has yet to store.
 	descriptorChanges changeLog[keyspace.ShardID]
-	reportCount       uint64
-	// busyUntil is the end of the period of frequent reports and planning that follows a start or a repair.
+	// loaded gives the position in routeChanges of each descriptor that came from the catalog, in storedAt order.
+	loaded []loadedDescriptor
+	// storedAt is a catalog timestamp. routeChanges has every descriptor that was stored at or below it.
+	storedAt hlc.Timestamp
+	// routeBudget limits the routes sent beyond minPageChanges a report.
+	routeBudget *rate.Limiter
+	// hasChanged is set if a shard has changed since the last planning pass, which saw plannedNodes.
+	hasChanged   bool
+	plannedNodes []nodeView
+	plannedAt    time.Time
+	// meanRate is the rate for each live node at that pass, and averageRate the smoothed total.
+	meanRate, averageRate float64
+	// busyUntil is the end of the period of frequent reports and planning that follows a start or an action.
 	busyUntil time.Time
 	// safePoint is committed, or nil.
 	safePoint *wire.SafePoint
@@ -49,10 +67,15 @@ type cluster struct {
 type nodeEntry struct {
 	node      *wire.Node
 	isRetired bool
-	// report is the last accepted one, without its lists, or nil. reportNumber is its cluster.reportCount.
-	report       *wire.NodeReport
-	reportNumber uint64
-	reportedAt   time.Time
+	// mode is that of the record with the highest version.
+	mode    wire.NodeMode
+	version uint64
+	// report is the last accepted one, without its lists, or nil.
+	report     *wire.NodeReport
+	reportedAt time.Time
+	// servedTerms holds the term of each shard that the node served as of report.
+	servedTerms map[keyspace.ShardID]uint64
+	mergedAt    time.Time
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
 }
@@ -61,13 +84,9 @@ func (n *nodeEntry) isLive(now time.Time) bool {
 	return n != nil && !n.isRetired && n.report != nil && now.Sub(n.reportedAt) < nodeTimeout
 }
 
-type shardEntry struct {
-	route *wire.Route
-	// reportNumber is that of the last report in which the leader served the shard.
-	reportNumber uint64
-	// pending is the last action, until its effect is seen or pendingUntil has passed.
-	pending      action
-	pendingUntil time.Time
+type loadedDescriptor struct {
+	storedAt hlc.Timestamp
+	sequence uint64
 }
 
 type addressClaim struct {
@@ -75,19 +94,42 @@ type addressClaim struct {
 	activeAt  time.Time
 }
 
-func newCluster(id string, epoch uint64, tickInterval time.Duration, now time.Time, nodes []*wire.NodeRecord, descriptors []*wire.Descriptor) *cluster {
+// storedState is what a controller loads from the catalog.
+type storedState struct {
+	clusterID        string
+	epoch            uint64
+	lastInitialShard keyspace.ShardID
+	nodes            []*wire.NodeRecord
+	descriptors      []catalog.StoredDescriptor
+	silences         *wire.NodeSilences
+}
+
+func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	c := &cluster{
-		id: id, epoch: epoch, startedAt: now, tickInterval: tickInterval, busyUntil: now.Add(busyPeriod),
+		id: stored.clusterID, epoch: stored.epoch, lastInitialShard: stored.lastInitialShard, policy: config.Policy, repairDelay: config.RepairDelay,
+		tickInterval: min(max(config.GCInterval, minTickInterval), maxReportInterval),
+		startedAt:    now, plannedAt: now, busyUntil: now.Add(busyPeriod), routeBudget: rate.NewLimiter(routeRate, routeRate),
 		nodesByID: map[keyspace.NodeID]*nodeEntry{}, claims: map[string]addressClaim{},
 		shardsByID: map[keyspace.ShardID]*shardEntry{}, replicaCounts: map[keyspace.NodeID]int{},
 	}
-	for _, stored := range nodes {
-		c.mergeNode(stored, now)
+	for _, record := range stored.nodes {
+		c.mergeNode(record, now)
 	}
-	for _, descriptor := range descriptors {
-		c.mergeRoute(&wire.Route{Shard: descriptor})
+	for _, silence := range stored.silences.GetSilences() {
+		if entry := c.nodesByID[keyspace.NodeID(silence.NodeId)]; entry != nil {
+			entry.silentFor = time.Duration(silence.DurationNs)
+		}
+	}
+	for _, descriptor := range stored.descriptors {
+		c.mergeDescriptor(descriptor.Descriptor, now)
+		c.loaded, c.storedAt = append(c.loaded, loadedDescriptor{storedAt: descriptor.StoredAt, sequence: c.routeChanges.sequence}), descriptor.StoredAt
 	}
 	c.descriptorChanges = changeLog[keyspace.ShardID]{}
+	for _, descriptor := range stored.descriptors {
+		if c.shardsByID[descriptor.ID()] == nil {
+			c.descriptorChanges.record(descriptor.ID())
+		}
+	}
 	return c
 }
 
@@ -106,6 +148,12 @@ func (c *cluster) mergeNode(stored *wire.NodeRecord, now time.Time) {
 	if entry.node == nil || stored.Node.StartCount > entry.node.StartCount {
 		entry.node = stored.Node
 		c.nodeChanges.record(id)
+	}
+	if stored.Version > entry.version {
+		if entry.mode != stored.Mode {
+			c.busyUntil = now.Add(busyPeriod)
+		}
+		entry.mode, entry.version = stored.Mode, stored.Version
 	}
 	if stored.Retired {
 		c.retireNode(entry)
@@ -147,65 +195,10 @@ func (c *cluster) isRegistered(node *wire.Node) bool {
 	return entry != nil && entry.node.DiskToken == node.DiskToken && (entry.isRetired || entry.node.StartCount >= node.StartCount)
 }
 
-// learnRoute is mergeRoute for a caller that does not hold the mutex.
-func (c *cluster) learnRoute(route *wire.Route) {
+func (c *cluster) setStoredAt(storedAt hlc.Timestamp) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.mergeRoute(route)
-}
-
-// mergeRoute keeps the newer descriptor and the newer leader. It returns nil for a route without replicas.
-func (c *cluster) mergeRoute(route *wire.Route) *shardEntry {
-	if len(route.GetShard().GetReplicas()) == 0 {
-		return nil
-	}
-	id := route.Shard.ID()
-	entry := c.shardsByID[id]
-	if entry == nil {
-		entry = &shardEntry{route: &wire.Route{}}
-		c.shards, c.shardsByID[id] = append(c.shards, entry), entry
-	}
-	known := entry.route
-	hasNewerShard := known.Shard == nil || route.Shard.Generation > known.Shard.Generation
-	hasNewerLeader := route.LeaderNodeId != 0 && route.Term > known.Term
-	if !hasNewerShard && !hasNewerLeader {
-		return entry
-	}
-	entry.route = &wire.Route{Shard: known.Shard, LeaderNodeId: known.LeaderNodeId, Term: known.Term}
-	if hasNewerLeader {
-		entry.route.LeaderNodeId, entry.route.Term = route.LeaderNodeId, route.Term
-	}
-	if hasNewerShard {
-		for _, replica := range known.Shard.GetReplicas() {
-			c.replicaCounts[replica.Node()]--
-		}
-		for _, replica := range route.Shard.Replicas {
-			c.replicaCounts[replica.Node()]++
-		}
-		entry.route.Shard = route.Shard
-		c.descriptorChanges.record(id)
-	}
-	entry.pendingUntil = time.Time{}
-	c.routeChanges.record(id)
-	return entry
-}
-
-// isServing reports whether the shard is in the last report of its leader, which is live.
-func (c *cluster) isServing(shard *shardEntry, now time.Time) bool {
-	leader := c.nodesByID[keyspace.NodeID(shard.route.LeaderNodeId)]
-	return leader.isLive(now) && leader.reportNumber == shard.reportNumber
-}
-
-// listChangedDescriptors returns the descriptors that changed after sequence, and the sequence to continue from.
-func (c *cluster) listChangedDescriptors(sequence uint64) ([]*wire.Descriptor, uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	ids, next := c.descriptorChanges.listAfter(sequence, len(c.shards))
-	descriptors := make([]*wire.Descriptor, len(ids))
-	for index, id := range ids {
-		descriptors[index] = c.shardsByID[id].route.Shard
-	}
-	return descriptors, next
+	c.storedAt = storedAt
 }
 
 func (c *cluster) setSafePoint(safePoint *wire.SafePoint) {

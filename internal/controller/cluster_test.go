@@ -1,24 +1,37 @@
 package controller
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)
 
+// loadPlan returns a cluster whose catalog has stored shard i of plan at timestamp i+1.
 func loadPlan(plan *wire.BootstrapPlan, epoch uint64) *cluster {
-	var records []*wire.NodeRecord
+	stored := storedState{clusterID: plan.ClusterId, epoch: epoch, lastInitialShard: keyspace.ShardID(len(plan.Shards))}
 	for _, node := range plan.Nodes {
-		records = append(records, &wire.NodeRecord{Node: node})
+		stored.nodes = append(stored.nodes, &wire.NodeRecord{Node: node})
 	}
-	return newCluster(plan.ClusterId, epoch, time.Second, startTime, records, plan.Shards)
+	for index, shard := range plan.Shards {
+		stored.descriptors = append(stored.descriptors, catalog.StoredDescriptor{Descriptor: shard, StoredAt: hlc.Timestamp(index + 1)})
+	}
+	return newCluster(New(Config{}).config, stored, startTime)
+}
+
+func makeServing(shard *wire.Descriptor, leader, term uint64) *wire.ShardReport {
+	return &wire.ShardReport{Route: &wire.Route{Shard: shard, LeaderNodeId: leader, Term: term}}
 }
 
 // makeReports returns each node's report of the shards that it is the first to lead.
@@ -28,7 +41,7 @@ func makeReports(plan *wire.BootstrapPlan) (reports []*wire.NodeReport) {
 	}
 	for _, shard := range plan.Shards {
 		report := reports[shard.Replicas[0].NodeId-1]
-		report.Serving = append(report.Serving, &wire.Route{Shard: shard, LeaderNodeId: report.Node.Id, Term: 1})
+		report.Serving = append(report.Serving, makeServing(shard, report.Node.Id, 1))
 	}
 	return reports
 }
@@ -69,8 +82,8 @@ func TestStatusNeedsRecentReports(t *testing.T) {
 func TestStaleReportsAreIgnored(t *testing.T) {
 	plan := makePlan(t, 3, 1, 1, 1)
 	c, reports := loadPlan(plan, 1), makeReports(plan)
-	taken := reports[1].Serving[0].Shard
-	reports[2].Serving = append(reports[2].Serving, &wire.Route{Shard: taken, LeaderNodeId: 3, Term: 2})
+	taken := reports[1].Serving[0].Route.Shard
+	reports[2].Serving = append(reports[2].Serving, makeServing(taken, 3, 2))
 	sendReports(t, c, startTime, reports[2], reports[1], reports[0])
 	sendReports(t, c, startTime, &wire.NodeReport{Node: plan.Nodes[0]})
 	requireShardCounts(t, c.getStatus(startTime), 0, 0)
@@ -80,17 +93,98 @@ func TestStaleReportsAreIgnored(t *testing.T) {
 func TestDirectoryIsSentInBoundedPagesAndThenOnlyChanges(t *testing.T) {
 	plan := makePlan(t, 1000, 100, 100, 100)
 	c, reports := loadPlan(plan, 1), makeReports(plan)
-	for range 8 {
+	for range 12 {
 		_, changeCount := sendReports(t, c, startTime, reports...)
-		require.LessOrEqual(t, changeCount, 2*roundChangeBudget)
+		require.LessOrEqual(t, changeCount, routeRate+len(reports)*(minPageChanges+len(plan.Nodes)))
 	}
 	_, changeCount := sendReports(t, c, startTime, reports...)
 	require.Zero(t, changeCount)
-	reports[0].Serving[0].Term++
+	reports[0].Serving[0].Route.Term++
 	_, changeCount = sendReports(t, c, startTime, reports...)
 	require.Equal(t, len(reports), changeCount)
-	last, _ := sendReports(t, loadPlan(plan, 2), startTime, reports[0])
-	require.Len(t, last.Directory.Nodes, len(plan.Nodes), "a version of another epoch means nothing")
+
+	for _, report := range reports {
+		for _, served := range report.Serving {
+			served.TermAcknowledged = true
+		}
+	}
+	reports[0].Serving[0].TermAcknowledged = false
+	reports[1].DirectoryVersion.StoredAt -= 5
+	successor := loadPlan(plan, 2)
+	_, changeCount = sendReports(t, successor, startTime, reports...)
+	require.Equal(t, len(reports)*(len(plan.Nodes)+1)+5, changeCount, "the nodes, one new leader, and the descriptors that one node lacks")
+}
+
+func TestAmendingReportNeedsItsBase(t *testing.T) {
+	plan := makePlan(t, 3, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	amendment := &wire.NodeReport{Node: plan.Nodes[1], Sequence: 1, BaseSequence: 1, StoppedShardIds: []uint64{reports[1].Serving[0].Route.Shard.ShardId}}
+	last, _ := sendReports(t, c, startTime, amendment)
+	require.True(t, last.NeedsCompleteReport)
+	sendReports(t, c, startTime, reports...)
+	last, _ = sendReports(t, c, startTime, amendment, &wire.NodeReport{Node: plan.Nodes[0], Sequence: 1, BaseSequence: 1})
+	require.False(t, last.NeedsCompleteReport)
+	requireShardCounts(t, c.getStatus(startTime), 1, 0)
+}
+
+func splitDescriptor(parent *wire.Descriptor, key keyspace.Key, id uint64) (left, right *wire.Descriptor) {
+	left = parent.CloneVT()
+	left.Generation++
+	right = left.CloneVT()
+	left.EndKey, right.StartKey, right.ShardId = key, key, id
+	return left, right
+}
+
+func mergeDescriptors(left, right *wire.Descriptor) *wire.Descriptor {
+	merged := left.CloneVT()
+	merged.EndKey, merged.Generation = right.EndKey, max(left.Generation, right.Generation)+1
+	return merged
+}
+
+func TestGapIsUnavailableAndOrphanGetsItsSuccessor(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	sendReports(t, c, startTime, reports...)
+	left, right := splitDescriptor(plan.Shards[1], keyspace.MakeKey(1, nil), 3)
+	c.learnRoute(&wire.Route{Shard: left}, startTime)
+	requireShardCounts(t, c.getStatus(startTime), 1, 0)
+	c.learnRoute(&wire.Route{Shard: right}, startTime)
+	merged := mergeDescriptors(left, right)
+	c.learnRoute(&wire.Route{Shard: merged}, startTime)
+	reports[0].Unconfirmed = []*wire.Descriptor{right}
+	last, _ := sendReports(t, c, startTime, reports[0])
+	require.Equal(t, []*wire.Descriptor{merged}, last.Descriptors)
+	requireShardCounts(t, c.getStatus(startTime), 0, 0)
+	descriptors, removed, _ := c.listChangedDescriptors(0)
+	require.Equal(t, []*wire.Descriptor{merged}, descriptors)
+	require.Equal(t, []keyspace.ShardID{3}, removed)
+}
+
+func TestDirectoryConvergesForAnyOrderOfDescriptors(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		plan := makePlan(t, 1, 1, 1, 1)
+		current, history := slices.Clone(plan.Shards), slices.Clone(plan.Shards)
+		for step, position := range rapid.SliceOf(rapid.ByteRange(1, 8)).Draw(t, "positions") {
+			key := keyspace.MakeKey(1, []byte{position})
+			index := slices.IndexFunc(current, func(shard *wire.Descriptor) bool { return shard.Span().Contains(1, key.UserKey()) })
+			if bytes.Equal(current[index].StartKey, key) {
+				current = slices.Replace(current, index-1, index+1, mergeDescriptors(current[index-1], current[index]))
+			} else {
+				left, right := splitDescriptor(current[index], key, uint64(3+step))
+				current = slices.Replace(current, index, index+1, left, right)
+			}
+			history = append(history, current...)
+		}
+		c := loadPlan(plan, 1)
+		for _, descriptor := range rapid.Permutation(history).Draw(t, "order") {
+			c.learnRoute(&wire.Route{Shard: descriptor}, startTime)
+		}
+		require.Len(t, c.shardsByID, len(current))
+		require.Equal(t, len(current), c.replicaCounts[1])
+		for index, shard := range c.shards {
+			require.Same(t, current[index], shard.route.Shard)
+		}
+	})
 }
 
 func TestRetiredNodeIsEmptyOnlyWhileEveryShardConfirmsIt(t *testing.T) {
@@ -108,7 +202,7 @@ func TestRetiredNodeIsEmptyOnlyWhileEveryShardConfirmsIt(t *testing.T) {
 	last, _ = sendReports(t, c, startTime, report)
 	require.Equal(t, []uint64{2}, last.EmptyNodeIds)
 	all[0] = all[0].CloneVT()
-	catalogtest.ChangeReplicas(all[0].Shard, 2, 0)
+	catalogtest.ChangeReplicas(all[0].Route.Shard, 2, 0)
 	last, _ = sendReports(t, c, startTime, report)
 	require.Empty(t, last.EmptyNodeIds)
 }
@@ -117,8 +211,8 @@ func TestLeaderlessReplicaGetsTheNewerDescriptor(t *testing.T) {
 	plan := makePlan(t, 1, 2, 1, 1)
 	c, newer := loadPlan(plan, 1), plan.Shards[1].CloneVT()
 	catalogtest.ChangeReplicas(newer, 2, 1)
-	c.learnRoute(&wire.Route{Shard: newer})
-	last, _ := sendReports(t, c, startTime, &wire.NodeReport{Node: plan.Nodes[0], Leaderless: plan.Shards})
+	c.learnRoute(&wire.Route{Shard: newer}, startTime)
+	last, _ := sendReports(t, c, startTime, &wire.NodeReport{Node: plan.Nodes[0], Unconfirmed: plan.Shards})
 	require.Equal(t, []*wire.Descriptor{newer}, last.Descriptors)
 }
 
@@ -156,8 +250,9 @@ func TestChangeLogDeliversTheLastChangeOfEveryID(t *testing.T) {
 func BenchmarkReportRound(b *testing.B) {
 	plan := makePlan(b, 40_000, 334, 333, 333)
 	c, reports := loadPlan(plan, 1), makeReports(plan)
-	for changeCount := 1; changeCount > 0; {
-		_, changeCount = sendReports(b, c, startTime, reports...)
+	sendReports(b, c, startTime, reports...)
+	for _, report := range reports {
+		report.DirectoryVersion.RouteSequence = c.routeChanges.sequence
 	}
 	var payloads [][]byte
 	for _, report := range reports {

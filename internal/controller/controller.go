@@ -36,6 +36,7 @@ type Store interface {
 	ListReplicas() []store.ReplicaStatus
 	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
 	ObserveDescriptor(*wire.Descriptor)
+	SampleKeys(keyspace.ShardID) []keyspace.Key
 	ClockStatus() (offset time.Duration, healthy bool)
 }
 
@@ -54,6 +55,7 @@ type Config struct {
 	MaxClockSkew time.Duration
 	// RepairDelay is how long a node is not live before its replicas are rebuilt elsewhere.
 	RepairDelay time.Duration
+	Policy      Policy
 	// Plan is nil on a node that joined after the cluster was initialized.
 	Plan   *wire.BootstrapPlan
 	Logger *slog.Logger
@@ -74,6 +76,7 @@ func New(config Config) *Controller {
 	config.GCInterval = cmp.Or(config.GCInterval, DefaultGCInterval)
 	config.MaxClockSkew = cmp.Or(config.MaxClockSkew, DefaultMaxClockSkew)
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.Policy = config.Policy.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &Controller{config: config}
 }

@@ -69,6 +69,12 @@ func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {
 
 func (n *testNode) ObserveDescriptor(*wire.Descriptor) {}
 
+func (n *testNode) SampleKeys(keyspace.ShardID) []keyspace.Key { return nil }
+
+func (n *testNode) EstimateSize(keyspace.Span) (uint64, error) { return 0, nil }
+
+func (n *testNode) FindSplitKey(keyspace.Span) (keyspace.Key, error) { return nil, nil }
+
 func (n *testNode) ClockStatus() (time.Duration, bool) {
 	return time.Duration(n.node.Id) * time.Millisecond, true
 }
@@ -88,7 +94,7 @@ type testCluster struct {
 
 func runWithCluster(t *testing.T, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, plan: makePlan(t, 12, 2, 2, 2), clock: hlc.NewSystemClock()}
+		c := &testCluster{T: t, plan: makePlan(t, 12, 2, 2, 2), clock: catalogtest.NewClock()}
 		c.shards = catalogtest.NewCluster(c.plan, c.clock)
 		c.shards.Intercept(c.deliverCall)
 		c.client = c.shards.NewRouter()
@@ -130,7 +136,7 @@ func (c *testCluster) startNode(node *wire.Node, plan *wire.BootstrapPlan, prede
 	c.running.Store(node.Address, started)
 	go started.controller.Run(ctx)
 	go NewAgent(AgentConfig{
-		Node: node, Router: nodeRouter, Store: started, Runtime: task.System{}, Logger: logger,
+		Node: node, Router: nodeRouter, Store: started, Engine: started, Runtime: task.System{}, Logger: logger,
 		RetiredNodes:       func() []keyspace.NodeID { return predecessors },
 		OnRetiredNodeEmpty: func(keyspace.NodeID) { started.isPredecessorEmpty.Store(true) },
 		OnRetired:          func() { started.isRetired.Store(true) },
@@ -250,6 +256,30 @@ func TestDeadNodeIsRepairedAfterTheDelay(t *testing.T) {
 		// The catalog keeps its replica, because it already uses the only other node of the zone.
 		require.EqualValues(c, 1, c.getStatus().Nodes[dead-1].ReplicaCount)
 		requireShardCounts(c.T, c.getStatus(), 0, 1)
+	})
+}
+
+func TestDeadNodeIsRepairedAcrossFrequentTakeovers(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const dead = 1
+		c.getStatus()
+		c.stopNode(dead)
+		for range 2 * DefaultRepairDelay / (3 * time.Second) {
+			time.Sleep(3 * time.Second)
+			c.shards.Update(func(shards []*catalogtest.Shard) {
+				shards[0].Elect(keyspace.NodeID(shards[0].Route.LeaderNodeId))
+			})
+		}
+		require.EqualValues(c, 1, c.getStatus().Nodes[dead-1].ReplicaCount)
+	})
+}
+
+func TestIdleClusterCommitsOnceASecond(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		time.Sleep(time.Minute)
+		before := c.shards.CountTransactions()
+		time.Sleep(time.Minute)
+		require.LessOrEqual(c, c.shards.CountTransactions()-before, 61)
 	})
 }
 

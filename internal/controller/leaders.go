@@ -1,46 +1,133 @@
 package controller
 
 import (
-	"github.com/driftproof/driftproof/internal/keyspace"
+	"cmp"
+	"slices"
+
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxNodeTransfers bounds the leader transfers from and to one node in a pass.
-const maxNodeTransfers = 8
+// maxNodeTransfers bounds the leader transfers from and to one node in a pass, apart from those of a drain.
+const maxNodeTransfers = 16
 
-// planLeaderTransfers evens out the leader counts of data shards. A transfer goes to a node that leads at
-// least two fewer, so it lowers the sum of the squared counts, and transfers cannot go on forever.
-// Returning shards to their first replica comes first, which restores the layout of the bootstrap plan.
-func (p *planner) planLeaderTransfers() {
-	for _, isFirstOnly := range []bool{true, false} {
-		for index := range p.shards {
-			shard := &p.shards[index]
-			if !shard.isReady || shard.descriptor.ID() == keyspace.CatalogShard {
-				continue
-			}
-			candidates := shard.descriptor.Replicas
-			if isFirstOnly {
-				candidates = candidates[:1]
-			}
-			p.transferLeader(shard, candidates)
+// findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
+func (p *planner) findSuccessor(shard *shardView) (best *nodeLoad) {
+	for _, node := range shard.members {
+		canLead := node.state == nodeLive && !node.isClockUnhealthy && node.mode == wire.NodeMode_NODE_MODE_ACTIVE
+		if !canLead || node.id == shard.leader || !shard.descriptor.FindByNode(node.id).IsVoter() {
+			continue
 		}
+		if best == nil || cmp.Or(cmp.Compare(node.leaderRate, best.leaderRate), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {
+			best = node
+		}
+	}
+	return best
+}
+
+// drainLeader moves a leadership, the catalog's too, off a node that is drained or leaving.
+func (p *planner) drainLeader(shard *shardView) {
+	if p.getNode(shard.leader).mode == wire.NodeMode_NODE_MODE_ACTIVE {
+		return
+	}
+	if target := p.findSuccessor(shard); target != nil {
+		p.transferLeader(shard, target)
 	}
 }
 
-func (p *planner) transferLeader(shard *shardView, candidates []*wire.Replica) {
+func (p *planner) transferLeader(shard *shardView, target *nodeLoad) {
+	p.getNode(shard.leader).transferCount++
+	target.transferCount++
+	p.addLeaderLoad(shard, -1)
+	shard.leader = target.id
+	p.addLeaderLoad(shard, 1)
+	p.emit(shard, action{operation: wire.Operation_OPERATION_TRANSFER_LEADER, add: target.id, destination: shard.destination})
+}
+
+// balanceLeaders evens out the leader load of busy nodes, and the leader counts of a quiet cluster.
+// Each transfer lowers the sum of the squared loads or counts, and the second kind makes no node busy.
+func (p *planner) balanceLeaders() {
+	if !p.isLoadChanging {
+		sources := slices.SortedStableFunc(slices.Values(p.active), func(a, b *nodeLoad) int { return cmp.Compare(b.leaderRate, a.leaderRate) })
+		for _, source := range sources {
+			for isShedding := true; isShedding; {
+				isShedding = p.shedLeaderLoad(source)
+			}
+		}
+	}
+	if p.meanRate < p.policy.getQuietRate() {
+		// Returning shards to their first replica comes first, which restores the layout of the bootstrap plan.
+		p.visitReadyShards(func(shard *shardView) { p.evenLeaderCount(shard, shard.members[:1]) })
+		p.visitReadyShards(func(shard *shardView) { p.evenLeaderCount(shard, shard.members) })
+	}
+}
+
+func canTransfer(source, target *nodeLoad) bool {
+	return target.acceptsBalancing() && max(source.transferCount, target.transferCount) < maxNodeTransfers
+}
+
+// shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.
+// A shard that is too hot to even out two nodes by itself can be exchanged for a cooler one.
+func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
+	if source.leaderRate < p.policy.getQuietRate() {
+		return false
+	}
+	tolerance := getRateTolerance(p.meanRate)
+	for _, isExchange := range []bool{false, true} {
+		var bestShard, bestReturned *shardView
+		var bestTarget *nodeLoad
+		var bestGain float64
+		for _, shard := range source.shards {
+			if !shard.isTransferableFrom(source) {
+				continue
+			}
+			for _, target := range shard.members {
+				difference := source.leaderRate - target.leaderRate
+				isOutside := source.leaderRate > p.meanRate+tolerance || target.leaderRate < p.meanRate-tolerance
+				if !isOutside || difference <= tolerance || !canTransfer(source, target) {
+					continue
+				}
+				if gain := computeGain(shard.load.rate, difference); gain > bestGain {
+					bestShard, bestTarget, bestGain = shard, target, gain
+				}
+				if !isExchange || shard.load.rate < difference/2 || !source.acceptsBalancing() {
+					continue
+				}
+				for _, returned := range target.shards[:min(len(target.shards), maxCandidateShards)] {
+					gain := computeGain(shard.load.rate-returned.load.rate, difference)
+					if gain > bestGain && returned.isTransferableFrom(target) && slices.Contains(returned.members, source) {
+						bestShard, bestReturned, bestTarget, bestGain = shard, returned, target, gain
+					}
+				}
+			}
+		}
+		if bestReturned != nil {
+			p.transferLeader(bestReturned, source)
+		}
+		if bestShard != nil {
+			p.transferLeader(bestShard, bestTarget)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *shardView) isTransferableFrom(node *nodeLoad) bool {
+	return s.isReady && s.leader == node.id && !s.wasTransferred && !s.isCatalog()
+}
+
+func (p *planner) evenLeaderCount(shard *shardView, candidates []*nodeLoad) {
+	if shard.isCatalog() {
+		return
+	}
 	source := p.getNode(shard.leader)
 	var target *nodeLoad
-	for _, replica := range candidates {
-		if node := p.getNode(replica.Node()); node.acceptsLeaders && (target == nil || node.leaderCount < target.leaderCount) {
+	for _, node := range candidates {
+		staysQuiet := shard.load.rate == 0 || node.leaderRate+shard.load.rate < 0.8*p.policy.getQuietRate()
+		if staysQuiet && node.acceptsBalancing() && (target == nil || node.leaderCount < target.leaderCount) {
 			target = node
 		}
 	}
-	if target == nil || source.leaderCount-target.leaderCount < 2 || max(source.transferCount, target.transferCount) >= maxNodeTransfers {
-		return
+	if target != nil && source.leaderCount-target.leaderCount >= 2 && canTransfer(source, target) {
+		p.transferLeader(shard, target)
 	}
-	source.leaderCount--
-	target.leaderCount++
-	source.transferCount++
-	target.transferCount++
-	p.emit(shard, wire.Operation_OPERATION_TRANSFER_LEADER, target.id, 0)
 }

@@ -1,8 +1,8 @@
 package controller
 
 import (
-	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -13,10 +13,6 @@ import (
 const (
 	// planInterval separates planning passes, except in a busy period.
 	planInterval = time.Second
-	// leaderDelay is how long a node must have been live with a healthy clock before it is given leaders.
-	leaderDelay = 5 * time.Second
-	// startTimeout is how long a repair waits for the first report of its best target.
-	startTimeout = 5 * time.Second
 	// pendingTimeout is how long an action is assumed to succeed, and so also the delay before a failed one is repeated.
 	pendingTimeout    = 5 * time.Second
 	actionTimeout     = time.Second
@@ -31,25 +27,71 @@ func (s *session) runPlacement(ctx context.Context) {
 		if runtime.Sleep(ctx, interval) != nil {
 			return
 		}
-		actions := planActions(s.cluster.buildViews(runtime.Now(), interval, s.config.RepairDelay))
-		s.cluster.markPending(actions, runtime.Now())
-		task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) { s.executeAction(ctx, actions[index]) })
+		if input, isDue := s.cluster.preparePass(runtime.Now(), interval); isDue {
+			actions := planActions(input)
+			s.cluster.markPending(actions, runtime.Now())
+			task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
+				_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
+			})
+		}
 	}
 }
 
-// executeAction only starts the action. The leader completes it, and a failed one is planned again.
-func (s *session) executeAction(ctx context.Context, planned action) {
+// executeAction only starts the action. The leader completes it.
+func (s *session) executeAction(ctx context.Context, planned action) (err error) {
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, actionTimeout)
 	defer cancel()
-	start := planned.descriptor.Span().Start
+	key, level := planned.descriptor.Span().Start, slog.LevelInfo
+	switch planned.operation {
+	case wire.Operation_OPERATION_SPLIT:
+		// Each attempt has its own ID, because an earlier one may have committed.
+		if planned.other, err = s.catalog.AllocateShardIDs(ctx, 1); err != nil {
+			return err
+		}
+		key = planned.splitKey
+	case wire.Operation_OPERATION_TRANSFER_LEADER:
+		level = slog.LevelDebug
+	}
 	response := s.config.Router.Do(ctx, &wire.Request{
-		Operation: planned.operation, TenantId: uint64(start.Tenant()), Key: start.UserKey(),
-		Generation: planned.descriptor.Generation, AddNodeId: uint64(planned.add), RemoveNodeId: uint64(planned.remove),
+		Operation: planned.operation, TenantId: uint64(key.Tenant()), Key: key.UserKey(), Generation: planned.descriptor.Generation,
+		AddNodeId: uint64(planned.add), RemoveNodeId: uint64(planned.remove), OtherShardId: uint64(planned.other),
 	})
-	s.config.Logger.Debug("sent a placement action", "operation", planned.operation, "shard_id", planned.descriptor.ShardId,
-		"add_node_id", planned.add, "remove_node_id", planned.remove, "code", response.Code.Name(), "message", response.Message)
-	if planned.operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
-		s.cluster.learnRoute(response.Route.CloneVT())
+	s.config.Logger.Log(ctx, level, "sent a placement action", "operation", planned.operation.String(), "shard_id", planned.descriptor.ShardId,
+		"add_node_id", planned.add, "remove_node_id", planned.remove, "other_shard_id", planned.other,
+		"code", response.Code.Name(), "message", response.Message)
+	now := s.config.Runtime.Now()
+	if planned.operation == wire.Operation_OPERATION_SPLIT && response.Code == wire.Code_CODE_OK &&
+		response.Route.GetShard().GetShardId() == planned.descriptor.ShardId {
+		s.cluster.learnSplit(planned, now)
+	}
+	if planned.operation != wire.Operation_OPERATION_TRANSFER_LEADER {
+		s.cluster.learnRoute(response.Route.CloneVT(), now)
+	}
+	return response.Err()
+}
+
+// splitShard retries until the key starts a shard, and returns that shard's route.
+func (s *session) splitShard(ctx context.Context, request *wire.SplitShardRequest) (*wire.Route, error) {
+	if request.TenantId == uint64(keyspace.CatalogTenant) || len(request.Key) > keyspace.MaxKeyBytes {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "a split needs a tenant ID of at least 1 and a key of at most %d bytes; got ID %d and %d bytes",
+			keyspace.MaxKeyBytes, request.TenantId, len(request.Key))
+	}
+	tenant := keyspace.TenantID(request.TenantId)
+	key := keyspace.MakeKey(tenant, request.Key)
+	for {
+		// The leader's own descriptor decides: the directory may lack a recent split or merge.
+		response := s.config.Router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: request.TenantId, Key: request.Key})
+		route, err := response.Route.CloneVT(), response.Err()
+		if err != nil {
+			return nil, err
+		}
+		if s.cluster.learnRoute(route, s.config.Runtime.Now()); route.Shard.Span().Start.Compare(tenant, request.Key) == 0 {
+			return route, nil
+		}
+		err = s.executeAction(ctx, action{operation: wire.Operation_OPERATION_SPLIT, descriptor: route.Shard, splitKey: key})
+		if err != nil && s.config.Runtime.Sleep(ctx, busyInterval) != nil {
+			return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "splitting shard %d: %v", route.Shard.ShardId, err)
+		}
 	}
 }
 
@@ -62,60 +104,30 @@ func (c *cluster) getPlanInterval(now time.Time) time.Duration {
 	return planInterval
 }
 
-// buildViews adds elapsed to each node's silence or health, and returns the planner's input.
-func (c *cluster) buildViews(now time.Time, elapsed, repairDelay time.Duration) ([]nodeView, []shardView) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	nodes := make([]nodeView, len(c.nodes))
-	for index, entry := range c.nodes {
-		nodes[index] = entry.buildView(now, elapsed, repairDelay)
-	}
-	shards := make([]shardView, len(c.shards))
-	for index, entry := range c.shards {
-		descriptor := entry.route.Shard
-		view := shardView{descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node())}
-		switch {
-		case !now.Before(entry.pendingUntil):
-			view.isReady = c.isServing(entry, now)
-		case entry.pending.operation == wire.Operation_OPERATION_TRANSFER_LEADER:
-			view.leader = entry.pending.add
-		default:
-			view.incoming = entry.pending.add
-		}
-		shards[index] = view
-	}
-	return nodes, shards
-}
-
-func (n *nodeEntry) buildView(now time.Time, elapsed, repairDelay time.Duration) nodeView {
-	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone}
-	if n.isLive(now) {
-		n.healthyFor += elapsed
-		view.acceptsLeaders = n.report.ClockHealthy && n.healthyFor >= leaderDelay
-		return view
-	}
-	n.silentFor, n.healthyFor = n.silentFor+elapsed, 0
-	switch {
-	case n.isRetired:
-		view.state = nodeRetired
-	case n.silentFor >= repairDelay:
-		view.state = nodeDead
-	case n.report == nil && n.silentFor < startTimeout:
-		view.state = nodeStarting
-	default:
-		view.state = nodeSilent
-	}
-	return view
-}
-
 func (c *cluster) markPending(actions []action, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, planned := range actions {
 		entry := c.shardsByID[planned.descriptor.ID()]
-		entry.pending, entry.pendingUntil = planned, now.Add(pendingTimeout)
-		if planned.operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
-			c.busyUntil = now.Add(busyPeriod)
+		if entry == nil {
+			continue
 		}
+		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
+		switch planned.operation {
+		case wire.Operation_OPERATION_TRANSFER_LEADER:
+			entry.transferredAt = now
+		case wire.Operation_OPERATION_CHANGE_REPLICAS:
+			entry.movedAt = now
+		case wire.Operation_OPERATION_MERGE:
+			// An aborted merge is repeated only after Policy.MergeDelay.
+			entry.movedAt, entry.activeAt = now, now
+			if right := c.shardsByID[planned.other]; right != nil {
+				right.movedAt, right.activeAt = now, now
+			}
+			for _, replica := range planned.descriptor.Replicas {
+				c.nodesByID[replica.Node()].mergedAt = now
+			}
+		}
+		c.busyUntil, c.hasChanged = now.Add(busyPeriod), true
 	}
 }

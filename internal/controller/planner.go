@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -26,52 +28,114 @@ type nodeView struct {
 	id    keyspace.NodeID
 	zone  string
 	state nodeState
-	// acceptsLeaders is set once the node has been live with a healthy clock for a while.
-	acceptsLeaders bool
+	mode  wire.NodeMode
+	// isSettled is set once the node has been live with a healthy clock for a while.
+	isSettled                    bool
+	isClockUnhealthy, isDiskFull bool
+	// hasMerged is set for Policy.MergeInterval after a merge on the node.
+	hasMerged bool
 }
+
+func (n *nodeView) isLost() bool { return n.state == nodeDead || n.state == nodeRetired }
+
+func (n *nodeView) isLeaving() bool { return n.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED }
+
+func (n *nodeView) acceptsRepairs() bool {
+	return (n.state == nodeLive || n.state == nodeStarting) && !n.isClockUnhealthy && !n.isDiskFull && !n.isLeaving()
+}
+
+// isActive reports whether the node takes part in balancing.
+func (n *nodeView) isActive() bool { return n.isSettled && n.mode == wire.NodeMode_NODE_MODE_ACTIVE }
+
+// acceptsBalancing reports whether balancing may give the node replicas or leaderships.
+func (n *nodeView) acceptsBalancing() bool { return n.isActive() && !n.isDiskFull }
 
 // shardView is the planner's input for one shard. It shows a pending action as done.
 type shardView struct {
 	descriptor *wire.Descriptor
 	// leader is the last known leader, or the node that is expected to lead.
 	leader keyspace.NodeID
-	// incoming is the node of a pending action's learner, or 0.
-	incoming keyspace.NodeID
+	// incoming and outgoing are the nodes of a pending membership change, or 0.
+	incoming, outgoing keyspace.NodeID
+	// destination holds the nodes that the shard is moving to, one replica at a time, or is nil.
+	destination []keyspace.NodeID
+	load        shardLoad
 	// isReady is set if the leader serves and no action is pending. The planner acts on no other shard.
 	isReady bool
+	// wasMoved and wasTransferred are set for Policy.Cooldown.
+	wasMoved, wasTransferred bool
+	// isCold is set once the shard has had little load and the same span for Policy.MergeDelay.
+	isCold bool
+	// members are the shard's nodes once its changes in progress are done. The planner sets them.
+	members []*nodeLoad
+}
+
+// shardLoad is the last measurement of a shard.
+type shardLoad struct {
+	rate      float64
+	sizeBytes uint64
+	hasSize   bool
+	// The keys are nil unless the leader has found one.
+	sizeSplitKey, loadSplitKey keyspace.Key
+}
+
+func (s *shardView) isCatalog() bool { return s.descriptor.ID() == keyspace.CatalogShard }
+
+// planInput is everything that a planning pass depends on.
+type planInput struct {
+	policy Policy
+	nodes  []nodeView
+	// shards is in key order, and may have gaps.
+	shards []shardView
+	// lastInitialShard is the highest shard ID of the bootstrap plan.
+	lastInitialShard keyspace.ShardID
+	// isLoadChanging is set while the total rate rises or falls so fast that the nodes' reports are not comparable.
+	isLoadChanging bool
 }
 
 // action is one request to a shard's leader, valid for one generation of its descriptor.
 type action struct {
-	// operation is OPERATION_CHANGE_REPLICAS or OPERATION_TRANSFER_LEADER.
+	// operation is OPERATION_CHANGE_REPLICAS, OPERATION_TRANSFER_LEADER, OPERATION_SPLIT or OPERATION_MERGE.
 	operation  wire.Operation
 	descriptor *wire.Descriptor
 	// add is the node of the new learner or of the new leader. Either node may be 0.
 	add, remove keyspace.NodeID
+	// destination is set if the action is a step of a move to these nodes.
+	destination []keyspace.NodeID
+	splitKey    keyspace.Key
+	// other is the right shard of a merge. For a split, the executor allocates it.
+	other keyspace.ShardID
 }
 
 // nodeLoad is a node's load once the actions planned so far are done.
 type nodeLoad struct {
 	nodeView
+	// shards may also hold shards that this pass has moved away.
+	shards                    []*shardView
 	replicaCount, leaderCount int
-	// moveCount counts the Raft snapshots that the node is sending or receiving.
+	leaderRate                float64
+	// totals sums the weights of the node's replicas.
+	totals weights
+	// moveCount counts the Raft snapshots that the node is sending or receiving, or will for a move in progress.
 	moveCount int
 	// transferCount counts the transfers planned from or to the node.
 	transferCount int
 }
 
-func (n *nodeLoad) isLost() bool { return n.state == nodeDead || n.state == nodeRetired }
-
 // planner is the state of one pass. Its stages run in order of urgency, and share the projected loads
 // and the rate limits. A stage takes a shard by calling emit, which hides it from later stages.
 type planner struct {
-	shards []shardView
-	nodes  map[keyspace.NodeID]*nodeLoad
+	planInput
+	nodesByID map[keyspace.NodeID]*nodeLoad
 	// zones holds the nodes that are not retired, in input order.
 	zones []*zoneNodes
-	// nodeCount excludes retired nodes.
+	// active holds the nodes that take part in balancing, in input order.
+	active []*nodeLoad
+	// nodeCount excludes nodes that are retired or leaving.
 	nodeCount    int
 	replicaCount int
+	// meanRate is the mean leader load of the active nodes.
+	meanRate float64
 	// moveCount counts the shards that have or are about to get a learner.
 	moveCount int
 	// peers holds the pairs of nodes that share a shard. It is built on first use.
@@ -82,82 +146,177 @@ type planner struct {
 type zoneNodes struct {
 	name string
 	all  []*nodeLoad
-	// targets are the nodes that are live or starting.
+	// targets are the nodes that accept repairs.
 	targets []*nodeLoad
 }
 
-// planActions returns the next actions, at most one for each shard. It has no other effect than on the elements of shards.
-func planActions(nodes []nodeView, shards []shardView) []action {
-	p := newPlanner(nodes, shards)
+// planActions returns the next actions, at most one for each shard. It has no other effect than on the elements of input.shards.
+func planActions(input planInput) []action {
+	p := newPlanner(input)
+	p.visitReadyShards(p.drainLeader)
 	p.planRepairs()
-	p.planLeaderTransfers()
+	p.visitReadyShards(p.continueMove)
+	p.planSplits()
+	p.planMerges()
+	p.balanceReplicas()
+	p.balanceLeaders()
 	return p.actions
 }
 
-func newPlanner(nodes []nodeView, shards []shardView) *planner {
-	p := &planner{shards: shards, nodes: make(map[keyspace.NodeID]*nodeLoad, len(nodes))}
+func newPlanner(input planInput) *planner {
+	p := &planner{planInput: input, nodesByID: make(map[keyspace.NodeID]*nodeLoad, len(input.nodes))}
 	zonesByName := map[string]*zoneNodes{}
-	for _, view := range nodes {
+	for _, view := range input.nodes {
 		node := &nodeLoad{nodeView: view}
-		p.nodes[view.id] = node
+		p.nodesByID[view.id] = node
 		if view.state == nodeRetired {
 			continue
 		}
-		p.nodeCount++
+		if !view.isLeaving() {
+			p.nodeCount++
+		}
 		zone := zonesByName[view.zone]
 		if zone == nil {
 			zone = &zoneNodes{name: view.zone}
 			p.zones, zonesByName[view.zone] = append(p.zones, zone), zone
 		}
 		zone.all = append(zone.all, node)
-		if view.state == nodeLive || view.state == nodeStarting {
+		if view.acceptsRepairs() {
 			zone.targets = append(zone.targets, node)
 		}
+		if view.isActive() {
+			p.active = append(p.active, node)
+		}
 	}
-	for index := range shards {
-		p.countShard(&shards[index])
+	for index := range p.shards {
+		p.countShard(&p.shards[index])
+	}
+	for _, node := range p.active {
+		p.meanRate += node.leaderRate / float64(len(p.active))
 	}
 	return p
 }
 
-func (p *planner) countShard(shard *shardView) {
-	for _, replica := range shard.descriptor.Replicas {
-		node := p.getNode(replica.Node())
-		node.replicaCount++
-		p.replicaCount++
-		// A learner that cannot make progress uses no bandwidth, and must not hold up other repairs.
-		if replica.Role == wire.Role_ROLE_LEARNER && node.state == nodeLive && shard.isReady {
-			p.countMove(shard, node)
+func (p *planner) visitReadyShards(stage func(*shardView)) {
+	for index := range p.shards {
+		if shard := &p.shards[index]; shard.isReady {
+			stage(shard)
 		}
-	}
-	if shard.incoming != 0 {
-		p.getNode(shard.incoming).replicaCount++
-		p.countMove(shard, p.getNode(shard.incoming))
-	}
-	if shard.descriptor.ID() != keyspace.CatalogShard {
-		p.getNode(shard.leader).leaderCount++
 	}
 }
 
-func (p *planner) countMove(shard *shardView, target *nodeLoad) {
-	p.moveCount++
-	target.moveCount++
-	p.getNode(shard.leader).moveCount++
+func (p *planner) countShard(shard *shardView) {
+	shard.members = nil
+	p.setMembers(shard, p.projectMembers(shard))
+	p.countMove(shard, shard.members, func(node *nodeLoad) bool {
+		replica := shard.descriptor.FindByNode(node.id)
+		// A learner that cannot make progress uses no bandwidth, and must not hold up other repairs.
+		return replica == nil || (replica.Role == wire.Role_ROLE_LEARNER && node.state == nodeLive && shard.isReady)
+	})
+	p.addLeaderLoad(shard, 1)
+}
+
+// addLeaderLoad adds the shard's load to its leader, or subtracts it if sign is -1. Any member may succeed a leader that is leaving.
+func (p *planner) addLeaderLoad(shard *shardView, sign int) {
+	if shard.isCatalog() {
+		return
+	}
+	if leader := p.getNode(shard.leader); slices.Contains(shard.members, leader) {
+		leader.leaderCount += sign
+		leader.leaderRate += float64(sign) * shard.load.rate
+		return
+	}
+	for _, node := range shard.members {
+		node.leaderRate += float64(sign) * shard.load.rate / float64(len(shard.members))
+	}
+}
+
+func (p *planner) projectMembers(shard *shardView) []*nodeLoad {
+	members := make([]*nodeLoad, 0, len(shard.descriptor.Replicas))
+	if shard.destination != nil {
+		for _, id := range shard.destination {
+			members = append(members, p.getNode(id))
+		}
+		return members
+	}
+	replaced := keyspace.NodeID(findChangingReplica(shard.descriptor).GetReplacesNodeId())
+	for _, replica := range shard.descriptor.Replicas {
+		id := replica.Node()
+		if id != replaced && id != shard.outgoing && replica.Role != wire.Role_ROLE_OUTGOING && replica.Role != wire.Role_ROLE_DEPARTING {
+			members = append(members, p.getNode(id))
+		}
+	}
+	if shard.incoming != 0 {
+		members = append(members, p.getNode(shard.incoming))
+	}
+	return members
+}
+
+// setMembers moves the shard's replica weights to members.
+func (p *planner) setMembers(shard *shardView, members []*nodeLoad) {
+	weight := p.weighReplica(shard)
+	for _, node := range shard.members {
+		node.replicaCount--
+		node.totals.add(weight, -1)
+	}
+	for _, node := range members {
+		node.replicaCount++
+		node.totals.add(weight, 1)
+		if !slices.Contains(shard.members, node) {
+			node.shards = append(node.shards, shard)
+		}
+	}
+	p.replicaCount += len(members) - len(shard.members)
+	if shard.members = members; p.peers != nil {
+		p.addPeers(members)
+	}
+}
+
+// reassign projects a planned change of the shard's nodes.
+func (p *planner) reassign(shard *shardView, members []*nodeLoad) {
+	p.countMove(shard, members, func(node *nodeLoad) bool { return !slices.Contains(shard.members, node) })
+	p.addLeaderLoad(shard, -1)
+	p.setMembers(shard, members)
+	p.addLeaderLoad(shard, 1)
+}
+
+// replaceMember returns a copy of members with target in place of source, which may be absent.
+func replaceMember(members []*nodeLoad, source, target *nodeLoad) []*nodeLoad {
+	return append(slices.DeleteFunc(slices.Clone(members), func(node *nodeLoad) bool { return node == source }), target)
+}
+
+// countMove counts one copy for the leader however many members are receiving, because they take turns.
+func (p *planner) countMove(shard *shardView, members []*nodeLoad, isReceiving func(*nodeLoad) bool) {
+	isMoving := false
+	for _, node := range members {
+		if isReceiving(node) {
+			node.moveCount++
+			isMoving = true
+		}
+	}
+	if isMoving {
+		p.moveCount++
+		p.getNode(shard.leader).moveCount++
+	}
 }
 
 // getNode treats a node that is missing from the input as silent.
 func (p *planner) getNode(id keyspace.NodeID) *nodeLoad {
-	node := p.nodes[id]
+	node := p.nodesByID[id]
 	if node == nil {
 		node = &nodeLoad{nodeView: nodeView{id: id, state: nodeSilent}}
-		p.nodes[id] = node
+		p.nodesByID[id] = node
 	}
 	return node
 }
 
-func (p *planner) emit(shard *shardView, operation wire.Operation, add, remove keyspace.NodeID) {
-	shard.isReady = false
-	p.actions = append(p.actions, action{operation: operation, descriptor: shard.descriptor, add: add, remove: remove})
+func (p *planner) emit(shard *shardView, planned action) {
+	shard.isReady, planned.descriptor = false, shard.descriptor
+	p.actions = append(p.actions, planned)
+}
+
+func (p *planner) emitChange(shard *shardView, add, remove keyspace.NodeID) {
+	p.emit(shard, action{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, add: add, remove: remove, destination: shard.destination})
 }
 
 // findChangingReplica returns a replica that a membership change in progress affects, or nil.

@@ -14,24 +14,27 @@ import (
 
 // model is a cluster in which every action completes before the next pass. Node i has index i-1.
 type model struct {
-	nodes  []nodeView
-	shards []shardView
+	planInput
+	lastShardID uint64
+	// operationCounts counts the actions applied.
+	operationCounts map[wire.Operation]int
 }
 
 func newModel(t require.TestingT, shardCount int, zoneSizes ...int) *model {
-	plan, m := makePlan(t, shardCount, zoneSizes...), &model{}
+	plan, m := makePlan(t, shardCount, zoneSizes...), &model{lastShardID: uint64(shardCount + 1), operationCounts: map[wire.Operation]int{}}
+	m.policy, m.lastInitialShard = Policy{}.applyDefaults(), keyspace.ShardID(m.lastShardID)
 	for _, node := range plan.Nodes {
 		m.addNode(node.Zone)
 	}
 	for _, descriptor := range plan.Shards {
-		m.shards = append(m.shards, shardView{descriptor: descriptor, leader: descriptor.Replicas[0].Node(), isReady: true})
+		m.shards = append(m.shards, shardView{descriptor: descriptor, leader: descriptor.Replicas[0].Node(), isReady: true, load: shardLoad{hasSize: true}})
 	}
 	return m
 }
 
 func (m *model) addNode(zone string) keyspace.NodeID {
 	id := keyspace.NodeID(len(m.nodes) + 1)
-	m.nodes = append(m.nodes, nodeView{id: id, zone: zone, acceptsLeaders: true})
+	m.nodes = append(m.nodes, nodeView{id: id, zone: zone, isSettled: true})
 	return id
 }
 
@@ -40,7 +43,7 @@ func (m *model) isLive(id keyspace.NodeID) bool { return m.nodes[id-1].state == 
 // setState also holds the elections that follow.
 func (m *model) setState(state nodeState, ids ...keyspace.NodeID) {
 	for _, id := range ids {
-		m.nodes[id-1].state, m.nodes[id-1].acceptsLeaders = state, state == nodeLive
+		m.nodes[id-1].state, m.nodes[id-1].isSettled = state, state == nodeLive
 	}
 	for index := range m.shards {
 		shard := &m.shards[index]
@@ -51,36 +54,71 @@ func (m *model) setState(state nodeState, ids ...keyspace.NodeID) {
 	}
 }
 
-func (m *model) plan() []action { return planActions(m.nodes, slices.Clone(m.shards)) }
+func (m *model) plan() []action {
+	input := m.planInput
+	input.shards = slices.Clone(m.shards)
+	return planActions(input)
+}
 
-// converge applies passes until one is empty, checks each action, and returns the number of membership changes.
+// converge applies passes until one is empty, and returns the number of membership changes.
 func (m *model) converge(t require.TestingT) (changeCount int) {
-	for range 1000 {
-		actions := m.plan()
-		if len(actions) == 0 {
-			return changeCount
-		}
-		seen, incomingCounts := map[uint64]bool{}, map[keyspace.NodeID]int{}
-		for _, planned := range actions {
-			shard := &m.shards[planned.descriptor.ShardId-1]
-			require.True(t, shard.isReady && !seen[planned.descriptor.ShardId])
-			require.True(t, planned.add == 0 || m.isLive(planned.add))
-			seen[planned.descriptor.ShardId] = true
-			if planned.operation == wire.Operation_OPERATION_TRANSFER_LEADER {
-				require.NotNil(t, shard.descriptor.FindByNode(planned.add))
-				shard.leader = planned.add
-				continue
+	before := m.operationCounts[wire.Operation_OPERATION_CHANGE_REPLICAS]
+	for passCount := 0; m.applyPass(t) > 0; passCount++ {
+		require.Less(t, passCount, 1000, "the planner does not converge")
+	}
+	return m.operationCounts[wire.Operation_OPERATION_CHANGE_REPLICAS] - before
+}
+
+// applyPass checks and applies the actions of one pass, and returns their number.
+func (m *model) applyPass(t require.TestingT) int {
+	actions, incomingCounts := m.plan(), map[keyspace.NodeID]int{}
+	seen := map[*wire.Descriptor]bool{}
+	for _, planned := range actions {
+		index := slices.IndexFunc(m.shards, func(shard shardView) bool { return shard.descriptor == planned.descriptor })
+		shard := &m.shards[index]
+		require.True(t, shard.isReady && !seen[planned.descriptor])
+		require.True(t, planned.add == 0 || m.isLive(planned.add))
+		seen[planned.descriptor], shard.destination = true, planned.destination
+		m.operationCounts[planned.operation]++
+		switch planned.operation {
+		case wire.Operation_OPERATION_TRANSFER_LEADER:
+			require.NotNil(t, shard.descriptor.FindByNode(planned.add))
+			shard.leader = planned.add
+		case wire.Operation_OPERATION_SPLIT:
+			m.lastShardID++
+			shard.load = shardLoad{hasSize: true, sizeBytes: shard.load.sizeBytes / 2, rate: shard.load.rate / 2}
+			right := *shard
+			shard.descriptor, right.descriptor = splitDescriptor(shard.descriptor, planned.splitKey, m.lastShardID)
+			m.shards = slices.Insert(m.shards, index+1, right)
+		case wire.Operation_OPERATION_MERGE:
+			right := m.shards[index+1].descriptor
+			require.Equal(t, planned.other, right.ID())
+			for _, replica := range right.Replicas {
+				require.NotNil(t, shard.descriptor.FindByNode(replica.Node()))
 			}
+			shard.descriptor = mergeDescriptors(shard.descriptor, right)
+			shard.load.sizeBytes += m.shards[index+1].load.sizeBytes
+			m.shards = slices.Delete(m.shards, index+1, index+2)
+		default:
 			require.Nil(t, shard.descriptor.FindByNode(planned.add))
-			require.NotEqual(t, shard.leader, planned.remove)
-			incomingCounts[planned.add]++
-			require.LessOrEqual(t, incomingCounts[planned.add], maxNodeMoves)
+			if planned.add != 0 {
+				require.True(t, m.nodes[planned.add-1].acceptsRepairs())
+				incomingCounts[planned.add]++
+				require.LessOrEqual(t, incomingCounts[planned.add], maxNodeMoves)
+			}
 			catalogtest.ChangeReplicas(shard.descriptor, planned.add, planned.remove)
-			changeCount++
+			if shard.leader == planned.remove {
+				shard.leader = shard.descriptor.Replicas[len(shard.descriptor.Replicas)-1].Node()
+			}
 		}
 	}
-	require.Fail(t, "the planner does not converge")
-	return changeCount
+	for index := range m.shards {
+		shard := &m.shards[index]
+		if !slices.ContainsFunc(shard.destination, func(id keyspace.NodeID) bool { return shard.descriptor.FindByNode(id) == nil }) {
+			shard.destination = nil
+		}
+	}
+	return len(actions)
 }
 
 func (m *model) countReplicas(id keyspace.NodeID) (count int) {
@@ -217,7 +255,8 @@ func BenchmarkPlanActions(b *testing.B) {
 	for _, scenario := range []struct {
 		name      string
 		deadCount int
-	}{{"healthy", 0}, {"dead node", 1}, {"half of a zone", 167}, {"dead zone", 334}} {
+		hasLoad   bool
+	}{{"healthy", 0, false}, {"dead node", 1, false}, {"half of a zone", 167, false}, {"dead zone", 334, false}, {"uneven load and new nodes", 0, true}} {
 		b.Run(scenario.name, func(b *testing.B) {
 			m := newModel(b, 40_000, 334, 333, 333)
 			var dead []keyspace.NodeID
@@ -225,6 +264,12 @@ func BenchmarkPlanActions(b *testing.B) {
 				dead = append(dead, node.id)
 			}
 			m.setState(nodeDead, dead...)
+			if scenario.hasLoad {
+				newZipfLoad(9000, 1_000_000).measure(m, 0)
+				for _, zone := range []string{"a", "b", "c"} {
+					m.addNode(zone)
+				}
+			}
 			for b.Loop() {
 				m.plan()
 			}

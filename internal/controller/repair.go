@@ -17,22 +17,15 @@ const (
 	minPeerSlack     = 2
 )
 
-// nodePair has the lower ID first.
-type nodePair [2]keyspace.NodeID
-
-func makeNodePair(a, b keyspace.NodeID) nodePair { return nodePair{min(a, b), max(a, b)} }
-
 // zoneFilter reports whether zone may take a new replica, given how many of the shard's remaining voters it has.
 type zoneFilter func(zone *zoneNodes, voterCount int) bool
 
 // planRepairs restores the number of replicas first, and then their spread over zones.
 func (p *planner) planRepairs() {
-	for _, stage := range []func(*shardView){p.removeLostLearner, p.replaceLostVoter, p.addMissingVoter, p.spreadOverZones} {
-		for index := range p.shards {
-			if shard := &p.shards[index]; shard.isReady {
-				stage(shard)
-			}
-		}
+	for _, stage := range []func(*shardView){
+		p.removeLostLearner, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones,
+	} {
+		p.visitReadyShards(stage)
 	}
 }
 
@@ -43,8 +36,12 @@ func (p *planner) removeLostLearner(shard *shardView) {
 		return
 	}
 	shard.isReady = false
-	if changing.Role == wire.Role_ROLE_LEARNER && p.getNode(changing.Node()).isLost() {
-		p.emit(shard, wire.Operation_OPERATION_CHANGE_REPLICAS, 0, changing.Node())
+	node := p.getNode(changing.Node())
+	// A learner that only balances is not worth waiting for: the shard cannot be repaired meanwhile.
+	isAbandoned := node.state == nodeSilent && changing.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(changing.ReplacesNodeId)).state == nodeLive
+	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned) {
+		shard.destination = nil
+		p.emitChange(shard, 0, node.id)
 	}
 }
 
@@ -68,7 +65,7 @@ func (p *planner) replaceLostVoter(shard *shardView) {
 // hasSpareNode reports whether a node of zone, live or not, could take a replica of the shard.
 func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor) bool {
 	index := slices.IndexFunc(p.zones, func(candidate *zoneNodes) bool { return candidate.name == zone })
-	return index >= 0 && slices.ContainsFunc(p.zones[index].all, func(node *nodeLoad) bool { return descriptor.FindByNode(node.id) == nil })
+	return index >= 0 && slices.ContainsFunc(p.zones[index].all, func(node *nodeLoad) bool { return descriptor.FindByNode(node.id) == nil && !node.isLeaving() })
 }
 
 func (p *planner) addMissingVoter(shard *shardView) {
@@ -79,6 +76,9 @@ func (p *planner) addMissingVoter(shard *shardView) {
 
 // spreadOverZones moves a follower to a zone that has at least two fewer voters than its own.
 func (p *planner) spreadOverZones(shard *shardView) {
+	if shard.destination != nil {
+		return
+	}
 	for _, replica := range shard.descriptor.Replicas {
 		source := p.getNode(replica.Node())
 		otherCount := p.countVoters(shard.descriptor, source.zone, source.id)
@@ -105,21 +105,19 @@ func (p *planner) moveReplica(shard *shardView, source *nodeLoad, accepts zoneFi
 	if p.moveCount >= maxClusterMoves || p.getNode(shard.leader).moveCount >= maxNodeMoves {
 		return false
 	}
-	target := p.selectTarget(shard.descriptor, source, accepts)
+	target := p.selectTarget(shard, source, accepts)
 	if target == nil || target.state == nodeStarting || target.moveCount >= maxNodeMoves {
 		return false
 	}
-	target.replicaCount++
-	p.countMove(shard, target)
-	for _, replica := range shard.descriptor.Replicas {
-		p.peers[makeNodePair(replica.Node(), target.id)] = struct{}{}
-	}
-	p.emit(shard, wire.Operation_OPERATION_CHANGE_REPLICAS, target.id, source.id)
+	shard.destination = nil
+	p.reassign(shard, replaceMember(shard.members, source, target))
+	p.emitChange(shard, target.id, source.id)
 	return true
 }
 
 // selectTarget prefers the zone with the fewest voters, then the zone of source, then the node with the lowest cost.
-func (p *planner) selectTarget(descriptor *wire.Descriptor, source *nodeLoad, accepts zoneFilter) *nodeLoad {
+func (p *planner) selectTarget(shard *shardView, source *nodeLoad, accepts zoneFilter) *nodeLoad {
+	descriptor := shard.descriptor
 	var best *nodeLoad
 	var bestRank [3]int
 	for _, zone := range p.zones {
@@ -134,7 +132,7 @@ func (p *planner) selectTarget(descriptor *wire.Descriptor, source *nodeLoad, ac
 			if descriptor.FindByNode(node.id) != nil {
 				continue
 			}
-			if rank[2] = p.computeCost(descriptor, source, node); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+			if rank[2] = p.computeCost(shard, source, node); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 				best, bestRank = node, rank
 			}
 		}
@@ -143,25 +141,11 @@ func (p *planner) selectTarget(descriptor *wire.Descriptor, source *nodeLoad, ac
 }
 
 // computeCost is target's replica count, plus a penalty if the replica would give it a new peer.
-func (p *planner) computeCost(descriptor *wire.Descriptor, source, target *nodeLoad) int {
-	if p.peers == nil {
-		p.indexPeers()
-	}
-	for _, replica := range descriptor.Replicas {
-		if _, isPeer := p.peers[makeNodePair(replica.Node(), target.id)]; !isPeer && replica.Node() != source.id {
+func (p *planner) computeCost(shard *shardView, source, target *nodeLoad) int {
+	for _, node := range shard.members {
+		if node != source && !p.arePeers(node, target) {
 			return target.replicaCount + max(minPeerSlack, p.replicaCount/p.nodeCount/peerSlackDivisor)
 		}
 	}
 	return target.replicaCount
-}
-
-func (p *planner) indexPeers() {
-	p.peers = map[nodePair]struct{}{}
-	for _, shard := range p.shards {
-		for index, replica := range shard.descriptor.Replicas {
-			for _, other := range shard.descriptor.Replicas[:index] {
-				p.peers[makeNodePair(replica.Node(), other.Node())] = struct{}{}
-			}
-		}
-	}
 }

@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -12,16 +14,15 @@ import (
 const (
 	// maxReportInterval is the interval between a node's reports in a steady cluster.
 	maxReportInterval = time.Second
-	// busyInterval is the interval between reports and planning passes for busyPeriod after a start or a repair.
+	// busyInterval is the interval between reports and planning passes for busyPeriod after a start or an action.
 	busyInterval = 200 * time.Millisecond
 	busyPeriod   = 3 * time.Second
 	// reportSpacing keeps shorter intervals from raising the rate of all reports above 1,000 a second.
 	reportSpacing = time.Millisecond
-	// roundChangeBudget bounds the directory changes sent to all nodes in one round of reports.
-	// A new controller sends the whole directory to every node, and this spreads that cost.
-	roundChangeBudget = 100_000
-	minPageChanges    = 100
-	maxPageChanges    = 8192
+	// routeRate bounds the routes a second that are sent to nodes that are more than minPageChanges behind.
+	routeRate      = 100_000
+	minPageChanges = 100
+	maxPageChanges = 8192
 )
 
 // applyReport records the report of a registered node, and returns its response.
@@ -32,60 +33,103 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	switch {
 	case entry == nil || entry.node.DiskToken != report.Node.DiskToken:
 		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the reported disk token does not belong to node %d", report.Node.Id)
+	case entry.isRetired && entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED:
+		return &wire.ReportResponse{Decommissioned: true}, nil
 	case entry.isRetired:
 		return nil, describeRetiredNode(entry.node)
 	}
 	// The order is not enforced after a silence: a restored disk repeats start counts.
 	if !entry.isLive(now) || cmp.Or(
 		cmp.Compare(report.Node.StartCount, entry.report.Node.StartCount), cmp.Compare(report.Sequence, entry.report.Sequence)) > 0 {
+		if report.BaseSequence != 0 &&
+			(report.BaseSequence != entry.report.GetSequence() || report.Node.StartCount != entry.report.Node.StartCount) {
+			return &wire.ReportResponse{NeedsCompleteReport: true}, nil
+		}
 		c.recordReport(entry, report, now)
 	}
 
-	response := &wire.ReportResponse{IntervalMs: uint32(c.getReportInterval(now).Milliseconds())}
-	response.Directory, response.DirectoryVersion = c.listDirectoryChanges(report.DirectoryVersion)
+	response := &wire.ReportResponse{
+		IntervalMs: uint32(c.getReportInterval(now).Milliseconds()), SplitBytes: c.policy.SplitBytes, SplitRate: c.policy.getSplitRate(c.meanRate),
+	}
+	response.Directory, response.DirectoryVersion = c.listDirectoryChanges(report.DirectoryVersion, now)
 	if c.safePoint.GetVersion() > report.SafePointVersion {
 		response.SafePoint = c.safePoint
 	}
-	for _, descriptor := range report.Leaderless {
-		if shard := c.mergeRoute(&wire.Route{Shard: descriptor}); shard != nil && shard.route.Shard.Generation > descriptor.Generation {
-			response.Descriptors = append(response.Descriptors, shard.route.Shard)
+	for _, descriptor := range report.Unconfirmed {
+		if newer := c.findSuccessorDescriptor(descriptor, now); newer != nil {
+			response.Descriptors = append(response.Descriptors, newer)
 		}
 	}
 	for _, id := range report.RetiredNodeIds {
-		if c.isNodeEmpty(keyspace.NodeID(id), now) {
+		if former := c.nodesByID[keyspace.NodeID(id)]; former != nil && !former.isLive(now) && c.isNodeEmpty(keyspace.NodeID(id), now) {
 			response.EmptyNodeIds = append(response.EmptyNodeIds, id)
 		}
 	}
 	return response, nil
 }
 
+// findSuccessorDescriptor learns a replica's descriptor, and returns a newer one of its shard or of the shard that absorbed it, or nil.
+func (c *cluster) findSuccessorDescriptor(descriptor *wire.Descriptor, now time.Time) *wire.Descriptor {
+	shard := c.mergeDescriptor(descriptor, now)
+	if shard == nil && len(descriptor.GetStartKey()) >= keyspace.PrefixBytes {
+		shard = c.findShard(descriptor.StartKey)
+	}
+	if shard == nil || shard.route.Shard.Generation <= descriptor.Generation {
+		return nil
+	}
+	return shard.route.Shard
+}
+
 func describeRetiredNode(node *wire.Node) error {
 	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
-		"node %d is retired, because another data directory has taken over its address %s", node.Id, node.Address)
+		"node %d is retired, because it was decommissioned or another data directory has taken over its address %s", node.Id, node.Address)
 }
 
 func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now time.Time) {
 	if !report.ClockHealthy || report.Node.StartCount != entry.report.GetNode().GetStartCount() {
 		entry.healthyFor = 0
 	}
-	c.reportCount++
-	entry.reportNumber, entry.reportedAt, entry.silentFor = c.reportCount, now, 0
+	entry.reportedAt, entry.silentFor = now, 0
 	entry.report = &wire.NodeReport{
-		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy,
+		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull,
 	}
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
-	for _, route := range report.Serving {
-		if shard := c.mergeRoute(route); shard != nil && shard.route.Term == route.Term {
-			shard.reportNumber = c.reportCount
+	if report.BaseSequence == 0 {
+		entry.servedTerms = make(map[keyspace.ShardID]uint64, len(report.Serving))
+	}
+	for _, id := range report.StoppedShardIds {
+		delete(entry.servedTerms, keyspace.ShardID(id))
+	}
+	for _, served := range report.Serving {
+		route := served.GetRoute()
+		shard := c.mergeRoute(route, served.GetTermAcknowledged(), now)
+		if shard == nil {
+			continue
+		}
+		entry.servedTerms[route.Shard.ID()], c.hasChanged = route.Term, true
+		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
+			shard.recordLoad(served.Load)
 		}
 	}
 }
 
+func (s *shardEntry) recordLoad(load *wire.ShardLoad) {
+	validate := func(key keyspace.Key) keyspace.Key {
+		if span := s.getSpan(); len(key) < keyspace.PrefixBytes || bytes.Equal(key, span.Start) || !span.Contains(key.Tenant(), key.UserKey()) {
+			return nil
+		}
+		return key
+	}
+	s.load.rate, s.load.sizeSplitKey, s.load.loadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
+	if load.SizeBytes != nil {
+		s.load.sizeBytes, s.load.hasSize = *load.SizeBytes, true
+	}
+}
+
 // isNodeEmpty reports whether no shard needs the data of node id. Only a serving
-// leader's descriptor is known to be current, so every shard must have one.
+// leader's descriptor is known to be current, so every key must have one.
 func (c *cluster) isNodeEmpty(id keyspace.NodeID, now time.Time) bool {
-	entry := c.nodesByID[id]
-	return entry != nil && !entry.isLive(now) && c.replicaCounts[id] == 0 &&
+	return c.replicaCounts[id] == 0 && c.countGaps() == 0 &&
 		!slices.ContainsFunc(c.shards, func(shard *shardEntry) bool { return !c.isServing(shard, now) })
 }
 
@@ -99,14 +143,23 @@ func (c *cluster) getReportInterval(now time.Time) time.Duration {
 
 // listDirectoryChanges returns one page of changes, or nil, and the version that includes it.
 // Nodes have their own sequence, so that a new address never waits behind routes.
-func (c *cluster) listDirectoryChanges(version *wire.DirectoryVersion) (*wire.Directory, *wire.DirectoryVersion) {
+func (c *cluster) listDirectoryChanges(version *wire.DirectoryVersion, now time.Time) (*wire.Directory, *wire.DirectoryVersion) {
 	if version.GetEpoch() != c.epoch {
-		version = nil
+		version = &wire.DirectoryVersion{StoredAt: version.GetStoredAt()}
+		// The node has the descriptors that were stored up to StoredAt, so a new controller sends only the later ones.
+		if count := sort.Search(len(c.loaded), func(index int) bool { return uint64(c.loaded[index].storedAt) > version.StoredAt }); count > 0 {
+			version.RouteSequence = c.loaded[count-1].sequence
+		}
 	}
-	limit := min(max(roundChangeBudget/c.nodeCount, minPageChanges), maxPageChanges)
-	nodeIDs, nodeSequence := c.nodeChanges.listAfter(version.GetNodeSequence(), limit)
-	shardIDs, routeSequence := c.routeChanges.listAfter(version.GetRouteSequence(), limit)
-	next := &wire.DirectoryVersion{Epoch: c.epoch, NodeSequence: nodeSequence, RouteSequence: routeSequence}
+	nodeIDs, nodeSequence := c.nodeChanges.listAfter(version.NodeSequence, maxPageChanges)
+	shardIDs, routeSequence := c.routeChanges.listAfter(version.RouteSequence, min(minPageChanges+int(c.routeBudget.TokensAt(now)), maxPageChanges))
+	if len(shardIDs) > minPageChanges {
+		c.routeBudget.AllowN(now, len(shardIDs)-minPageChanges)
+	}
+	next := &wire.DirectoryVersion{Epoch: c.epoch, NodeSequence: nodeSequence, RouteSequence: routeSequence, StoredAt: version.StoredAt}
+	if routeSequence == c.routeChanges.sequence {
+		next.StoredAt = uint64(c.storedAt)
+	}
 	if len(nodeIDs)+len(shardIDs) == 0 {
 		return nil, next
 	}
@@ -117,7 +170,9 @@ func (c *cluster) listDirectoryChanges(version *wire.DirectoryVersion) (*wire.Di
 		}
 	}
 	for _, id := range shardIDs {
-		directory.Routes = append(directory.Routes, c.shardsByID[id].route)
+		if shard := c.shardsByID[id]; shard != nil {
+			directory.Routes = append(directory.Routes, shard.route)
+		}
 	}
 	return directory, next
 }

@@ -29,9 +29,18 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_GetSafePoint:
 		return s.getSafePoint(ctx, keyspace.TenantID(operation.GetSafePoint.TenantId), after)
 	case *wire.ControlRequest_GetStatus:
-		return &wire.ControlResponse{Status: s.getStatus(ctx)}, nil
+		s.awaitFirstReports(ctx)
+		return &wire.ControlResponse{Status: s.cluster.getStatus(s.config.Runtime.Now())}, nil
 	case *wire.ControlRequest_ListShards:
-		return &wire.ControlResponse{Directory: s.cluster.getDirectory(true)}, nil
+		s.awaitFirstReports(ctx)
+		directory, loads := s.cluster.getDirectory(true)
+		return &wire.ControlResponse{Directory: directory, ShardLoads: loads}, nil
+	case *wire.ControlRequest_SetNodeMode:
+		progress, err := s.setNodeMode(ctx, operation.SetNodeMode)
+		return &wire.ControlResponse{NodeProgress: progress}, err
+	case *wire.ControlRequest_SplitShard:
+		route, err := s.splitShard(ctx, operation.SplitShard)
+		return &wire.ControlResponse{Directory: &wire.Directory{Routes: []*wire.Route{route}}}, err
 	case *wire.ControlRequest_Join:
 		return s.joinNode(ctx, operation.Join.Node)
 	case *wire.ControlRequest_Report:
@@ -78,15 +87,14 @@ func (s *session) getSafePoint(ctx context.Context, tenant keyspace.TenantID, af
 	return response, err
 }
 
-// getStatus first gives the nodes time to find a new controller.
-func (s *session) getStatus(ctx context.Context) *wire.ClusterStatus {
+// awaitFirstReports gives the nodes time to find a new controller.
+func (s *session) awaitFirstReports(ctx context.Context) {
 	runtime := s.config.Runtime
 	for s.cluster.isAwaitingReports(runtime.Now()) {
 		if runtime.Sleep(ctx, statusPollInterval) != nil {
 			break
 		}
 	}
-	return s.cluster.getStatus(runtime.Now())
 }
 
 func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlResponse, error) {
@@ -101,7 +109,8 @@ func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlR
 		return nil, err
 	}
 	s.config.Logger.Info("a node joined", "node_id", stored.Node.Id, "address", node.Address, "replaced_node_id", stored.ReplacedNodeId)
-	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: s.cluster.getDirectory(false)}, nil
+	directory, _ := s.cluster.getDirectory(false)
+	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: directory}, nil
 }
 
 func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {

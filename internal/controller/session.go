@@ -2,10 +2,12 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -22,6 +24,8 @@ type session struct {
 	cluster *cluster
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
 	storedSequence uint64
+	// storedSilences is the catalog's record. One task uses it.
+	storedSilences *wire.NodeSilences
 }
 
 // startSession takes over the catalog. No other controller commits afterwards, so what it loads stays current.
@@ -33,19 +37,17 @@ func startSession(ctx context.Context, config Config, term uint64) (*session, er
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := acquired.ListNodes(ctx)
-	if err != nil {
+	stored := storedState{clusterID: acquired.ClusterID(), epoch: acquired.Epoch(), lastInitialShard: acquired.LastInitialShard()}
+	if stored.nodes, err = acquired.ListNodes(ctx); err != nil {
 		return nil, err
 	}
-	descriptors, err := acquired.ListDescriptors(ctx)
-	if err != nil {
+	if stored.descriptors, err = acquired.ListDescriptors(ctx); err != nil {
 		return nil, err
 	}
-	tickInterval := min(max(config.GCInterval, minTickInterval), maxReportInterval)
-	return &session{
-		config: config, catalog: acquired,
-		cluster: newCluster(acquired.ClusterID(), acquired.Epoch(), tickInterval, config.Runtime.Now(), nodes, descriptors),
-	}, nil
+	if stored.silences, err = acquired.ReadSilences(ctx); err != nil {
+		return nil, err
+	}
+	return &session{config: config, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}, nil
 }
 
 // run returns when ctx is done or another controller has taken over.
@@ -59,6 +61,8 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "resume tenant deletions", tick, s.catalog.ResumeDeletions) })
 	group.Go(func() { s.repeatStep(ctx, "store shard descriptors", tick, s.storeDescriptors) })
 	group.Go(func() { s.repeatStep(ctx, "expire request results", resultExpiryInterval, s.catalog.ExpireResults) })
+	group.Go(func() { s.repeatStep(ctx, "store node silences", maxReportInterval/2, s.storeSilences) })
+	group.Go(func() { s.repeatStep(ctx, "retire decommissioned nodes", maxReportInterval/2, s.retireEmptyNodes) })
 	group.Go(func() { s.runPlacement(ctx) })
 	return s.catalog.Run(ctx)
 }
@@ -87,10 +91,25 @@ func (s *session) advanceSafePoint(ctx context.Context) error {
 }
 
 func (s *session) storeDescriptors(ctx context.Context) error {
-	descriptors, sequence := s.cluster.listChangedDescriptors(s.storedSequence)
-	err := s.catalog.PutDescriptors(ctx, descriptors)
+	descriptors, removed, sequence := s.cluster.listChangedDescriptors(s.storedSequence)
+	err := s.catalog.PutDescriptors(ctx, descriptors, removed)
 	if err == nil {
 		s.storedSequence = sequence
+		s.cluster.setStoredAt(s.catalog.HighWater())
+	}
+	return err
+}
+
+func (s *session) storeSilences(ctx context.Context) error {
+	silences := s.cluster.listSilences()
+	if slices.EqualFunc(silences.Silences, s.storedSilences.GetSilences(), func(a, b *wire.NodeSilences_Silence) bool {
+		return a.NodeId == b.NodeId && a.DurationNs == b.DurationNs
+	}) {
+		return nil
+	}
+	err := s.catalog.PutSilences(ctx, silences)
+	if err == nil {
+		s.storedSilences = silences
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -26,10 +25,12 @@ func (c *cluster) isAwaitingReports(now time.Time) bool {
 }
 
 // getStatus counts a shard as unavailable, and a replica as missing, unless a recent report shows otherwise.
+// A gap in the directory is at least one unavailable shard.
 func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
+	status.UnavailableShardCount = uint64(c.countGaps())
 	leaderCounts := map[uint64]uint64{}
 	for _, shard := range c.shards {
 		if c.isServing(shard, now) {
@@ -44,7 +45,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	for _, entry := range c.nodes {
 		if c.isListed(entry) {
 			status.Nodes = append(status.Nodes, &wire.NodeStatus{
-				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired,
+				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode,
 				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(),
 				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
 			})
@@ -73,10 +74,11 @@ func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) 
 	return liveCount < getReplicationFactor(descriptor.ID(), c.nodeCount)
 }
 
-// getDirectory returns the nodes, and in key order the route of the catalog or of every shard.
-func (c *cluster) getDirectory(includesDataShards bool) *wire.Directory {
+// getDirectory returns the nodes, and in key order the route and the load of the catalog or of every shard.
+func (c *cluster) getDirectory(includesDataShards bool) (directory *wire.Directory, loads []*wire.ShardLoad) {
 	c.mutex.Lock()
-	directory := &wire.Directory{ClusterId: c.id}
+	defer c.mutex.Unlock()
+	directory = &wire.Directory{ClusterId: c.id}
 	for _, entry := range c.nodes {
 		if c.isListed(entry) {
 			directory.Nodes = append(directory.Nodes, entry.node)
@@ -88,8 +90,7 @@ func (c *cluster) getDirectory(includesDataShards bool) *wire.Directory {
 	}
 	for _, shard := range shards {
 		directory.Routes = append(directory.Routes, shard.route)
+		loads = append(loads, &wire.ShardLoad{RequestRate: shard.load.rate, SizeBytes: new(shard.load.sizeBytes)})
 	}
-	c.mutex.Unlock()
-	slices.SortFunc(directory.Routes, func(a, b *wire.Route) int { return bytes.Compare(a.Shard.StartKey, b.Shard.StartKey) })
-	return directory
+	return directory, loads
 }

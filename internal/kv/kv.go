@@ -19,9 +19,10 @@ import (
 
 // DB is the state that all sessions of one process share. It is safe for concurrent use.
 type DB struct {
-	router  *router.Router
-	runtime task.Runtime
-	names   nameCache
+	router      *router.Router
+	runtime     task.Runtime
+	names       nameCache
+	resolutions resolutionTable
 }
 
 // New returns a DB that sends its requests through router.

@@ -3,8 +3,10 @@ package kv
 import (
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
 )
 
 // maxCachedNames bounds the name cache, which starts again from empty when it is full.
@@ -44,4 +46,41 @@ func (c *nameCache) remove(name string, id keyspace.TenantID) {
 	if c.tenants[name].ID == id {
 		delete(c.tenants, name)
 	}
+}
+
+// maxResolutionWait bounds how long a request relies on another's resolution of a name.
+const maxResolutionWait = 500 * time.Millisecond
+
+// resolutionTable holds a signal for each uncached name that a request is resolving.
+type resolutionTable struct {
+	mutex   sync.Mutex
+	signals map[string]task.Signal
+}
+
+// begin reports whether no resolution of name was in progress. The caller must then call finish.
+func (t *resolutionTable) begin(name string, runtime task.Runtime) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.signals[name] != nil {
+		return false
+	}
+	if t.signals == nil {
+		t.signals = map[string]task.Signal{}
+	}
+	t.signals[name] = runtime.NewSignal()
+	return true
+}
+
+func (t *resolutionTable) find(name string) task.Signal {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.signals[name]
+}
+
+func (t *resolutionTable) finish(name string) {
+	t.mutex.Lock()
+	finished := t.signals[name]
+	delete(t.signals, name)
+	t.mutex.Unlock()
+	finished.Set()
 }

@@ -77,7 +77,7 @@ func isReadComplete(response *wire.Response) bool {
 func isFenced(response *wire.Response) bool { return response.Code == wire.Code_CODE_TENANT_NOT_FOUND }
 
 func (t *Tenant) readAt(ctx context.Context, key []byte, options ReadOptions, execute readFunction) (*wire.Response, keyspace.TenantID) {
-	known, at := t.findKnown(), options.At.Encode()
+	known, at := t.awaitKnown(ctx), options.At.Encode()
 	if known.ID != 0 && at >= known.CreatedAt {
 		response := execute(ctx, readView{tenant: known.ID, createdAt: known.CreatedAt, at: at, allowFollower: options.AllowFollower})
 		if response.Code == wire.Code_CODE_BELOW_WATERMARK && t.pinnedID == 0 {
@@ -120,7 +120,7 @@ func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute re
 		fencedID, after = info.ID, max(after, hlc.Timestamp(response.Timestamp))
 		return nil
 	}
-	if known := t.findKnown(); known.ID != 0 {
+	if known := t.awaitKnown(ctx); known.ID != 0 {
 		if response := executeUnlessFenced(ctx, known); response != nil {
 			return response, known.ID
 		}

@@ -128,6 +128,21 @@ func (t *Tenant) findKnown() TenantInfo {
 	return TenantInfo{}
 }
 
+// awaitKnown is findKnown after waiting for a resolution of the name that is in progress, so that a burst of requests
+// for one name reads the catalog once. It shares only the cache entry: that read may be older than the caller's request.
+func (t *Tenant) awaitKnown(ctx context.Context) TenantInfo {
+	if info := t.findKnown(); info.ID != 0 {
+		return info
+	}
+	db := t.session.db
+	if finished := db.resolutions.find(t.name); finished != nil {
+		ctx, cancel := db.runtime.WithTimeout(ctx, maxResolutionWait)
+		defer cancel()
+		_ = finished.Wait(ctx) // Without a cache entry the caller resolves the name itself.
+	}
+	return t.findKnown()
+}
+
 func (t *Tenant) matchesPin(id keyspace.TenantID) bool { return t.pinnedID == 0 || t.pinnedID == id }
 
 // resolveName reads the catalog at timestamp at or, if that is 0, by a current read above after.
@@ -138,6 +153,9 @@ func (t *Tenant) resolveName(ctx context.Context, at, after hlc.Timestamp) (Tena
 	}
 	db := t.session.db
 	cachedID := db.names.find(t.name).ID
+	if cachedID == 0 && at == 0 && db.resolutions.begin(t.name, db.runtime) {
+		defer db.resolutions.finish(t.name)
+	}
 	response, err := db.router.Control(ctx, &wire.ControlRequest{
 		After:     uint64(after),
 		Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: t.name, At: uint64(at)}},

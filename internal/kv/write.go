@@ -57,7 +57,7 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 		return 0, err
 	}
 	db, after := t.session.db, t.session.Timestamp()
-	info := t.findKnown()
+	info := t.awaitKnown(ctx)
 	if info.ID != 0 {
 		response := db.sendRequest(ctx, write.newRequest(info, after))
 		if !isFenced(response) || t.pinnedID != 0 {

@@ -20,17 +20,25 @@ const (
 	DefaultRetention     = controller.DefaultRetention
 	DefaultGCInterval    = controller.DefaultGCInterval
 	DefaultMaxClockSkew  = controller.DefaultMaxClockSkew
+	DefaultRepairDelay   = controller.DefaultRepairDelay
+	DefaultSplitSize     = ByteSize(controller.DefaultSplitBytes)
+	DefaultSplitRate     = controller.DefaultSplitRate
+	DefaultMergeDelay    = controller.DefaultMergeDelay
 	DefaultMemory        = 2 * gibibyte
 )
 
 const (
-	minRetention  = time.Second
-	maxRetention  = 10 * 365 * 24 * time.Hour
-	minGCInterval = 10 * time.Millisecond
-	maxGCInterval = 24 * time.Hour
-	minClockSkew  = 10 * time.Millisecond
-	maxClockSkew  = time.Minute
-	minMemory     = 64 * mebibyte
+	minRetention      = time.Second
+	maxRetention      = 10 * 365 * 24 * time.Hour
+	minGCInterval     = 10 * time.Millisecond
+	maxGCInterval     = 24 * time.Hour
+	minClockSkew      = 10 * time.Millisecond
+	maxClockSkew      = time.Minute
+	minSplitSize      = mebibyte
+	minSplitRate      = 100
+	minPlacementDelay = time.Second
+	maxPlacementDelay = 365 * 24 * time.Hour
+	minMemory         = 64 * mebibyte
 )
 
 var (
@@ -54,6 +62,10 @@ type Config struct {
 
 	Retention, GCInterval, MaxClockSkew time.Duration
 	Memory                              ByteSize
+
+	RepairDelay, MergeDelay time.Duration
+	SplitSize               ByteSize
+	SplitRate               int
 
 	TrustCopiedData bool
 	FaultInjection  bool
@@ -80,6 +92,12 @@ func (c *Config) validate() error {
 	if c.Memory < minMemory {
 		return fmt.Errorf("--memory %s is below the minimum of %s", c.Memory, minMemory)
 	}
+	if c.SplitSize < minSplitSize {
+		return fmt.Errorf("--split-size %s is below the minimum of %s", c.SplitSize, minSplitSize)
+	}
+	if c.SplitRate < minSplitRate {
+		return fmt.Errorf("--split-rate %d is below the minimum of %d", c.SplitRate, minSplitRate)
+	}
 	for _, seed := range c.Seeds {
 		if err := validateDialAddress("--join", seed); err != nil {
 			return err
@@ -89,6 +107,8 @@ func (c *Config) validate() error {
 		validateDuration("--retention", c.Retention, minRetention, maxRetention),
 		validateDuration("--gc-interval", c.GCInterval, minGCInterval, maxGCInterval),
 		validateDuration("--max-clock-skew", c.MaxClockSkew, minClockSkew, maxClockSkew),
+		validateDuration("--repair-delay", c.RepairDelay, minPlacementDelay, maxPlacementDelay),
+		validateDuration("--merge-delay", c.MergeDelay, minPlacementDelay, maxPlacementDelay),
 	)
 }
 

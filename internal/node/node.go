@@ -21,6 +21,7 @@ import (
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
@@ -31,8 +32,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// httpShutdownTimeout is how long HTTP requests in progress may take to finish at shutdown.
-const httpShutdownTimeout = time.Second
+const (
+	// drainTimeout bounds the handover of leaderships at shutdown.
+	drainTimeout = 3 * time.Second
+	// httpShutdownTimeout is how long HTTP requests in progress may take to finish at shutdown.
+	httpShutdownTimeout = time.Second
+)
 
 // process connects a core.Node to the operating system.
 type process struct {
@@ -54,7 +59,7 @@ type process struct {
 	transport atomic.Pointer[transport.Transport]
 }
 
-// Run runs a node until ctx is done, and then returns nil. It returns earlier, with an error, if config
+// Run runs a node until ctx is done or it is decommissioned, and then returns nil. It returns earlier, with an error, if config
 // is invalid or the node cannot continue safely (S6). It changes the process's garbage collector settings.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
@@ -120,6 +125,8 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		Retention:         p.config.Retention,
 		GCInterval:        p.config.GCInterval,
 		MaxClockSkew:      p.config.MaxClockSkew,
+		RepairDelay:       p.config.RepairDelay,
+		Placement:         controller.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
 		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
 		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
@@ -196,7 +203,7 @@ func (p *process) serve(ctx context.Context, grpcListener, httpListener net.List
 	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
 	group.Go(func() error {
 		// The servers outlive the store, so that they deliver its answers to the requests in progress.
-		err := p.node.Run(ctx)
+		err := p.runAndDrain(ctx)
 		shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
 		defer cancel()
 		grpcServer.Stop() // The streams of peers and clients never end by themselves.
@@ -206,6 +213,21 @@ func (p *process) serve(ctx context.Context, grpcListener, httpListener net.List
 		return err
 	})
 	return group.Wait()
+}
+
+// runAndDrain keeps the node running after ctx is done, until it has handed over its leaderships.
+func (p *process) runAndDrain(ctx context.Context) error {
+	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		defer stop()
+		drainContext, cancel := context.WithTimeout(runContext, drainTimeout)
+		defer cancel()
+		if err := p.node.Drain(drainContext); err != nil {
+			p.config.Logger.Warn("stopping before every leadership has been handed over", "error", err)
+		}
+	})()
+	return p.node.Run(runContext)
 }
 
 func ignoreError(err, expected error) error {

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// NodeMode is an operator's instruction for one node.
+type NodeMode int32
+
+const (
+	NodeMode_NODE_MODE_ACTIVE NodeMode = 0
+	// The node leads no shard. This ends with its next start.
+	NodeMode_NODE_MODE_DRAINED NodeMode = 1
+	// The node gives up all replicas, and is then retired.
+	NodeMode_NODE_MODE_DECOMMISSIONED NodeMode = 2
+)
+
+// Enum value maps for NodeMode.
+var (
+	NodeMode_name = map[int32]string{
+		0: "NODE_MODE_ACTIVE",
+		1: "NODE_MODE_DRAINED",
+		2: "NODE_MODE_DECOMMISSIONED",
+	}
+	NodeMode_value = map[string]int32{
+		"NODE_MODE_ACTIVE":         0,
+		"NODE_MODE_DRAINED":        1,
+		"NODE_MODE_DECOMMISSIONED": 2,
+	}
+)
+
+func (x NodeMode) Enum() *NodeMode {
+	p := new(NodeMode)
+	*p = x
+	return p
+}
+
+func (x NodeMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_control_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeMode) Type() protoreflect.EnumType {
+	return &file_internal_wire_control_proto_enumTypes[0]
+}
+
+func (x NodeMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeMode.Descriptor instead.
+func (NodeMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{0}
+}
+
 // ControlRequest is the value of OPERATION_CONTROL. Each comment names the ControlResponse fields that are set.
 type ControlRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -44,6 +96,8 @@ type ControlRequest struct {
 	//	*ControlRequest_ListShards
 	//	*ControlRequest_Join
 	//	*ControlRequest_Report
+	//	*ControlRequest_SetNodeMode
+	//	*ControlRequest_SplitShard
 	Operation     isControlRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +262,24 @@ func (x *ControlRequest) GetReport() *NodeReport {
 	return nil
 }
 
+func (x *ControlRequest) GetSetNodeMode() *SetNodeModeRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_SetNodeMode); ok {
+			return x.SetNodeMode
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetSplitShard() *SplitShardRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_SplitShard); ok {
+			return x.SplitShard
+		}
+	}
+	return nil
+}
+
 type isControlRequest_Operation interface {
 	isControlRequest_Operation()
 }
@@ -258,7 +330,7 @@ type ControlRequest_GetStatus struct {
 }
 
 type ControlRequest_ListShards struct {
-	// -> directory: every node and shard.
+	// -> directory: every node and shard; shard_loads.
 	ListShards *ListShardsRequest `protobuf:"bytes,12,opt,name=list_shards,json=listShards,proto3,oneof"`
 }
 
@@ -270,6 +342,16 @@ type ControlRequest_Join struct {
 type ControlRequest_Report struct {
 	// -> report.
 	Report *NodeReport `protobuf:"bytes,14,opt,name=report,proto3,oneof"`
+}
+
+type ControlRequest_SetNodeMode struct {
+	// -> node_progress.
+	SetNodeMode *SetNodeModeRequest `protobuf:"bytes,15,opt,name=set_node_mode,json=setNodeMode,proto3,oneof"`
+}
+
+type ControlRequest_SplitShard struct {
+	// -> directory: the route of the shard that starts at the key.
+	SplitShard *SplitShardRequest `protobuf:"bytes,16,opt,name=split_shard,json=splitShard,proto3,oneof"`
 }
 
 func (*ControlRequest_CreateTenant) isControlRequest_Operation() {}
@@ -296,20 +378,27 @@ func (*ControlRequest_Join) isControlRequest_Operation() {}
 
 func (*ControlRequest_Report) isControlRequest_Operation() {}
 
+func (*ControlRequest_SetNodeMode) isControlRequest_Operation() {}
+
+func (*ControlRequest_SplitShard) isControlRequest_Operation() {}
+
 type ControlResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Tenant    *Tenant                `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Tenants   []*Tenant              `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The start_name of the next page, or empty after the last.
-	ResumeName    string          `protobuf:"bytes,4,opt,name=resume_name,json=resumeName,proto3" json:"resume_name,omitempty"`
-	Snapshot      *Snapshot       `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Snapshots     []*Snapshot     `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	SafePoint     uint64          `protobuf:"fixed64,7,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	Status        *ClusterStatus  `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Directory     *Directory      `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
-	NodeId        uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Report        *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
+	ResumeName   string          `protobuf:"bytes,4,opt,name=resume_name,json=resumeName,proto3" json:"resume_name,omitempty"`
+	Snapshot     *Snapshot       `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshots    []*Snapshot     `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	SafePoint    uint64          `protobuf:"fixed64,7,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	Status       *ClusterStatus  `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Directory    *Directory      `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
+	NodeId       uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Report       *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
+	NodeProgress *NodeProgress   `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
+	// One for each of directory.routes, without split keys.
+	ShardLoads    []*ShardLoad `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +506,20 @@ func (x *ControlResponse) GetNodeId() uint64 {
 func (x *ControlResponse) GetReport() *ReportResponse {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetNodeProgress() *NodeProgress {
+	if x != nil {
+		return x.NodeProgress
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetShardLoads() []*ShardLoad {
+	if x != nil {
+		return x.ShardLoads
 	}
 	return nil
 }
@@ -1041,6 +1144,189 @@ func (*ListShardsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
+type SetNodeModeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Unset to read the progress only.
+	Mode          *NodeMode `protobuf:"varint,2,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode,oneof" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetNodeModeRequest) Reset() {
+	*x = SetNodeModeRequest{}
+	mi := &file_internal_wire_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetNodeModeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetNodeModeRequest) ProtoMessage() {}
+
+func (x *SetNodeModeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetNodeModeRequest.ProtoReflect.Descriptor instead.
+func (*SetNodeModeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetNodeModeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SetNodeModeRequest) GetMode() NodeMode {
+	if x != nil && x.Mode != nil {
+		return *x.Mode
+	}
+	return NodeMode_NODE_MODE_ACTIVE
+}
+
+type NodeProgress struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Mode         NodeMode               `protobuf:"varint,1,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
+	LeaderCount  uint64                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	ReplicaCount uint64                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Complete     bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Why the mode cannot be completed at present, or empty.
+	Blocker       string `protobuf:"bytes,5,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeProgress) Reset() {
+	*x = NodeProgress{}
+	mi := &file_internal_wire_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeProgress) ProtoMessage() {}
+
+func (x *NodeProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeProgress.ProtoReflect.Descriptor instead.
+func (*NodeProgress) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NodeProgress) GetMode() NodeMode {
+	if x != nil {
+		return x.Mode
+	}
+	return NodeMode_NODE_MODE_ACTIVE
+}
+
+func (x *NodeProgress) GetLeaderCount() uint64 {
+	if x != nil {
+		return x.LeaderCount
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetReplicaCount() uint64 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *NodeProgress) GetBlocker() string {
+	if x != nil {
+		return x.Blocker
+	}
+	return ""
+}
+
+// SplitShardRequest makes a key the start of a shard. It succeeds if the key already is one.
+type SplitShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardRequest) Reset() {
+	*x = SplitShardRequest{}
+	mi := &file_internal_wire_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardRequest) ProtoMessage() {}
+
+func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardRequest.ProtoReflect.Descriptor instead.
+func (*SplitShardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SplitShardRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *SplitShardRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1050,14 +1336,15 @@ type NodeStatus struct {
 	ReplicaCount  uint64                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount   uint64                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// Another data directory has taken over the address. The node is listed until it holds no replica.
-	Retired       bool `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired       bool     `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
+	Mode          NodeMode `protobuf:"varint,8,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1356,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1369,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1134,6 +1421,13 @@ func (x *NodeStatus) GetRetired() bool {
 	return false
 }
 
+func (x *NodeStatus) GetMode() NodeMode {
+	if x != nil {
+		return x.Mode
+	}
+	return NodeMode_NODE_MODE_ACTIVE
+}
+
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1151,7 +1445,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_control_proto_msgTypes[15]
+	mi := &file_internal_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1457,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[15]
+	mi := &file_internal_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1470,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -1231,7 +1525,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_control_proto_msgTypes[16]
+	mi := &file_internal_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1537,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[16]
+	mi := &file_internal_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1550,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -1273,13 +1567,15 @@ type DirectoryVersion struct {
 	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	NodeSequence  uint64 `protobuf:"varint,2,opt,name=node_sequence,json=nodeSequence,proto3" json:"node_sequence,omitempty"`
 	RouteSequence uint64 `protobuf:"varint,3,opt,name=route_sequence,json=routeSequence,proto3" json:"route_sequence,omitempty"`
+	// The node has every descriptor that the catalog stored at or below this timestamp. It is valid in any epoch.
+	StoredAt      uint64 `protobuf:"fixed64,4,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryVersion) Reset() {
 	*x = DirectoryVersion{}
-	mi := &file_internal_wire_control_proto_msgTypes[17]
+	mi := &file_internal_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1587,7 @@ func (x *DirectoryVersion) String() string {
 func (*DirectoryVersion) ProtoMessage() {}
 
 func (x *DirectoryVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[17]
+	mi := &file_internal_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1600,7 @@ func (x *DirectoryVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryVersion.ProtoReflect.Descriptor instead.
 func (*DirectoryVersion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DirectoryVersion) GetEpoch() uint64 {
@@ -1328,15 +1624,157 @@ func (x *DirectoryVersion) GetRouteSequence() uint64 {
 	return 0
 }
 
+func (x *DirectoryVersion) GetStoredAt() uint64 {
+	if x != nil {
+		return x.StoredAt
+	}
+	return 0
+}
+
+// ShardLoad is a leader's measurement of its shard.
+type ShardLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Requests a second.
+	RequestRate float64 `protobuf:"fixed64,1,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	// Unset until the size has been estimated.
+	SizeBytes *uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
+	// A keyspace.Key near the middle by size. Set only above ReportResponse.split_bytes.
+	SizeSplitKey []byte `protobuf:"bytes,3,opt,name=size_split_key,json=sizeSplitKey,proto3" json:"size_split_key,omitempty"`
+	// A keyspace.Key that has divided the requests for a while. Set only above ReportResponse.split_rate.
+	LoadSplitKey  []byte `protobuf:"bytes,4,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_internal_wire_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ShardLoad) GetRequestRate() float64 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSizeBytes() uint64 {
+	if x != nil && x.SizeBytes != nil {
+		return *x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSizeSplitKey() []byte {
+	if x != nil {
+		return x.SizeSplitKey
+	}
+	return nil
+}
+
+func (x *ShardLoad) GetLoadSplitKey() []byte {
+	if x != nil {
+		return x.LoadSplitKey
+	}
+	return nil
+}
+
+type ShardReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	// Unset until the leader has measured this span in this term.
+	Load *ShardLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	// A controller has acknowledged a report of this term before.
+	TermAcknowledged bool `protobuf:"varint,3,opt,name=term_acknowledged,json=termAcknowledged,proto3" json:"term_acknowledged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_internal_wire_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ShardReport) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *ShardReport) GetLoad() *ShardLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *ShardReport) GetTermAcknowledged() bool {
+	if x != nil {
+		return x.TermAcknowledged
+	}
+	return false
+}
+
 type NodeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	ClockOffsetMs int64                  `protobuf:"varint,2,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	ClockHealthy  bool                   `protobuf:"varint,3,opt,name=clock_healthy,json=clockHealthy,proto3" json:"clock_healthy,omitempty"`
-	// The shards that the node leads and serves.
-	Serving []*Route `protobuf:"bytes,4,rep,name=serving,proto3" json:"serving,omitempty"`
-	// The node's descriptors of the replicas that have had no leader for long.
-	Leaderless       []*Descriptor     `protobuf:"bytes,5,rep,name=leaderless,proto3" json:"leaderless,omitempty"`
+	// The shards that the node leads and serves. With base_sequence, only those that have changed.
+	Serving []*ShardReport `protobuf:"bytes,4,rep,name=serving,proto3" json:"serving,omitempty"`
+	// The node's descriptors of the replicas that have had no leader for long, and of a few others in turn.
+	Unconfirmed      []*Descriptor     `protobuf:"bytes,5,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	DirectoryVersion *DirectoryVersion `protobuf:"bytes,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Earlier IDs of this node.
 	RetiredNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
@@ -1344,13 +1782,18 @@ type NodeReport struct {
 	Sequence uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version of the SafePoint that the node has.
 	SafePointVersion uint64 `protobuf:"varint,9,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sequence of the report that this one amends, or 0 if it is complete.
+	BaseSequence uint64 `protobuf:"varint,10,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
+	// The shards that the node served at base_sequence, and no longer does.
+	StoppedShardIds []uint64 `protobuf:"varint,11,rep,packed,name=stopped_shard_ids,json=stoppedShardIds,proto3" json:"stopped_shard_ids,omitempty"`
+	DiskFull        bool     `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_control_proto_msgTypes[18]
+	mi := &file_internal_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1805,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[18]
+	mi := &file_internal_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1818,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -1399,16 +1842,16 @@ func (x *NodeReport) GetClockHealthy() bool {
 	return false
 }
 
-func (x *NodeReport) GetServing() []*Route {
+func (x *NodeReport) GetServing() []*ShardReport {
 	if x != nil {
 		return x.Serving
 	}
 	return nil
 }
 
-func (x *NodeReport) GetLeaderless() []*Descriptor {
+func (x *NodeReport) GetUnconfirmed() []*Descriptor {
 	if x != nil {
-		return x.Leaderless
+		return x.Unconfirmed
 	}
 	return nil
 }
@@ -1441,6 +1884,27 @@ func (x *NodeReport) GetSafePointVersion() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetBaseSequence() uint64 {
+	if x != nil {
+		return x.BaseSequence
+	}
+	return 0
+}
+
+func (x *NodeReport) GetStoppedShardIds() []uint64 {
+	if x != nil {
+		return x.StoppedShardIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
 // Hold keeps one tenant's data, and the catalog, readable at timestamp and above.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1452,7 +1916,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_control_proto_msgTypes[19]
+	mi := &file_internal_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1928,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[19]
+	mi := &file_internal_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1941,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hold) GetTenantId() uint64 {
@@ -1508,7 +1972,7 @@ type SafePoint struct {
 
 func (x *SafePoint) Reset() {
 	*x = SafePoint{}
-	mi := &file_internal_wire_control_proto_msgTypes[20]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1984,7 @@ func (x *SafePoint) String() string {
 func (*SafePoint) ProtoMessage() {}
 
 func (x *SafePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[20]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1997,7 @@ func (x *SafePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePoint.ProtoReflect.Descriptor instead.
 func (*SafePoint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SafePoint) GetVersion() uint64 {
@@ -1564,19 +2028,26 @@ type ReportResponse struct {
 	// One page of the changes since NodeReport.directory_version, or unset if there are none.
 	Directory        *Directory        `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	DirectoryVersion *DirectoryVersion `protobuf:"bytes,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// Newer descriptors for NodeReport.leaderless.
+	// Descriptors that replace or supersede those in NodeReport.unconfirmed.
 	Descriptors []*Descriptor `protobuf:"bytes,4,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	// The NodeReport.retired_node_ids that hold no replica.
 	EmptyNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=empty_node_ids,json=emptyNodeIds,proto3" json:"empty_node_ids,omitempty"`
 	// When to report again.
-	IntervalMs    uint32 `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IntervalMs uint32 `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	// The controller does not have NodeReport.base_sequence, and ignored the report.
+	NeedsCompleteReport bool `protobuf:"varint,7,opt,name=needs_complete_report,json=needsCompleteReport,proto3" json:"needs_complete_report,omitempty"`
+	// The size and the request rate above which a leader looks for a split key.
+	SplitBytes uint64  `protobuf:"varint,8,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
+	SplitRate  float64 `protobuf:"fixed64,9,opt,name=split_rate,json=splitRate,proto3" json:"split_rate,omitempty"`
+	// The node has been decommissioned, and must stop.
+	Decommissioned bool `protobuf:"varint,10,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[21]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +2059,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[21]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +2072,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportResponse) GetSafePoint() *SafePoint {
@@ -1646,6 +2117,34 @@ func (x *ReportResponse) GetIntervalMs() uint32 {
 	return 0
 }
 
+func (x *ReportResponse) GetNeedsCompleteReport() bool {
+	if x != nil {
+		return x.NeedsCompleteReport
+	}
+	return false
+}
+
+func (x *ReportResponse) GetSplitBytes() uint64 {
+	if x != nil {
+		return x.SplitBytes
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetSplitRate() float64 {
+	if x != nil {
+		return x.SplitRate
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetDecommissioned() bool {
+	if x != nil {
+		return x.Decommissioned
+	}
+	return false
+}
+
 // BootstrapPlan is the initial state of a cluster. Every initial node stores the same plan.
 type BootstrapPlan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1659,7 +2158,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_internal_wire_control_proto_msgTypes[22]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +2170,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[22]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +2183,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BootstrapPlan) GetClusterId() string {
@@ -1729,13 +2228,16 @@ type CatalogRoot struct {
 	LastNodeId     uint64 `protobuf:"varint,10,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
 	LastSnapshotId uint64 `protobuf:"varint,11,opt,name=last_snapshot_id,json=lastSnapshotId,proto3" json:"last_snapshot_id,omitempty"`
 	SnapshotCount  uint64 `protobuf:"varint,12,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LastShardId    uint64 `protobuf:"varint,13,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	// The highest shard ID in the BootstrapPlan.
+	LastInitialShardId uint64 `protobuf:"varint,14,opt,name=last_initial_shard_id,json=lastInitialShardId,proto3" json:"last_initial_shard_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CatalogRoot) Reset() {
 	*x = CatalogRoot{}
-	mi := &file_internal_wire_control_proto_msgTypes[23]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +2249,7 @@ func (x *CatalogRoot) String() string {
 func (*CatalogRoot) ProtoMessage() {}
 
 func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[23]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +2262,7 @@ func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoot.ProtoReflect.Descriptor instead.
 func (*CatalogRoot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogRoot) GetFormatVersion() uint32 {
@@ -1847,6 +2349,20 @@ func (x *CatalogRoot) GetSnapshotCount() uint64 {
 	return 0
 }
 
+func (x *CatalogRoot) GetLastShardId() uint64 {
+	if x != nil {
+		return x.LastShardId
+	}
+	return 0
+}
+
+func (x *CatalogRoot) GetLastInitialShardId() uint64 {
+	if x != nil {
+		return x.LastInitialShardId
+	}
+	return 0
+}
+
 // DeletionRecord exists from the start of a tenant's deletion until every shard has been told deleted_at.
 type DeletionRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1861,7 +2377,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[24]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2389,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[24]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2402,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeletionRecord) GetTenantId() uint64 {
@@ -1929,7 +2445,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2457,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2470,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResultRecord) GetTenant() *Tenant {
@@ -1984,7 +2500,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2512,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2525,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -2043,7 +2559,7 @@ type RetentionSamples struct {
 
 func (x *RetentionSamples) Reset() {
 	*x = RetentionSamples{}
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2571,7 @@ func (x *RetentionSamples) String() string {
 func (*RetentionSamples) ProtoMessage() {}
 
 func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2584,7 @@ func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples.ProtoReflect.Descriptor instead.
 func (*RetentionSamples) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
@@ -2083,14 +2599,17 @@ type NodeRecord struct {
 	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Retired bool                   `protobuf:"varint,2,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The node that this one retired when it joined, or 0.
-	ReplacedNodeId uint64 `protobuf:"varint,3,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReplacedNodeId uint64   `protobuf:"varint,3,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`
+	Mode           NodeMode `protobuf:"varint,4,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
+	// Rises with each change of the record.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2621,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2634,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2139,6 +2658,66 @@ func (x *NodeRecord) GetReplacedNodeId() uint64 {
 	return 0
 }
 
+func (x *NodeRecord) GetMode() NodeMode {
+	if x != nil {
+		return x.Mode
+	}
+	return NodeMode_NODE_MODE_ACTIVE
+}
+
+func (x *NodeRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// NodeSilences passes the time that counts toward the repair delay from one controller to the next.
+type NodeSilences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In node_id order.
+	Silences      []*NodeSilences_Silence `protobuf:"bytes,1,rep,name=silences,proto3" json:"silences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSilences) Reset() {
+	*x = NodeSilences{}
+	mi := &file_internal_wire_control_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSilences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSilences) ProtoMessage() {}
+
+func (x *NodeSilences) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSilences.ProtoReflect.Descriptor instead.
+func (*NodeSilences) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *NodeSilences) GetSilences() []*NodeSilences_Silence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
 type RetentionSamples_Sample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No shard issues a timestamp below this one after running_ns.
@@ -2150,7 +2729,7 @@ type RetentionSamples_Sample struct {
 
 func (x *RetentionSamples_Sample) Reset() {
 	*x = RetentionSamples_Sample{}
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2741,7 @@ func (x *RetentionSamples_Sample) String() string {
 func (*RetentionSamples_Sample) ProtoMessage() {}
 
 func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2754,7 @@ func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples_Sample.ProtoReflect.Descriptor instead.
 func (*RetentionSamples_Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *RetentionSamples_Sample) GetTimestamp() uint64 {
@@ -2192,11 +2771,63 @@ func (x *RetentionSamples_Sample) GetRunningNs() int64 {
 	return 0
 }
 
+type NodeSilences_Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DurationNs    int64                  `protobuf:"varint,2,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSilences_Silence) Reset() {
+	*x = NodeSilences_Silence{}
+	mi := &file_internal_wire_control_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSilences_Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSilences_Silence) ProtoMessage() {}
+
+func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSilences_Silence.ProtoReflect.Descriptor instead.
+func (*NodeSilences_Silence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34, 0}
+}
+
+func (x *NodeSilences_Silence) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeSilences_Silence) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
 var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\x94\b\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xb4\t\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -2215,8 +2846,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vlist_shards\x18\f \x01(\v2).driftproof.internal.v1.ListShardsRequestH\x00R\n" +
 	"listShards\x129\n" +
 	"\x04join\x18\r \x01(\v2#.driftproof.internal.v1.JoinRequestH\x00R\x04join\x12<\n" +
-	"\x06report\x18\x0e \x01(\v2\".driftproof.internal.v1.NodeReportH\x00R\x06reportB\v\n" +
-	"\toperation\"\xb8\x04\n" +
+	"\x06report\x18\x0e \x01(\v2\".driftproof.internal.v1.NodeReportH\x00R\x06report\x12P\n" +
+	"\rset_node_mode\x18\x0f \x01(\v2*.driftproof.internal.v1.SetNodeModeRequestH\x00R\vsetNodeMode\x12L\n" +
+	"\vsplit_shard\x18\x10 \x01(\v2).driftproof.internal.v1.SplitShardRequestH\x00R\n" +
+	"splitShardB\v\n" +
+	"\toperation\"\xc7\x05\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -2231,7 +2865,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tdirectory\x18\t \x01(\v2!.driftproof.internal.v1.DirectoryR\tdirectory\x12\x17\n" +
 	"\anode_id\x18\n" +
 	" \x01(\x04R\x06nodeId\x12>\n" +
-	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\"g\n" +
+	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12I\n" +
+	"\rnode_progress\x18\f \x01(\v2$.driftproof.internal.v1.NodeProgressR\fnodeProgress\x12B\n" +
+	"\vshard_loads\x18\r \x03(\v2!.driftproof.internal.v1.ShardLoadR\n" +
+	"shardLoads\"g\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2268,7 +2905,20 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13GetSafePointRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x12\n" +
 	"\x10GetStatusRequest\"\x13\n" +
-	"\x11ListShardsRequest\"\x81\x02\n" +
+	"\x11ListShardsRequest\"q\n" +
+	"\x12SetNodeModeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x129\n" +
+	"\x04mode\x18\x02 \x01(\x0e2 .driftproof.internal.v1.NodeModeH\x00R\x04mode\x88\x01\x01B\a\n" +
+	"\x05_mode\"\xc2\x01\n" +
+	"\fNodeProgress\x124\n" +
+	"\x04mode\x18\x01 \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12!\n" +
+	"\fleader_count\x18\x02 \x01(\x04R\vleaderCount\x12#\n" +
+	"\rreplica_count\x18\x03 \x01(\x04R\freplicaCount\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x18\n" +
+	"\ablocker\x18\x05 \x01(\tR\ablocker\"B\n" +
+	"\x11SplitShardRequest\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xb7\x02\n" +
 	"\n" +
 	"NodeStatus\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x12\n" +
@@ -2277,7 +2927,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rclock_healthy\x18\x04 \x01(\bR\fclockHealthy\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\x04R\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\x04R\vleaderCount\x12\x18\n" +
-	"\aretired\x18\a \x01(\bR\aretired\"\xa1\x02\n" +
+	"\aretired\x18\a \x01(\bR\aretired\x124\n" +
+	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\"\xa1\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -2289,31 +2940,45 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x06 \x01(\x06R\tsafePoint\"?\n" +
 	"\vJoinRequest\x120\n" +
-	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"t\n" +
+	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"\x91\x01\n" +
 	"\x10DirectoryVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rnode_sequence\x18\x02 \x01(\x04R\fnodeSequence\x12%\n" +
-	"\x0eroute_sequence\x18\x03 \x01(\x04R\rrouteSequence\"\xd3\x03\n" +
+	"\x0eroute_sequence\x18\x03 \x01(\x04R\rrouteSequence\x12\x1b\n" +
+	"\tstored_at\x18\x04 \x01(\x06R\bstoredAt\"\xad\x01\n" +
+	"\tShardLoad\x12!\n" +
+	"\frequest_rate\x18\x01 \x01(\x01R\vrequestRate\x12\"\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04H\x00R\tsizeBytes\x88\x01\x01\x12$\n" +
+	"\x0esize_split_key\x18\x03 \x01(\fR\fsizeSplitKey\x12$\n" +
+	"\x0eload_split_key\x18\x04 \x01(\fR\floadSplitKeyB\r\n" +
+	"\v_size_bytes\"\xa6\x01\n" +
+	"\vShardReport\x123\n" +
+	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
+	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xc9\x04\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
 	"\x0fclock_offset_ms\x18\x02 \x01(\x03R\rclockOffsetMs\x12#\n" +
-	"\rclock_healthy\x18\x03 \x01(\bR\fclockHealthy\x127\n" +
-	"\aserving\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.RouteR\aserving\x12B\n" +
-	"\n" +
-	"leaderless\x18\x05 \x03(\v2\".driftproof.internal.v1.DescriptorR\n" +
-	"leaderless\x12U\n" +
+	"\rclock_healthy\x18\x03 \x01(\bR\fclockHealthy\x12=\n" +
+	"\aserving\x18\x04 \x03(\v2#.driftproof.internal.v1.ShardReportR\aserving\x12D\n" +
+	"\vunconfirmed\x18\x05 \x03(\v2\".driftproof.internal.v1.DescriptorR\vunconfirmed\x12U\n" +
 	"\x11directory_version\x18\x06 \x01(\v2(.driftproof.internal.v1.DirectoryVersionR\x10directoryVersion\x12(\n" +
 	"\x10retired_node_ids\x18\a \x03(\x04R\x0eretiredNodeIds\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12,\n" +
-	"\x12safe_point_version\x18\t \x01(\x04R\x10safePointVersion\"A\n" +
+	"\x12safe_point_version\x18\t \x01(\x04R\x10safePointVersion\x12#\n" +
+	"\rbase_sequence\x18\n" +
+	" \x01(\x04R\fbaseSequence\x12*\n" +
+	"\x11stopped_shard_ids\x18\v \x03(\x04R\x0fstoppedShardIds\x12\x1b\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\"A\n" +
 	"\x04Hold\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"w\n" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xf7\x02\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\x93\x04\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -2322,12 +2987,19 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vdescriptors\x18\x04 \x03(\v2\".driftproof.internal.v1.DescriptorR\vdescriptors\x12$\n" +
 	"\x0eempty_node_ids\x18\x05 \x03(\x04R\femptyNodeIds\x12\x1f\n" +
 	"\vinterval_ms\x18\x06 \x01(\rR\n" +
-	"intervalMs\"\x9e\x01\n" +
+	"intervalMs\x122\n" +
+	"\x15needs_complete_report\x18\a \x01(\bR\x13needsCompleteReport\x12\x1f\n" +
+	"\vsplit_bytes\x18\b \x01(\x04R\n" +
+	"splitBytes\x12\x1d\n" +
+	"\n" +
+	"split_rate\x18\t \x01(\x01R\tsplitRate\x12&\n" +
+	"\x0edecommissioned\x18\n" +
+	" \x01(\bR\x0edecommissioned\"\x9e\x01\n" +
 	"\rBootstrapPlan\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12:\n" +
-	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\"\x96\x03\n" +
+	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\"\xed\x03\n" +
 	"\vCatalogRoot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2344,7 +3016,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"lastNodeId\x12(\n" +
 	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12%\n" +
-	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\"~\n" +
+	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\x12\"\n" +
+	"\rlast_shard_id\x18\r \x01(\x04R\vlastShardId\x121\n" +
+	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardId\"~\n" +
 	"\x0eDeletionRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2363,12 +3037,24 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06Sample\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\x02 \x01(\x03R\trunningNs\"\x82\x01\n" +
+	"running_ns\x18\x02 \x01(\x03R\trunningNs\"\xd2\x01\n" +
 	"\n" +
 	"NodeRecord\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x18\n" +
 	"\aretired\x18\x02 \x01(\bR\aretired\x12(\n" +
-	"\x10replaced_node_id\x18\x03 \x01(\x04R\x0ereplacedNodeIdB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x10replaced_node_id\x18\x03 \x01(\x04R\x0ereplacedNodeId\x124\n" +
+	"\x04mode\x18\x04 \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\x9d\x01\n" +
+	"\fNodeSilences\x12H\n" +
+	"\bsilences\x18\x01 \x03(\v2,.driftproof.internal.v1.NodeSilences.SilenceR\bsilences\x1aC\n" +
+	"\aSilence\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
+	"\vduration_ns\x18\x02 \x01(\x03R\n" +
+	"durationNs*U\n" +
+	"\bNodeMode\x12\x14\n" +
+	"\x10NODE_MODE_ACTIVE\x10\x00\x12\x15\n" +
+	"\x11NODE_MODE_DRAINED\x10\x01\x12\x1c\n" +
+	"\x18NODE_MODE_DECOMMISSIONED\x10\x02B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_control_proto_rawDescOnce sync.Once
@@ -2382,87 +3068,107 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_wire_control_proto_rawDescData
 }
 
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_wire_control_proto_goTypes = []any{
-	(*ControlRequest)(nil),          // 0: driftproof.internal.v1.ControlRequest
-	(*ControlResponse)(nil),         // 1: driftproof.internal.v1.ControlResponse
-	(*Tenant)(nil),                  // 2: driftproof.internal.v1.Tenant
-	(*CreateTenantRequest)(nil),     // 3: driftproof.internal.v1.CreateTenantRequest
-	(*DeleteTenantRequest)(nil),     // 4: driftproof.internal.v1.DeleteTenantRequest
-	(*ResolveTenantRequest)(nil),    // 5: driftproof.internal.v1.ResolveTenantRequest
-	(*ListTenantsRequest)(nil),      // 6: driftproof.internal.v1.ListTenantsRequest
-	(*Snapshot)(nil),                // 7: driftproof.internal.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),   // 8: driftproof.internal.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),   // 9: driftproof.internal.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),    // 10: driftproof.internal.v1.ListSnapshotsRequest
-	(*GetSafePointRequest)(nil),     // 11: driftproof.internal.v1.GetSafePointRequest
-	(*GetStatusRequest)(nil),        // 12: driftproof.internal.v1.GetStatusRequest
-	(*ListShardsRequest)(nil),       // 13: driftproof.internal.v1.ListShardsRequest
-	(*NodeStatus)(nil),              // 14: driftproof.internal.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 15: driftproof.internal.v1.ClusterStatus
-	(*JoinRequest)(nil),             // 16: driftproof.internal.v1.JoinRequest
-	(*DirectoryVersion)(nil),        // 17: driftproof.internal.v1.DirectoryVersion
-	(*NodeReport)(nil),              // 18: driftproof.internal.v1.NodeReport
-	(*Hold)(nil),                    // 19: driftproof.internal.v1.Hold
-	(*SafePoint)(nil),               // 20: driftproof.internal.v1.SafePoint
-	(*ReportResponse)(nil),          // 21: driftproof.internal.v1.ReportResponse
-	(*BootstrapPlan)(nil),           // 22: driftproof.internal.v1.BootstrapPlan
-	(*CatalogRoot)(nil),             // 23: driftproof.internal.v1.CatalogRoot
-	(*DeletionRecord)(nil),          // 24: driftproof.internal.v1.DeletionRecord
-	(*ResultRecord)(nil),            // 25: driftproof.internal.v1.ResultRecord
-	(*SnapshotRecord)(nil),          // 26: driftproof.internal.v1.SnapshotRecord
-	(*RetentionSamples)(nil),        // 27: driftproof.internal.v1.RetentionSamples
-	(*NodeRecord)(nil),              // 28: driftproof.internal.v1.NodeRecord
-	(*RetentionSamples_Sample)(nil), // 29: driftproof.internal.v1.RetentionSamples.Sample
-	(*Directory)(nil),               // 30: driftproof.internal.v1.Directory
-	(*Node)(nil),                    // 31: driftproof.internal.v1.Node
-	(*Route)(nil),                   // 32: driftproof.internal.v1.Route
-	(*Descriptor)(nil),              // 33: driftproof.internal.v1.Descriptor
+	(NodeMode)(0),                   // 0: driftproof.internal.v1.NodeMode
+	(*ControlRequest)(nil),          // 1: driftproof.internal.v1.ControlRequest
+	(*ControlResponse)(nil),         // 2: driftproof.internal.v1.ControlResponse
+	(*Tenant)(nil),                  // 3: driftproof.internal.v1.Tenant
+	(*CreateTenantRequest)(nil),     // 4: driftproof.internal.v1.CreateTenantRequest
+	(*DeleteTenantRequest)(nil),     // 5: driftproof.internal.v1.DeleteTenantRequest
+	(*ResolveTenantRequest)(nil),    // 6: driftproof.internal.v1.ResolveTenantRequest
+	(*ListTenantsRequest)(nil),      // 7: driftproof.internal.v1.ListTenantsRequest
+	(*Snapshot)(nil),                // 8: driftproof.internal.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),   // 9: driftproof.internal.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),   // 10: driftproof.internal.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),    // 11: driftproof.internal.v1.ListSnapshotsRequest
+	(*GetSafePointRequest)(nil),     // 12: driftproof.internal.v1.GetSafePointRequest
+	(*GetStatusRequest)(nil),        // 13: driftproof.internal.v1.GetStatusRequest
+	(*ListShardsRequest)(nil),       // 14: driftproof.internal.v1.ListShardsRequest
+	(*SetNodeModeRequest)(nil),      // 15: driftproof.internal.v1.SetNodeModeRequest
+	(*NodeProgress)(nil),            // 16: driftproof.internal.v1.NodeProgress
+	(*SplitShardRequest)(nil),       // 17: driftproof.internal.v1.SplitShardRequest
+	(*NodeStatus)(nil),              // 18: driftproof.internal.v1.NodeStatus
+	(*ClusterStatus)(nil),           // 19: driftproof.internal.v1.ClusterStatus
+	(*JoinRequest)(nil),             // 20: driftproof.internal.v1.JoinRequest
+	(*DirectoryVersion)(nil),        // 21: driftproof.internal.v1.DirectoryVersion
+	(*ShardLoad)(nil),               // 22: driftproof.internal.v1.ShardLoad
+	(*ShardReport)(nil),             // 23: driftproof.internal.v1.ShardReport
+	(*NodeReport)(nil),              // 24: driftproof.internal.v1.NodeReport
+	(*Hold)(nil),                    // 25: driftproof.internal.v1.Hold
+	(*SafePoint)(nil),               // 26: driftproof.internal.v1.SafePoint
+	(*ReportResponse)(nil),          // 27: driftproof.internal.v1.ReportResponse
+	(*BootstrapPlan)(nil),           // 28: driftproof.internal.v1.BootstrapPlan
+	(*CatalogRoot)(nil),             // 29: driftproof.internal.v1.CatalogRoot
+	(*DeletionRecord)(nil),          // 30: driftproof.internal.v1.DeletionRecord
+	(*ResultRecord)(nil),            // 31: driftproof.internal.v1.ResultRecord
+	(*SnapshotRecord)(nil),          // 32: driftproof.internal.v1.SnapshotRecord
+	(*RetentionSamples)(nil),        // 33: driftproof.internal.v1.RetentionSamples
+	(*NodeRecord)(nil),              // 34: driftproof.internal.v1.NodeRecord
+	(*NodeSilences)(nil),            // 35: driftproof.internal.v1.NodeSilences
+	(*RetentionSamples_Sample)(nil), // 36: driftproof.internal.v1.RetentionSamples.Sample
+	(*NodeSilences_Silence)(nil),    // 37: driftproof.internal.v1.NodeSilences.Silence
+	(*Directory)(nil),               // 38: driftproof.internal.v1.Directory
+	(*Node)(nil),                    // 39: driftproof.internal.v1.Node
+	(*Route)(nil),                   // 40: driftproof.internal.v1.Route
+	(*Descriptor)(nil),              // 41: driftproof.internal.v1.Descriptor
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	3,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
-	4,  // 1: driftproof.internal.v1.ControlRequest.delete_tenant:type_name -> driftproof.internal.v1.DeleteTenantRequest
-	5,  // 2: driftproof.internal.v1.ControlRequest.resolve_tenant:type_name -> driftproof.internal.v1.ResolveTenantRequest
-	6,  // 3: driftproof.internal.v1.ControlRequest.list_tenants:type_name -> driftproof.internal.v1.ListTenantsRequest
-	8,  // 4: driftproof.internal.v1.ControlRequest.create_snapshot:type_name -> driftproof.internal.v1.CreateSnapshotRequest
-	9,  // 5: driftproof.internal.v1.ControlRequest.delete_snapshot:type_name -> driftproof.internal.v1.DeleteSnapshotRequest
-	10, // 6: driftproof.internal.v1.ControlRequest.list_snapshots:type_name -> driftproof.internal.v1.ListSnapshotsRequest
-	11, // 7: driftproof.internal.v1.ControlRequest.get_safe_point:type_name -> driftproof.internal.v1.GetSafePointRequest
-	12, // 8: driftproof.internal.v1.ControlRequest.get_status:type_name -> driftproof.internal.v1.GetStatusRequest
-	13, // 9: driftproof.internal.v1.ControlRequest.list_shards:type_name -> driftproof.internal.v1.ListShardsRequest
-	16, // 10: driftproof.internal.v1.ControlRequest.join:type_name -> driftproof.internal.v1.JoinRequest
-	18, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
-	2,  // 12: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	2,  // 13: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	7,  // 14: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	7,  // 15: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	15, // 16: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	30, // 17: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 18: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	31, // 19: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	14, // 20: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	31, // 21: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	31, // 22: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	32, // 23: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.Route
-	33, // 24: driftproof.internal.v1.NodeReport.leaderless:type_name -> driftproof.internal.v1.Descriptor
-	17, // 25: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	19, // 26: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	20, // 27: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	30, // 28: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	17, // 29: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	33, // 30: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	31, // 31: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	33, // 32: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	2,  // 33: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	7,  // 34: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	7,  // 35: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	29, // 36: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	31, // 37: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
+	5,  // 1: driftproof.internal.v1.ControlRequest.delete_tenant:type_name -> driftproof.internal.v1.DeleteTenantRequest
+	6,  // 2: driftproof.internal.v1.ControlRequest.resolve_tenant:type_name -> driftproof.internal.v1.ResolveTenantRequest
+	7,  // 3: driftproof.internal.v1.ControlRequest.list_tenants:type_name -> driftproof.internal.v1.ListTenantsRequest
+	9,  // 4: driftproof.internal.v1.ControlRequest.create_snapshot:type_name -> driftproof.internal.v1.CreateSnapshotRequest
+	10, // 5: driftproof.internal.v1.ControlRequest.delete_snapshot:type_name -> driftproof.internal.v1.DeleteSnapshotRequest
+	11, // 6: driftproof.internal.v1.ControlRequest.list_snapshots:type_name -> driftproof.internal.v1.ListSnapshotsRequest
+	12, // 7: driftproof.internal.v1.ControlRequest.get_safe_point:type_name -> driftproof.internal.v1.GetSafePointRequest
+	13, // 8: driftproof.internal.v1.ControlRequest.get_status:type_name -> driftproof.internal.v1.GetStatusRequest
+	14, // 9: driftproof.internal.v1.ControlRequest.list_shards:type_name -> driftproof.internal.v1.ListShardsRequest
+	20, // 10: driftproof.internal.v1.ControlRequest.join:type_name -> driftproof.internal.v1.JoinRequest
+	24, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
+	15, // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
+	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
+	3,  // 14: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 15: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 16: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 17: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 18: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	38, // 19: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	27, // 20: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	16, // 21: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 22: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	0,  // 23: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 24: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	39, // 25: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 26: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	18, // 27: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	39, // 28: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	40, // 29: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 30: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	39, // 31: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 32: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	41, // 33: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 34: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	25, // 35: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 36: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	38, // 37: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 38: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	41, // 39: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	39, // 40: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	41, // 41: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	3,  // 42: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 43: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 44: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	36, // 45: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	39, // 46: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 47: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	37, // 48: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -2485,19 +3191,24 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_ListShards)(nil),
 		(*ControlRequest_Join)(nil),
 		(*ControlRequest_Report)(nil),
+		(*ControlRequest_SetNodeMode)(nil),
+		(*ControlRequest_SplitShard)(nil),
 	}
+	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   30,
+			NumEnums:      1,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_control_proto_goTypes,
 		DependencyIndexes: file_internal_wire_control_proto_depIdxs,
+		EnumInfos:         file_internal_wire_control_proto_enumTypes,
 		MessageInfos:      file_internal_wire_control_proto_msgTypes,
 	}.Build()
 	File_internal_wire_control_proto = out.File

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 )
 
 const (
-	maxDirectoryTasks = 1024
+	// directoryLifetime is how long one encoding of the directory answers all requests.
+	directoryLifetime = 100 * time.Millisecond
+	maxDirectoryTasks = 1 << 14
 	// maxControlTasks leaves room for a request by every tenant and a report by every node.
 	maxControlTasks = 1 << 16
 )
@@ -83,7 +86,21 @@ func (n *Node) startTask(current *incarnation, tasks *taskLimit, request *wire.R
 	}
 }
 
+// directoryCache makes the cost of encoding the directory independent of the number of clients.
+type directoryCache struct {
+	mutex sync.Mutex
+	// value is shared by responses, and never modified.
+	value     []byte
+	expiresAt time.Time
+}
+
 func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
+	cache := &current.directoryCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if n.config.Runtime.Now().Before(cache.expiresAt) {
+		return &wire.Response{Value: cache.value}
+	}
 	local := &wire.Directory{}
 	for _, replica := range current.store.ListReplicas() {
 		local.Routes = append(local.Routes, replica.Route)
@@ -93,6 +110,7 @@ func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
 	if err != nil {
 		return wire.ErrorResponse(err)
 	}
+	cache.value, cache.expiresAt = value, n.config.Runtime.Now().Add(directoryLifetime)
 	return &wire.Response{Value: value}
 }
 

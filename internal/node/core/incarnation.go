@@ -41,7 +41,8 @@ type incarnation struct {
 	controller *controller.Controller
 
 	// emptyNodeID is a quarantined ID that holds no replica any more, or 0.
-	emptyNodeID atomic.Uint64
+	emptyNodeID    atomic.Uint64
+	directoryCache directoryCache
 }
 
 // runIncarnation serves under the identity's node ID, and returns why it stopped: nil after ctx is done.
@@ -156,6 +157,7 @@ func (c *incarnation) startControl() {
 		GCInterval:   config.GCInterval,
 		MaxClockSkew: config.MaxClockSkew,
 		RepairDelay:  config.RepairDelay,
+		Policy:       config.Placement,
 		Plan:         c.node.directory.Identity().Plan,
 		Logger:       c.logger,
 	})
@@ -163,11 +165,17 @@ func (c *incarnation) startControl() {
 		Node:               c.node.member.DescribeSelf(),
 		Router:             c.node.router,
 		Store:              c.store,
+		Engine:             c.engine,
+		IsDiskFull:         c.node.isDiskFull.Load,
 		Runtime:            config.Runtime,
 		Logger:             c.logger,
 		RetiredNodes:       c.listQuarantined,
 		OnRetiredNodeEmpty: func(id keyspace.NodeID) { c.emptyNodeID.Store(uint64(id)) },
 		OnRetired:          func() { c.tasks.fail(errRetired) },
+		OnDecommissioned: func() {
+			c.logger.Info("this node has been decommissioned, and stops; to use the machine again, empty its data directory")
+			c.tasks.fail(nil)
+		},
 	})
 	c.tasks.group.Go(func() { c.controller.Run(c.tasks.ctx) })
 	c.tasks.group.Go(func() { agent.Run(c.tasks.ctx) })

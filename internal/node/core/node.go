@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/membership"
@@ -66,6 +67,7 @@ type Config struct {
 	ManualFlush                   bool
 	SegmentBytes, LogKeepBytes    int64
 	RepairDelay                   time.Duration
+	Placement                     controller.Policy
 
 	FS              vfs.FS
 	FingerprintFile datadir.FingerprintFunction
@@ -142,7 +144,7 @@ func (n *Node) Member() *membership.Member { return n.member }
 // ClusterID returns the ID of the node's cluster, or "" while it is uninitialized.
 func (n *Node) ClusterID() string { return n.directory.Identity().ClusterId }
 
-// Run finds the cluster and serves. It returns nil after ctx is done, or the error that stopped the node (S6).
+// Run finds the cluster and serves. It returns nil after ctx is done or a decommission, or the error that stopped the node (S6).
 func (n *Node) Run(ctx context.Context) error {
 	tasks := newSupervisor(ctx, n.config.Runtime)
 	tasks.start(n.monitorDisk)
@@ -154,6 +156,14 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.fail(err)
 	tasks.group.Wait()
 	return errors.Join(tasks.getFailure(), n.directory.Close())
+}
+
+// Drain hands over the node's leaderships for the rest of its run, without the catalog. It returns when that is done or ctx is.
+func (n *Node) Drain(ctx context.Context) (err error) {
+	if current := n.current.Load(); current != nil {
+		current.tasks.group.Run(func() { err = current.store.Drain(ctx) })
+	}
+	return err
 }
 
 // serve runs one identity after another: a rolled-back or retired node rejoins under a new one (S4).

@@ -1,0 +1,141 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// replaceLeavingVoter moves a replica off a node that is being decommissioned, without reducing the spread over zones.
+func (p *planner) replaceLeavingVoter(shard *shardView) {
+	for _, node := range shard.members {
+		if node.isLeaving() && p.moveReplica(shard, node, p.makeSpreadFilter(shard, node)) {
+			return
+		}
+	}
+}
+
+func (p *planner) makeSpreadFilter(shard *shardView, source *nodeLoad) zoneFilter {
+	otherCount := p.countVoters(shard.descriptor, source.zone, source.id)
+	return func(_ *zoneNodes, voterCount int) bool { return voterCount <= otherCount }
+}
+
+// hasSurplusVoter is true only for the catalog, once fewer than five nodes remain. No shard shrinks below three voters.
+func (p *planner) hasSurplusVoter(shard *shardView) bool {
+	return len(shard.descriptor.Replicas) > max(3, getReplicationFactor(shard.descriptor.ID(), p.nodeCount))
+}
+
+// removeSurplusVoter prefers a voter that is leaving, then one that is not live, then one in the zone with the most.
+func (p *planner) removeSurplusVoter(shard *shardView) {
+	if !p.hasSurplusVoter(shard) {
+		return
+	}
+	rank := func(node *nodeLoad) int {
+		switch {
+		case node.isLeaving():
+			return len(shard.members) + 1
+		case node.state != nodeLive:
+			return len(shard.members)
+		}
+		return p.countVoters(shard.descriptor, node.zone, node.id)
+	}
+	if !slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return node.state == nodeStarting }) {
+		p.emitChange(shard, 0, slices.MaxFunc(shard.members, func(a, b *nodeLoad) int { return rank(a) - rank(b) }).id)
+	}
+}
+
+// findBlocker says why the planner cannot take the shard's leadership or replica off node, or returns "".
+func (p *planner) findBlocker(shard *shardView, node *nodeLoad) string {
+	id := shard.descriptor.ShardId
+	isUp := func(replica *wire.Replica) bool { return p.getNode(replica.Node()).state <= nodeStarting }
+	switch {
+	case !node.isLeaving():
+		if shard.leader == node.id && shard.isReady && p.findSuccessor(shard) == nil {
+			return fmt.Sprintf("shard %d has no other voter on a node that is live, not drained and has a healthy clock", id)
+		}
+	case !shard.descriptor.HasQuorum(isUp):
+		return fmt.Sprintf("shard %d has no live majority, so its replicas cannot be changed or confirmed", id)
+	case slices.Contains(shard.members, node) && !p.hasSurplusVoter(shard) && p.selectTarget(shard, node, p.makeSpreadFilter(shard, node)) == nil:
+		return fmt.Sprintf("no node can take the replica of shard %d: that needs another live node, with free disk space and a healthy clock, "+
+			"in zone %q or in a zone that the shard does not use", id, node.zone)
+	}
+	return ""
+}
+
+func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequest) (*wire.NodeProgress, error) {
+	id := keyspace.NodeID(request.NodeId)
+	if request.Mode != nil {
+		if _, isKnown := wire.NodeMode_name[int32(*request.Mode)]; !isKnown {
+			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "node mode %d is unknown", *request.Mode)
+		}
+		stored, err := s.catalog.SetNodeMode(ctx, id, *request.Mode)
+		if err != nil {
+			return nil, err
+		}
+		s.cluster.mergeNode(stored, s.config.Runtime.Now())
+		if stored.Retired && *request.Mode != wire.NodeMode_NODE_MODE_DECOMMISSIONED {
+			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "node %d is retired", id)
+		}
+		s.config.Logger.Info("set a node's mode", "target_node_id", id, "mode", stored.Mode.String())
+	}
+	s.awaitFirstReports(ctx)
+	return s.cluster.getProgress(id, s.config.Runtime.Now())
+}
+
+func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgress, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.nodesByID[id]
+	if entry == nil {
+		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "no node has ID %d", id)
+	}
+	progress := &wire.NodeProgress{Mode: entry.mode, ReplicaCount: uint64(c.replicaCounts[id])}
+	for _, shard := range c.shards {
+		// The node counts as the leader until its successor has reported.
+		if shard.route.LeaderNodeId == uint64(id) && entry.isLive(now) {
+			progress.LeaderCount++
+		}
+	}
+	switch {
+	case entry.isRetired:
+		progress.Mode, progress.Complete = wire.NodeMode_NODE_MODE_DECOMMISSIONED, progress.ReplicaCount == 0
+	case entry.mode == wire.NodeMode_NODE_MODE_DRAINED:
+		progress.Complete = progress.LeaderCount == 0
+	default:
+		progress.Complete = entry.mode == wire.NodeMode_NODE_MODE_ACTIVE
+	}
+	if !progress.Complete {
+		p := newPlanner(c.buildInput(c.buildNodeViews(now), now))
+		for index := 0; index < len(p.shards) && progress.Blocker == ""; index++ {
+			progress.Blocker = p.findBlocker(&p.shards[index], p.getNode(id))
+		}
+	}
+	return progress, nil
+}
+
+// retireEmptyNodes completes the decommissions whose nodes hold no replica.
+func (s *session) retireEmptyNodes(ctx context.Context) error {
+	for _, id := range s.cluster.listEmptyLeavingNodes(s.config.Runtime.Now()) {
+		stored, err := s.catalog.RetireDecommissioned(ctx, id)
+		if err != nil {
+			return err
+		}
+		s.cluster.mergeNode(stored, s.config.Runtime.Now())
+	}
+	return nil
+}
+
+func (c *cluster) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range c.nodes {
+		if id := keyspace.NodeID(entry.node.Id); entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && !entry.isRetired && c.isNodeEmpty(id, now) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,198 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	measureInterval = time.Second
+	// rateWeight is the weight of the last interval in a shard's average rate.
+	rateWeight = 0.4
+	// A new measurement is reported if it differs from the last by this fraction. A rate must also differ by 1.
+	reportedChange = 0.03
+	// splitKeyDelay is how long a key must have divided a high load before it is reported.
+	splitKeyDelay = 1500 * time.Millisecond
+	// A node estimates about this many sizes a second of shards with and without requests, and at most maxRoundEstimates at once.
+	activeEstimateRate = 32
+	idleEstimateRate   = 4
+	maxRoundEstimates  = 128
+)
+
+// Engine is the part of mvcc.Engine that an Agent uses.
+type Engine interface {
+	EstimateSize(keyspace.Span) (uint64, error)
+	FindSplitKey(keyspace.Span) (keyspace.Key, error)
+}
+
+// meter measures the shards that a node leads. It has its own task, so that a slow disk delays no report.
+type meter struct {
+	config *AgentConfig
+	// shards is used only by that task.
+	shards map[keyspace.ShardID]*shardMeter
+
+	mutex sync.Mutex
+	// splitBytes and splitRate are the controller's thresholds, or 0 before its first response.
+	splitBytes uint64
+	splitRate  float64
+	published  map[keyspace.ShardID]measurement
+}
+
+// measurement is valid for one term and span. Its load is replaced on a real change, and never modified.
+type measurement struct {
+	term   uint64
+	endKey keyspace.Key
+	load   *wire.ShardLoad
+}
+
+func (m measurement) isValidFor(route *wire.Route) bool {
+	return m.term == route.Term && bytes.Equal(m.endKey, route.Shard.EndKey)
+}
+
+type shardMeter struct {
+	measurement
+	current                  shardLoad
+	requestCount             uint64
+	countedAt, sizedAt       time.Time
+	candidateKey             keyspace.Key
+	candidateSince           time.Time
+	hasRequestsSinceEstimate bool
+}
+
+func newMeter(config *AgentConfig) *meter {
+	return &meter{config: config, shards: map[keyspace.ShardID]*shardMeter{}, published: map[keyspace.ShardID]measurement{}}
+}
+
+func (m *meter) run(ctx context.Context) {
+	for m.config.Runtime.Sleep(ctx, measureInterval) == nil {
+		m.measureShards()
+	}
+}
+
+func (m *meter) setThresholds(splitBytes uint64, splitRate float64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.splitBytes, m.splitRate = splitBytes, splitRate
+}
+
+// getLoad returns the measurement for route's term and span, or nil.
+func (m *meter) getLoad(route *wire.Route) *wire.ShardLoad {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if found := m.published[route.Shard.ID()]; found.isValidFor(route) {
+		return found.load
+	}
+	return nil
+}
+
+func (m *meter) measureShards() {
+	m.mutex.Lock()
+	splitBytes, splitRate := m.splitBytes, m.splitRate
+	m.mutex.Unlock()
+	led := slices.DeleteFunc(m.config.Store.ListReplicas(), func(replica store.ReplicaStatus) bool { return !replica.IsLeader || !replica.IsServing })
+	now, estimateCount := m.config.Runtime.Now(), 0
+	for _, replica := range led {
+		descriptor := replica.Route.Shard
+		shard := m.shards[descriptor.ID()]
+		if shard == nil || !shard.isValidFor(replica.Route) || replica.RequestCount < shard.requestCount {
+			m.shards[descriptor.ID()] = &shardMeter{
+				measurement: measurement{term: replica.Route.Term, endKey: descriptor.EndKey}, requestCount: replica.RequestCount, countedAt: now,
+			}
+			continue
+		}
+		shard.updateRate(replica.RequestCount, now)
+		m.updateLoadSplitKey(shard, descriptor, splitRate, now)
+		if estimateCount < maxRoundEstimates && shard.isEstimateDue(len(led), now) {
+			estimateCount++
+			m.updateSize(shard, descriptor.Span(), splitBytes, now)
+		}
+		if shard.updateReport() {
+			m.mutex.Lock()
+			m.published[descriptor.ID()] = shard.measurement
+			m.mutex.Unlock()
+		}
+	}
+	if len(m.shards) == len(led) {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, shard := range m.shards {
+		if !shard.countedAt.Equal(now) {
+			delete(m.shards, id)
+			delete(m.published, id)
+		}
+	}
+}
+
+func (s *shardMeter) updateRate(requestCount uint64, now time.Time) {
+	rate := float64(requestCount-s.requestCount) / now.Sub(s.countedAt).Seconds()
+	if s.load != nil {
+		rate = rateWeight*rate + (1-rateWeight)*s.current.rate
+	}
+	s.hasRequestsSinceEstimate = s.hasRequestsSinceEstimate || requestCount != s.requestCount
+	s.current.rate, s.requestCount, s.countedAt = rate, requestCount, now
+}
+
+func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descriptor, splitRate float64, now time.Time) {
+	var key keyspace.Key
+	if splitRate > 0 && shard.current.rate >= splitRate {
+		samples := slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
+			return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey())
+		})
+		key = selectLoadSplitKey(samples, shard.candidateKey)
+	}
+	if !bytes.Equal(key, shard.candidateKey) {
+		shard.candidateKey, shard.candidateSince = key, now
+	}
+	if shard.current.loadSplitKey = nil; now.Sub(shard.candidateSince) >= splitKeyDelay {
+		shard.current.loadSplitKey = key
+	}
+}
+
+func (s *shardMeter) isEstimateDue(ledCount int, now time.Time) bool {
+	rate := idleEstimateRate
+	if s.hasRequestsSinceEstimate {
+		rate = activeEstimateRate
+	}
+	return now.Sub(s.sizedAt) >= time.Duration(ledCount)*time.Second/time.Duration(rate)
+}
+
+// updateSize ignores errors, because the engine reports them to its own OnFatal.
+func (m *meter) updateSize(shard *shardMeter, span keyspace.Span, splitBytes uint64, now time.Time) {
+	sizeBytes, err := m.config.Engine.EstimateSize(span)
+	if err != nil {
+		return
+	}
+	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = sizeBytes, true, now, false
+	if splitBytes == 0 || sizeBytes <= splitBytes {
+		shard.current.sizeSplitKey = nil
+	} else if shard.current.sizeSplitKey == nil { // The search reads all of the span's keys.
+		shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span)
+	}
+}
+
+// updateReport replaces s.load if the measurement has really changed, and reports whether it did.
+func (s *shardMeter) updateReport() bool {
+	current, last := &s.current, s.load
+	rate := math.Round(current.rate)
+	isClose := func(a, b float64) bool { return math.Abs(a-b) <= reportedChange*max(a, b) }
+	if last != nil && isClose(rate, last.RequestRate) && isClose(float64(current.sizeBytes), float64(last.GetSizeBytes())) &&
+		current.hasSize == (last.SizeBytes != nil) &&
+		bytes.Equal(current.sizeSplitKey, last.SizeSplitKey) && bytes.Equal(current.loadSplitKey, last.LoadSplitKey) {
+		return false
+	}
+	s.load = &wire.ShardLoad{RequestRate: rate, SizeSplitKey: current.sizeSplitKey, LoadSplitKey: current.loadSplitKey}
+	if current.hasSize {
+		s.load.SizeBytes = new(current.sizeBytes)
+	}
+	return true
+}

@@ -1,0 +1,178 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+type shardEntry struct {
+	route *wire.Route
+	// load is the last measurement by any leader or, right after a split, an estimate.
+	load shardLoad
+	// pending is the last action, until its effect is seen or pendingUntil has passed.
+	pending      action
+	pendingUntil time.Time
+	// destination is that of the move in progress, or nil. A new controller forgets it, which leaves a valid placement.
+	destination            []keyspace.NodeID
+	movedAt, transferredAt time.Time
+	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
+	activeAt time.Time
+	// sibling is the other half of the shard's last split, at splitAt, or nil.
+	sibling *shardEntry
+	splitAt time.Time
+}
+
+func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }
+
+// findOverlapping returns the bounds in c.shards of the shards that overlap span.
+func (c *cluster) findOverlapping(span keyspace.Span) (start, end int) {
+	start, _ = slices.BinarySearchFunc(c.shards, span.Start, func(shard *shardEntry, key keyspace.Key) int {
+		return bytes.Compare(shard.route.Shard.StartKey, key)
+	})
+	if start > 0 && c.shards[start-1].getSpan().Overlaps(span) {
+		start--
+	}
+	for end = start; end < len(c.shards) && c.shards[end].getSpan().Overlaps(span); {
+		end++
+	}
+	return start, end
+}
+
+// findShard returns the shard that holds key, or nil in a gap.
+func (c *cluster) findShard(key keyspace.Key) *shardEntry {
+	if start, end := c.findOverlapping(keyspace.Span{Start: key, End: append(slices.Clip(key), 0)}); start < end {
+		return c.shards[start]
+	}
+	return nil
+}
+
+// countGaps counts the parts of the key space that no known shard holds.
+func (c *cluster) countGaps() (count int) {
+	next := keyspace.FullSpan().Start
+	for _, shard := range c.shards {
+		if !bytes.Equal(next, shard.route.Shard.StartKey) {
+			count++
+		}
+		next = shard.route.Shard.EndKey
+	}
+	if len(next) > 0 {
+		count++
+	}
+	return count
+}
+
+// learnRoute is mergeRoute for a caller that does not hold the mutex.
+func (c *cluster) learnRoute(route *wire.Route, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.mergeRoute(route, false, now)
+}
+
+// mergeRoute keeps the newer descriptor and the newer leader. It returns nil if the route is malformed or its shard no longer exists.
+// isTermKnown says that an earlier controller has already sent this leader to the nodes.
+func (c *cluster) mergeRoute(route *wire.Route, isTermKnown bool, now time.Time) *shardEntry {
+	entry := c.mergeDescriptor(route.GetShard(), now)
+	if entry == nil || route.LeaderNodeId == 0 || route.Term <= entry.route.Term {
+		return entry
+	}
+	if !isTermKnown || entry.route.Term != 0 {
+		c.routeChanges.record(route.Shard.ID())
+	}
+	entry.route = &wire.Route{Shard: entry.route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}
+	entry.pendingUntil, c.hasChanged = time.Time{}, true
+	return entry
+}
+
+// mergeDescriptor replaces the shards that descriptor overlaps, unless one of them is as new. The
+// rest of their spans is a gap until its shards are reported.
+func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *shardEntry {
+	if len(descriptor.GetReplicas()) == 0 || len(descriptor.StartKey) < keyspace.PrefixBytes || descriptor.Span().IsEmpty() {
+		return nil
+	}
+	id := descriptor.ID()
+	entry := c.shardsByID[id]
+	if entry != nil && entry.route.Shard.Generation >= descriptor.Generation {
+		return entry
+	}
+	start, end := c.findOverlapping(descriptor.Span())
+	replaced := c.shards[start:end]
+	if slices.ContainsFunc(replaced, func(other *shardEntry) bool { return other.route.Shard.Generation >= descriptor.Generation }) ||
+		(entry != nil && !slices.Contains(replaced, entry)) {
+		return entry
+	}
+	for _, other := range replaced {
+		c.countReplicas(other.route.Shard, -1)
+		if other != entry {
+			delete(c.shardsByID, other.route.Shard.ID())
+			c.descriptorChanges.record(other.route.Shard.ID())
+			other.sibling = nil
+		}
+	}
+	if entry == nil {
+		entry = &shardEntry{route: &wire.Route{}}
+		c.shardsByID[id] = entry
+	}
+	if known := entry.route.Shard; known == nil || !bytes.Equal(known.EndKey, descriptor.EndKey) {
+		entry.load, entry.activeAt = shardLoad{rate: entry.load.rate, sizeBytes: entry.load.sizeBytes}, now
+	}
+	entry.route = &wire.Route{Shard: descriptor, LeaderNodeId: entry.route.LeaderNodeId, Term: entry.route.Term}
+	c.shards = slices.Replace(c.shards, start, end, entry)
+	c.countReplicas(descriptor, 1)
+	c.descriptorChanges.record(id)
+	c.routeChanges.record(id)
+	entry.pendingUntil, c.hasChanged = time.Time{}, true
+	return entry
+}
+
+func (c *cluster) countReplicas(descriptor *wire.Descriptor, change int) {
+	for _, replica := range descriptor.Replicas {
+		c.replicaCounts[replica.Node()] += change
+	}
+}
+
+// learnSplit records a split that has committed, so that the directory has no gap until the right half reports.
+func (c *cluster) learnSplit(split action, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	leftHalf, rightHalf := split.descriptor.CloneVT(), split.descriptor.CloneVT()
+	leftHalf.Generation++
+	leftHalf.EndKey = split.splitKey
+	rightHalf.ShardId, rightHalf.Generation, rightHalf.StartKey = uint64(split.other), leftHalf.Generation, split.splitKey
+	left, right := c.mergeDescriptor(leftHalf, now), c.mergeDescriptor(rightHalf, now)
+	if left == nil || right == nil {
+		return
+	}
+	left.sibling, right.sibling, left.splitAt, right.splitAt = right, left, now, now
+	if !left.load.hasSize && !right.load.hasSize {
+		left.load = shardLoad{rate: left.load.rate / 2, sizeBytes: left.load.sizeBytes / 2}
+		right.load = left.load
+	}
+	if right.route.LeaderNodeId == 0 {
+		right.route = &wire.Route{Shard: right.route.Shard, LeaderNodeId: left.route.LeaderNodeId}
+	}
+}
+
+// isServing reports whether the shard's leader is live, and has reported that it serves in its term.
+func (c *cluster) isServing(shard *shardEntry, now time.Time) bool {
+	leader := c.nodesByID[keyspace.NodeID(shard.route.LeaderNodeId)]
+	return leader.isLive(now) && shard.route.Term != 0 && leader.servedTerms[shard.route.Shard.ID()] == shard.route.Term
+}
+
+// listChangedDescriptors returns the descriptors that changed and the shards that vanished after sequence, and the sequence to continue from.
+func (c *cluster) listChangedDescriptors(sequence uint64) (descriptors []*wire.Descriptor, removed []keyspace.ShardID, next uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ids, next := c.descriptorChanges.listAfter(sequence, len(c.descriptorChanges.entries))
+	for _, id := range ids {
+		if entry := c.shardsByID[id]; entry != nil {
+			descriptors = append(descriptors, entry.route.Shard)
+		} else {
+			removed = append(removed, id)
+		}
+	}
+	return descriptors, removed, next
+}

@@ -1,0 +1,151 @@
+package controller
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// settleDelay is how long a node must have been live with a healthy clock before it takes part in balancing.
+	settleDelay = 5 * time.Second
+	// startTimeout is how long a repair waits for the first report of its best target.
+	startTimeout = 5 * time.Second
+	// idlePlanInterval separates planning passes while nothing changes.
+	idlePlanInterval = 5 * time.Second
+	// The load is changing while the total rate differs by more than maxLoadChange from its average over loadAveragePeriod.
+	maxLoadChange     = 0.2
+	loadAveragePeriod = 2 * time.Second
+	// If one half of a split is left with under 1/futileSplitRatio of the other's load, the load is moving through
+	// the key space, as with increasing keys. The other half then does not split by load for futileSplitDelay.
+	futileSplitRatio = 8
+	futileSplitDelay = time.Minute
+)
+
+// preparePass adds elapsed to each node's silence or health, and returns the planner's input unless the pass can be skipped.
+func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planInput, isDue bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	liveCount := 0
+	for _, entry := range c.nodes {
+		if entry.isLive(now) {
+			entry.healthyFor += elapsed
+			liveCount++
+		} else {
+			entry.silentFor, entry.healthyFor = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0
+		}
+	}
+	nodes := c.buildNodeViews(now)
+	if !c.hasChanged && slices.Equal(nodes, c.plannedNodes) && now.Sub(c.plannedAt) < idlePlanInterval {
+		return planInput{}, false
+	}
+	var totalRate float64
+	for _, shard := range c.shards {
+		if shard.route.Shard.ID() != keyspace.CatalogShard {
+			totalRate += shard.load.rate
+		}
+	}
+	c.meanRate = totalRate / float64(max(liveCount, 1))
+	c.averageRate += (totalRate - c.averageRate) * min(1, float64(now.Sub(c.plannedAt))/float64(loadAveragePeriod))
+	c.hasChanged, c.plannedNodes, c.plannedAt = false, nodes, now
+	for _, shard := range c.shards {
+		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
+			shard.activeAt = now
+		}
+		if shard.destination != nil && c.isMoveOver(shard, now) {
+			shard.destination = nil
+		}
+	}
+	input = c.buildInput(nodes, now)
+	input.isLoadChanging = math.Abs(totalRate-c.averageRate) > max(maxLoadChange*totalRate, c.policy.getQuietRate())
+	return input, true
+}
+
+// isMoveOver reports whether the shard has reached its destination, or one of those nodes is no longer fit.
+func (c *cluster) isMoveOver(shard *shardEntry, now time.Time) bool {
+	hasArrived := true
+	for _, id := range shard.destination {
+		if view := c.buildNodeView(c.nodesByID[id], now); !view.acceptsBalancing() {
+			return true
+		}
+		hasArrived = hasArrived && shard.route.Shard.FindByNode(id).IsVoter()
+	}
+	if hasArrived {
+		shard.movedAt, shard.transferredAt = now, time.Time{}
+	}
+	return hasArrived
+}
+
+func (c *cluster) buildNodeViews(now time.Time) []nodeView {
+	nodes := make([]nodeView, len(c.nodes))
+	for index, entry := range c.nodes {
+		nodes[index] = c.buildNodeView(entry, now)
+	}
+	return nodes
+}
+
+func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
+	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone, mode: n.mode, hasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
+	switch {
+	case n.isLive(now):
+		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
+		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
+	case n.isRetired:
+		view.state = nodeRetired
+	case n.report == nil && n.silentFor < startTimeout:
+		view.state = nodeStarting
+	// A silence that an earlier controller stored may have ended since.
+	case n.silentFor >= c.repairDelay && now.Sub(c.startedAt) >= firstReportsTimeout:
+		view.state = nodeDead
+	default:
+		view.state = nodeSilent
+	}
+	return view
+}
+
+func (c *cluster) buildInput(nodes []nodeView, now time.Time) planInput {
+	shards := make([]shardView, len(c.shards))
+	for index, entry := range c.shards {
+		shards[index] = c.buildShardView(entry, now)
+	}
+	return planInput{policy: c.policy, nodes: nodes, shards: shards, lastInitialShard: c.lastInitialShard}
+}
+
+func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
+	descriptor := entry.route.Shard
+	view := shardView{
+		descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
+		destination: entry.destination, load: entry.load, isCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
+		wasMoved: now.Sub(entry.movedAt) < c.policy.Cooldown, wasTransferred: now.Sub(entry.transferredAt) < c.policy.Cooldown,
+	}
+	if sibling := entry.sibling; sibling != nil && sibling.sibling == entry &&
+		now.Sub(entry.splitAt) < futileSplitDelay && futileSplitRatio*sibling.load.rate < entry.load.rate {
+		view.load.loadSplitKey = nil
+	}
+	switch {
+	case !now.Before(entry.pendingUntil):
+		view.isReady = c.isServing(entry, now)
+	case entry.pending.operation == wire.Operation_OPERATION_TRANSFER_LEADER:
+		view.leader = entry.pending.add
+	default:
+		view.incoming, view.outgoing = entry.pending.add, entry.pending.remove
+	}
+	return view
+}
+
+// listSilences returns the silences that a later controller should continue.
+func (c *cluster) listSilences() *wire.NodeSilences {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stored := &wire.NodeSilences{}
+	for _, entry := range c.nodes {
+		if !entry.isRetired && entry.silentFor >= maxReportInterval {
+			stored.Silences = append(stored.Silences, &wire.NodeSilences_Silence{NodeId: entry.node.Id, DurationNs: int64(entry.silentFor)})
+		}
+	}
+	return stored
+}
