@@ -28,6 +28,7 @@ var allChanges = []action[*administrator]{
 func (a *administrator) prepare() {
 	a.client.Timeout = time.Second
 	a.sleepUpTo(a.maxInterval)
+	a.faults.announceChange()
 }
 
 func (a *administrator) transferLeader() {

@@ -43,6 +43,14 @@ func (c *Cluster) NewClient() *Client {
 	return client
 }
 
+// clone returns a client with a new session that starts from this one's routes and timeout.
+func (c *Client) clone() *Client {
+	cloned := c.cluster.NewClient()
+	cloned.Timeout = c.Timeout
+	cloned.router.Learn(c.router.Directory())
+	return cloned
+}
+
 // ResetSession starts a session that has seen only after.
 func (c *Client) ResetSession(after hlc.Timestamp) { c.session = c.db.NewSession(after) }
 

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -14,6 +16,31 @@ const maxFaultDuration = 5 * time.Second
 type faultState struct {
 	// hasClockFault is set while a clock is outside the bound, or all clocks are wrong together.
 	hasClockFault bool
+	// changeStarted, if not nil, is set when an administrator next sends a request.
+	changeStarted task.Signal
+}
+
+// prepareFault waits for a random time, or aims the fault at the steps of an administrator's change.
+func (s *swarm) prepareFault() {
+	if s.drawBool(0.6) {
+		s.sleepUpTo(2 * time.Second)
+		return
+	}
+	if s.faults.changeStarted == nil {
+		s.faults.changeStarted = s.driver.NewSignal()
+	}
+	ctx, cancel := s.driver.WithTimeout(context.Background(), min(2*time.Second, s.end-s.now))
+	defer cancel()
+	if s.faults.changeStarted.Wait(ctx) == nil {
+		s.sleepUpTo(100*time.Millisecond + 10*(s.config.NetworkLatency+s.config.SyncLatency))
+	}
+}
+
+func (f *faultState) announceChange() {
+	if f.changeStarted != nil {
+		f.changeStarted.Set()
+		f.changeStarted = nil
+	}
 }
 
 // Each fault undoes itself before it returns.
@@ -31,6 +58,7 @@ var allFaults = []action[*swarm]{
 	{"cut of one pair", 1, (*swarm).cutPair},
 	{"slow links", 2, (*swarm).delayLinks},
 	{"disk stall", 3, (*swarm).stallDisks},
+	{"worker stall", 2, (*swarm).stallWorker},
 	{"full disk", 1, (*swarm).fillDisk},
 	{"clock step inside the bound", 1, (*swarm).stepClockInsideBound},
 	{"clock step beyond the bound", 2, (*swarm).stepClockBeyondBound},
@@ -151,6 +179,12 @@ func (s *swarm) stallDisks() {
 	for _, node := range nodes {
 		node.StallDisk(0)
 	}
+}
+
+func (s *swarm) stallWorker() {
+	stall := s.drawDuration(0, drawElement(s.random, 200*time.Millisecond, time.Second, maxFaultDuration))
+	s.drawNodes()[0].StallWorker(stall)
+	s.sleepUpTo(stall)
 }
 
 func (s *swarm) fillDisk() {

@@ -42,6 +42,8 @@ type instance struct {
 
 	// isSyncDoomed makes the next sync outside the engine fail, which sets hasFailedSync.
 	isSyncDoomed, hasFailedSync bool
+	// workerStall is how long the next worker that sends a frame stops in the middle of its cycle.
+	workerStall time.Duration
 	// engineCommitCount counts the engine's flushes and ingestions.
 	engineCommitCount atomic.Uint64
 }

@@ -23,9 +23,11 @@ type monitor struct {
 	isStopped bool
 	// durableRecords holds each node ID's log metadata as of its last completed sync.
 	durableRecords map[keyspace.NodeID]*wire.PeerRecord
-	leaders        map[shardVersion]keyspace.NodeID
-	descriptors    map[shardVersion]*wire.Descriptor
-	newest         map[keyspace.ShardID]*wire.Descriptor
+	// highWaters holds the highest timestamp that each shard has answered a read or a write with.
+	highWaters  map[keyspace.ShardID]uint64
+	leaders     map[shardVersion]keyspace.NodeID
+	descriptors map[shardVersion]*wire.Descriptor
+	newest      map[keyspace.ShardID]*wire.Descriptor
 }
 
 // shardVersion is a shard and one of its terms or generations.
@@ -34,6 +36,7 @@ type shardVersion struct{ shard, version uint64 }
 func newMonitor() monitor {
 	return monitor{
 		durableRecords: map[keyspace.NodeID]*wire.PeerRecord{}, leaders: map[shardVersion]keyspace.NodeID{},
+		highWaters:  map[keyspace.ShardID]uint64{},
 		descriptors: map[shardVersion]*wire.Descriptor{}, newest: map[keyspace.ShardID]*wire.Descriptor{},
 	}
 }
@@ -49,14 +52,25 @@ func (i *instance) recordDurableMetadata() {
 	c.monitor.durableRecords[i.components.Node] = record
 }
 
-// checkCeiling checks T2 against the disks: a majority's durable max_granted covers each new timestamp.
-// A read may instead be covered by an applied entry, which every later leader has.
-func (c *Cluster) checkCeiling(server *instance, request *wire.Request, response *wire.Response) {
+// checkResponse checks the timestamp of a read or of a write's first attempt. highWater is the shard's as of the request's arrival.
+func (c *Cluster) checkResponse(server *instance, request *wire.Request, response *wire.Response, highWater uint64) {
 	isServed := response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_KEY_NOT_FOUND
 	isRead := request.Operation >= wire.Operation_OPERATION_GET && request.Operation <= wire.Operation_OPERATION_READ_TIMESTAMP
 	if !isServed || (!isRead && !request.IsFirstAttempt) || !server.isAttached() || !server.isOpen() {
 		return
 	}
+	// The history shows a write below an earlier read only if both are of one key.
+	if !isRead && response.Timestamp <= highWater {
+		c.Errorf("T4: %s stamped a write on shard %d with %d, after the shard had answered with %d", server.node, request.ShardId, response.Timestamp, highWater)
+	}
+	id := keyspace.ShardID(request.ShardId)
+	c.monitor.highWaters[id] = max(c.monitor.highWaters[id], response.Timestamp)
+	c.checkCeiling(server, request, response, isRead)
+}
+
+// checkCeiling checks T2 against the disks: a majority's durable max_granted covers each new timestamp.
+// A read may instead be covered by an applied entry, which every later leader has.
+func (c *Cluster) checkCeiling(server *instance, request *wire.Request, response *wire.Response, isRead bool) {
 	replica, isFound := server.components.Store.GetReplica(keyspace.ShardID(request.ShardId))
 	// During a membership change the timestamp may have been issued under another configuration.
 	if !isFound || !isStable(replica.Route.Shard) {

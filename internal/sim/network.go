@@ -74,8 +74,10 @@ func (i *instance) findHandler(id keyspace.NodeID) core.PeerHandler {
 
 func (n *peerNetwork) Send(to keyspace.NodeID, frame []byte) {
 	n.sendFrame(to, frame, false)
-	if c := n.instance.node.cluster; c.current != nil && c.drawBool(preemptionRate) {
-		c.Sleep(0)
+	if i, c := n.instance, n.instance.node.cluster; c.current != nil && (i.workerStall > 0 || c.drawBool(preemptionRate)) {
+		stall := i.workerStall
+		i.workerStall = 0
+		c.Sleep(stall)
 	}
 }
 

@@ -33,6 +33,9 @@ func (n *Node) String() string { return n.address }
 // ID returns the newest ID that the node has served under.
 func (n *Node) ID() keyspace.NodeID { return n.id }
 
+// IsOpen reports whether a process runs and has opened its store.
+func (n *Node) IsOpen() bool { return n.instance.isOpen() }
+
 // ListReplicas returns nothing unless the node's store is open.
 func (n *Node) ListReplicas() []store.ReplicaStatus {
 	if !n.instance.isOpen() {
@@ -107,6 +110,13 @@ func (n *Node) Pause() (resume func()) {
 	}
 	paused.pauseCount++
 	return paused.resume
+}
+
+// StallWorker stops the next worker that sends a frame for duration, as a write stall of the engine would.
+func (n *Node) StallWorker(duration time.Duration) {
+	if n.instance != nil {
+		n.instance.workerStall = duration
+	}
 }
 
 // StallDisk makes syncs wait until duration has passed.

@@ -88,7 +88,11 @@ type scheduler struct {
 	panicError error
 }
 
-const maxLongLatency = 50 * time.Millisecond
+const (
+	maxLongLatency = 50 * time.Millisecond
+	// maxEventCount ends a run in which a task spins or never returns. A random run has about 40,000 events.
+	maxEventCount = 10_000_000
+)
 
 // drawDuration returns a duration in [low, high].
 func (s *scheduler) drawDuration(low, high time.Duration) time.Duration {
@@ -181,10 +185,10 @@ func (s *scheduler) sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-// run executes events until every task has returned, one has panicked, or deadline has passed.
-func (s *scheduler) run(deadline time.Duration) {
+// run executes events until every task has returned, one has panicked, or maxEventCount is reached.
+func (s *scheduler) run() {
 	defer s.recoverPanic()
-	for s.taskCount > 0 && s.panicError == nil && len(s.events) > 0 && s.now < deadline {
+	for s.taskCount > 0 && s.panicError == nil && len(s.events) > 0 && s.eventCount < maxEventCount {
 		next := s.events.pop()
 		s.now = next.at
 		switch c := next.coroutine; {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -82,4 +84,39 @@ func (c *Client) Split(descriptor *wire.Descriptor, key keyspace.Key) error {
 // Merge starts to merge right into left.
 func (c *Client) Merge(left, right *wire.Descriptor) error {
 	return c.changeShard(left, left.StartKey, &wire.Request{Operation: wire.Operation_OPERATION_MERGE, OtherShardId: right.ShardId})
+}
+
+// MustChange calls change with the descriptor of key's shard until isDone accepts it.
+func (c *Client) MustChange(tenant keyspace.TenantID, key string, isDone func(*wire.Descriptor) bool, change func(*wire.Descriptor) error) {
+	c.cluster.waitForSuccess("the shard changes", func() error {
+		descriptor, _ := c.cluster.Locate(tenant, key)
+		if isDone(descriptor) {
+			return nil
+		}
+		return cmp.Or(change(descriptor), errors.New("the change has started"))
+	})
+}
+
+// MustSplit returns once a shard starts at key.
+func (c *Client) MustSplit(tenant keyspace.TenantID, key string) {
+	boundary := keyspace.MakeKey(tenant, []byte(key))
+	c.MustChange(tenant, key, func(current *wire.Descriptor) bool { return bytes.Equal(current.StartKey, boundary) },
+		func(current *wire.Descriptor) error { return c.Split(current, boundary) })
+}
+
+// MustMerge returns once the neighbours that hold leftKey and rightKey are one shard.
+func (c *Client) MustMerge(tenant keyspace.TenantID, leftKey, rightKey string) {
+	isMerged := func(left *wire.Descriptor) bool { return left.Span().Contains(tenant, []byte(rightKey)) }
+	c.MustChange(tenant, leftKey, isMerged, func(left *wire.Descriptor) error {
+		right, _ := c.cluster.Locate(tenant, rightKey)
+		return c.Merge(left, right)
+	})
+}
+
+// MustLead returns once node leads the shard that holds key.
+func (c *Client) MustLead(tenant keyspace.TenantID, key string, node *Node) {
+	c.MustChange(tenant, key, func(*wire.Descriptor) bool {
+		_, leader := c.cluster.Locate(tenant, key)
+		return leader == node
+	}, func(current *wire.Descriptor) error { return c.TransferLeader(current, node.id) })
 }

@@ -22,9 +22,7 @@ import (
 )
 
 const (
-	// maxRunDuration ends a run whose tasks do not return.
-	maxRunDuration = 30 * time.Minute
-	// progressTimeout is how long a cluster may take to reach a state that it must reach.
+	// progressTimeout is how long a cluster may take to reach a state that it must reach, apart from the retention.
 	progressTimeout = time.Minute
 	pollInterval    = 50 * time.Millisecond
 	maxErrorCount   = 5
@@ -109,13 +107,14 @@ func RunScript(config Config, script func(*Cluster)) Result {
 		script(c)
 		c.checkRecovery()
 	})
-	c.run(maxRunDuration)
+	c.run()
 	c.stopIdleCoroutines()
 	if c.panicError == nil && c.taskCount > 0 {
-		c.Errorf("%d tasks have not returned", c.taskCount)
+		c.Errorf("%d tasks have not returned after %d events", c.taskCount, c.eventCount)
 	}
 	c.checkHistory()
 	c.counts["simulated millisecond"] = uint64(c.now.Milliseconds())
+	c.counts["scheduled event"] = c.eventCount
 	return Result{Err: errors.Join(append(c.errors, c.panicError)...), TraceHash: c.trace.hash, Counts: c.counts}
 }
 
@@ -212,7 +211,7 @@ func (c *Cluster) Sleep(duration time.Duration) {
 	_ = c.sleep(context.Background(), duration) // The background context is never done.
 }
 
-// WaitUntil polls condition, and fails the run if it stays false for a simulated minute.
+// WaitUntil polls condition, and fails the run if it stays false for a simulated minute plus the retention.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.waitForSuccess(description, func() error {
 		if !condition() {
@@ -223,13 +222,14 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 }
 
 func (c *Cluster) waitForSuccess(description string, attempt func() error) {
-	for deadline := c.now + progressTimeout; len(c.errors) == 0; c.Sleep(pollInterval) {
+	timeout := progressTimeout + c.config.Retention
+	for deadline := c.now + timeout; len(c.errors) == 0; c.Sleep(pollInterval) {
 		err := attempt()
 		if err == nil {
 			return
 		}
 		if c.now > deadline {
-			c.Errorf("expected within %s that %s: %w\n%s", progressTimeout, description, err, c.describeReplicas())
+			c.Errorf("expected within %s that %s: %w\n%s", timeout, description, err, c.describeReplicas())
 		}
 	}
 	c.FailNow()

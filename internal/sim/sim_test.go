@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -37,6 +39,8 @@ func getTraceOutput() io.Writer {
 	}
 	return nil
 }
+
+func getSeedCount(defaultCount uint64) uint64 { return cmp.Or(*seedCount, defaultCount) }
 
 func listSeeds(first, count uint64) (seeds []uint64) {
 	for offset := range count {
@@ -84,7 +88,9 @@ func TestSeeds(t *testing.T) {
 		runSeeds(t, listSeeds(*firstSeed, *seedCount))
 		return
 	}
-	totals := runSeeds(t, listSeeds(*firstSeed, defaultSeedCount))
+	seeds := slices.Concat(listSeeds(*firstSeed, defaultSeedCount), failedSeeds)
+	slices.Sort(seeds)
+	totals := runSeeds(t, slices.Compact(seeds))
 	expected := []string{
 		"election", "handoff", "Raft snapshot installed", "replica added", "split", "merge", "version swept",
 		"rollback detected", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush",
@@ -103,8 +109,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {
-	seeds := listSeeds(*firstSeed, max(*seedCount, 8))
-	goroutineCount := runtime.NumGoroutine()
+	seeds := listSeeds(*firstSeed, getSeedCount(8))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	expected := make([]Result, len(seeds))
 	for index, seed := range seeds {
@@ -128,5 +133,19 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 		require.Equal(t, expected[index].TraceHash, actual[index].TraceHash, "trace hash of seed %d", seed)
 		require.Equal(t, expected[index].Counts, actual[index].Counts, "counts of seed %d", seed)
 	}
-	_ = goroutineCount
+}
+
+func TestRunsLeakNothing(t *testing.T) {
+	measureHeap := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second collection empties the pools.
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	goroutineCount, heapBytes := runtime.NumGoroutine(), measureHeap()
+	runSeeds(t, listSeeds(1, 16))
+	// Eventually adds one goroutine.
+	require.Eventually(t, func() bool { return runtime.NumGoroutine() <= goroutineCount+1 }, time.Minute, 10*time.Millisecond)
+	require.Less(t, measureHeap(), heapBytes+(8<<20))
 }

@@ -108,7 +108,7 @@ func runSwarm(c *Cluster, duration time.Duration) {
 	}
 	faults := drawActions(c.random, allFaults, 0.6)
 	for range drawElement(c.random, 1, 2, 3) {
-		tasks.Go(func() { repeatActions(s, s, faults, func() { s.sleepUpTo(2 * time.Second) }) })
+		tasks.Go(func() { repeatActions(s, s, faults, s.prepareFault) })
 	}
 	tasks.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -33,6 +34,7 @@ var allOperations = []action[*worker]{
 	{weight: 6, run: (*worker).scan},
 	{weight: 4, run: func(w *worker) { w.client.ReadHistory(w.drawHandle(), w.drawKey(), w.drawPagedRead()) }},
 	{weight: 3, run: func(w *worker) { w.client.ReadWatermark(w.drawTenant()) }},
+	{weight: 3, run: (*worker).contendForKey},
 	{weight: 1, run: (*worker).holdSnapshot},
 	{weight: 1, run: (*worker).recreateTenant},
 }
@@ -110,6 +112,25 @@ func (w *worker) writeIdempotently() {
 		w.client.Timeout = repeatTimeout
 		w.observe(w.client.Write(tenant, key, write))
 	}
+}
+
+// contendForKey overlaps reads and conditional writes with the pending writes of one key.
+func (w *worker) contendForKey() {
+	tenant, key := w.drawTenant(), w.drawKey()
+	task.RunParallel(&w.driver, 4, 4, func(int) {
+		client := w.client.clone()
+		for range 3 {
+			switch write := w.drawWrite(); w.random.IntN(4) {
+			case 0:
+				client.Get(tenant, key, w.drawCurrentRead())
+			case 1:
+				client.Get(tenant, key, Read{At: w.Now().Add(w.drawDuration(0, maxClockSkew)).Timestamp()})
+			default:
+				write.Condition = drawElement(w.random, wire.Condition_CONDITION_NONE, wire.Condition_CONDITION_ABSENT)
+				w.observe(client.Write(tenant, key, write))
+			}
+		}
+	})
 }
 
 // readFromNode reaches followers, and leaders that the routers have left.

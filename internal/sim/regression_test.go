@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// failedSeeds holds every seed that has ever failed. A change of the code changes what a seed
+// does, so each bug also has a scenario below.
+var failedSeeds = []uint64{
+	// TestSweepAfterSplit
+	1, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16,
+	// TestRepairOnNodeThatRestartedBeforeJoining
+	25, 31, 38, 92, 93, 103, 105, 125, 141, 175, 217, 248, 250, 252, 269, 270,
+	// Errors in the checks: a snapshot from before its tenant, and a full disk that was not polled yet.
+	142, 173,
+	// TestOrphanOfMergedShardIsRemoved
+	315, 373, 703, 885, 1175, 1290, 1690, 2104, 3285, 3844, 3978, 4314, 4403, 4462, 4513, 4523, 4548,
+}
+
+func TestSweepAfterSplit(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		client.MustPut(tenant, "right")
+		client.MustPut(tenant, "right")
+		client.MustSplit(tenant.ID, "middle")
+	})
+}
+
+// A restart between the new disk token and the new storage makes the directory look like a copy.
+// Its learners then waited for the dead voter that they were to replace.
+func TestRepairOnNodeThatRestartedBeforeJoining(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		node := c.Nodes[2]
+		node.WipeDisk()
+		node.Start()
+		c.Sleep(500 * time.Millisecond)
+		node.Kill()
+	})
+}
+
+// The controller answered a leaderless replica only with a newer descriptor of the same shard.
+func TestOrphanOfMergedShardIsRemoved(t *testing.T) {
+	runScenario(t, Config{NodeCount: 4, ZoneCount: 1}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		client.MustSplit(tenant.ID, "middle")
+		c.WaitUntilSettled()
+		descriptor, _ := c.Locate(tenant.ID, "right")
+		absent := c.FindNode(descriptor.Replicas[0].Node())
+		absent.Stop() // An orderly stop flushes the split.
+		spare := c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return descriptor.FindByNode(node.ID()) == nil })]
+		for _, key := range []string{"left", "right"} {
+			client.MustChange(tenant.ID, key, func(current *wire.Descriptor) bool { return current.FindByNode(absent.ID()) == nil },
+				func(current *wire.Descriptor) error { return client.ChangeReplicas(current, spare.ID(), absent.ID()) })
+		}
+		client.MustMerge(tenant.ID, "left", "right")
+		merged, _ := c.Locate(tenant.ID, "right")
+		require.NotEqual(c, descriptor.ID(), merged.ID())
+		c.Sleep(2 * time.Second)
+	})
+}
