@@ -13,7 +13,7 @@ export PATH := $(TOOLS):$(PATH)
 # The directory of every Go module in the repository.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './.*'))
 
-.PHONY: build test test-race lint generate install-tools clean
+.PHONY: build test test-race check-model lint generate install-tools clean
 
 build:
 	go build -o bin/driftproof ./cmd/driftproof
@@ -24,6 +24,9 @@ test:
 # GOFLAGS also reaches the node binary that the end-to-end tests build.
 test-race:
 	GOFLAGS=-race go test -timeout 30m ./...
+
+check-model:
+	model/check.sh
 
 lint: install-tools
 	set -e; for module in $(MODULES); do \
