@@ -61,9 +61,9 @@ func (c *Client) newTenant(info kv.TenantInfo) *Tenant {
 	return &Tenant{handle: c.session.PinTenant(info), info: TenantInfo(info)}
 }
 
-// ListTenants returns all tenants at one timestamp, in name order.
-func (c *Client) ListTenants(ctx context.Context) ([]TenantInfo, error) {
-	tenants, err := c.session.ListTenants(ctx)
+// ListTenants returns all tenants at one timestamp, the current one or that of [At], in name order.
+func (c *Client) ListTenants(ctx context.Context, options ...ReadOption) ([]TenantInfo, error) {
+	tenants, err := c.session.ListTenantsAt(ctx, mergeReadOptions(options).At)
 	return convertSlice(tenants, func(info kv.TenantInfo) TenantInfo { return TenantInfo(info) }), wrapError(ctx, err)
 }
 

@@ -70,7 +70,7 @@ func (v *tenantView) filterControl(value []byte) *wire.Response {
 		return wire.ErrorResponse(err)
 	}
 	if response.Tenant.GetId() != uint64(v.tenant) {
-		response.Tenant = nil
+		response.Tenant, response.TenantHidden = nil, response.Tenant != nil
 	}
 	return encodeResponse(response)
 }

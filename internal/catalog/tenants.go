@@ -21,14 +21,16 @@ func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) 
 		if result, resultVersion = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
 		}
+		if isRestoring(t.root) {
+			return errRestoring
+		}
 		// A refusal is stored too: a delayed attempt must not create the tenant once the name is free.
 		result = &wire.ResultRecord{}
 		// A name that this transaction frees is still taken, so that created_at > the predecessor's deleted_at.
 		if t.getCommittedItem(nameKey) == nil && t.getItem(nameKey) == nil {
 			t.root.LastTenantId++
 			result.Tenant = &wire.Tenant{Id: t.root.LastTenantId, Name: name}
-			t.put(nameKey, result.Tenant)
-			t.put(makeIDKey(tenantPrefix, result.Tenant.Id), &wire.Tenant{Name: name})
+			t.putTenant(result.Tenant)
 		}
 		t.put(resultKey, result)
 		return nil
@@ -41,6 +43,11 @@ func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) 
 	}
 	result.Tenant.CreatedAt = uint64(cmp.Or(resultVersion, committedAt))
 	return result.Tenant, nil
+}
+
+func (t *transaction) putTenant(tenant *wire.Tenant) {
+	t.put(namePrefix+tenant.Name, tenant)
+	t.put(makeIDKey(tenantPrefix, tenant.Id), &wire.Tenant{Name: tenant.Name})
 }
 
 // ResolveTenant returns the tenant that had name at timestamp at, or nil, and the read timestamp (N3).

@@ -46,6 +46,12 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_Report:
 		report, err := s.applyReport(ctx, operation.Report)
 		return &wire.ControlResponse{Report: report}, err
+	case *wire.ControlRequest_GetCatalogInfo:
+		info, err := s.catalog.ReadInfo(ctx, hlc.Timestamp(operation.GetCatalogInfo.At))
+		return &wire.ControlResponse{CatalogInfo: info}, err
+	case *wire.ControlRequest_Restore:
+		committedAt, err := s.catalog.Restore(ctx, after, operation.Restore)
+		return &wire.ControlResponse{Timestamp: uint64(committedAt)}, err
 	case nil:
 		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the control request has no operation that this node knows")
 	default:

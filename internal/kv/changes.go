@@ -25,14 +25,12 @@ func (t *Tenant) restrictToChanges(ctx context.Context, view readView, query *Sc
 
 // checkNameUnused requires that no tenant had the name at since, which precedes the creation of view's tenant.
 func (t *Tenant) checkNameUnused(ctx context.Context, since hlc.Timestamp, view readView) error {
-	predecessor, err := t.session.GetTenantAt(ctx, t.name, since)
-	switch wire.CodeOf(err) {
-	case wire.Code_CODE_TENANT_NOT_FOUND:
-		return nil
-	case wire.Code_CODE_OK:
-		return invalidArgumentf("tenant %q had ID %d at since (%d), and was re-created with ID %d at %d; read the new tenant without since",
-			t.name, predecessor.ID, since, view.tenant, view.createdAt)
-	default:
-		return err
+	response, err := t.session.db.router.Control(ctx, &wire.ControlRequest{
+		Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: t.name, At: uint64(since)}},
+	})
+	if err == nil && (response.Tenant != nil || response.TenantHidden) {
+		return invalidArgumentf("tenant %q was deleted after since (%d), and re-created with ID %d at %d; read the new tenant without since",
+			t.name, since, view.tenant, view.createdAt)
 	}
+	return err
 }

@@ -83,8 +83,13 @@ func (s *Session) GetTenantAt(ctx context.Context, name string, timestamp hlc.Ti
 
 // ListTenants returns all tenants at one timestamp, in name order.
 func (s *Session) ListTenants(ctx context.Context) ([]TenantInfo, error) {
+	return s.ListTenantsAt(ctx, OptionalTimestamp{})
+}
+
+// ListTenantsAt is ListTenants at timestamp at, if that is set.
+func (s *Session) ListTenantsAt(ctx context.Context, at OptionalTimestamp) ([]TenantInfo, error) {
 	var tenants []TenantInfo
-	for page := (&wire.ListTenantsRequest{}); ; {
+	for page := (&wire.ListTenantsRequest{At: uint64(at.Encode())}); ; {
 		response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListTenants{ListTenants: page}})
 		if err != nil {
 			return nil, err

@@ -98,6 +98,8 @@ type ControlRequest struct {
 	//	*ControlRequest_Report
 	//	*ControlRequest_SetNodeMode
 	//	*ControlRequest_SplitShard
+	//	*ControlRequest_GetCatalogInfo
+	//	*ControlRequest_Restore
 	Operation     isControlRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -280,6 +282,24 @@ func (x *ControlRequest) GetSplitShard() *SplitShardRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetGetCatalogInfo() *GetCatalogInfoRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetCatalogInfo); ok {
+			return x.GetCatalogInfo
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetRestore() *RestoreRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isControlRequest_Operation interface {
 	isControlRequest_Operation()
 }
@@ -354,6 +374,16 @@ type ControlRequest_SplitShard struct {
 	SplitShard *SplitShardRequest `protobuf:"bytes,16,opt,name=split_shard,json=splitShard,proto3,oneof"`
 }
 
+type ControlRequest_GetCatalogInfo struct {
+	// -> catalog_info.
+	GetCatalogInfo *GetCatalogInfoRequest `protobuf:"bytes,40,opt,name=get_catalog_info,json=getCatalogInfo,proto3,oneof"`
+}
+
+type ControlRequest_Restore struct {
+	// -> timestamp; or CODE_CONDITION_FAILED if the cluster is not empty.
+	Restore *RestoreRequest `protobuf:"bytes,41,opt,name=restore,proto3,oneof"`
+}
+
 func (*ControlRequest_CreateTenant) isControlRequest_Operation() {}
 
 func (*ControlRequest_DeleteTenant) isControlRequest_Operation() {}
@@ -382,21 +412,28 @@ func (*ControlRequest_SetNodeMode) isControlRequest_Operation() {}
 
 func (*ControlRequest_SplitShard) isControlRequest_Operation() {}
 
+func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
+
+func (*ControlRequest_Restore) isControlRequest_Operation() {}
+
 type ControlResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Tenant    *Tenant                `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Tenants   []*Tenant              `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The start_name of the next page, or empty after the last.
-	ResumeName   string          `protobuf:"bytes,4,opt,name=resume_name,json=resumeName,proto3" json:"resume_name,omitempty"`
-	Snapshot     *Snapshot       `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Snapshots    []*Snapshot     `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	SafePoint    uint64          `protobuf:"fixed64,7,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	Status       *ClusterStatus  `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Directory    *Directory      `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
-	NodeId       uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Report       *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
-	NodeProgress *NodeProgress   `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
+	ResumeName  string          `protobuf:"bytes,4,opt,name=resume_name,json=resumeName,proto3" json:"resume_name,omitempty"`
+	Snapshot    *Snapshot       `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshots   []*Snapshot     `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	SafePoint   uint64          `protobuf:"fixed64,7,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	Status      *ClusterStatus  `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Directory   *Directory      `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
+	NodeId      uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Report      *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
+	CatalogInfo *CatalogInfo    `protobuf:"bytes,40,opt,name=catalog_info,json=catalogInfo,proto3" json:"catalog_info,omitempty"`
+	// tenant is unset although a tenant has the name, because the caller's token is for another ID.
+	TenantHidden bool          `protobuf:"varint,41,opt,name=tenant_hidden,json=tenantHidden,proto3" json:"tenant_hidden,omitempty"`
+	NodeProgress *NodeProgress `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
 	// One for each of directory.routes, without split keys.
 	ShardLoads    []*ShardLoad `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -508,6 +545,20 @@ func (x *ControlResponse) GetReport() *ReportResponse {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *ControlResponse) GetCatalogInfo() *CatalogInfo {
+	if x != nil {
+		return x.CatalogInfo
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetTenantHidden() bool {
+	if x != nil {
+		return x.TenantHidden
+	}
+	return false
 }
 
 func (x *ControlResponse) GetNodeProgress() *NodeProgress {
@@ -2228,7 +2279,9 @@ type CatalogRoot struct {
 	LastNodeId     uint64 `protobuf:"varint,10,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
 	LastSnapshotId uint64 `protobuf:"varint,11,opt,name=last_snapshot_id,json=lastSnapshotId,proto3" json:"last_snapshot_id,omitempty"`
 	SnapshotCount  uint64 `protobuf:"varint,12,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
-	LastShardId    uint64 `protobuf:"varint,13,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	// Unset unless a restore has begun.
+	Restore     *RestoreState `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
+	LastShardId uint64        `protobuf:"varint,13,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// The highest shard ID in the BootstrapPlan.
 	LastInitialShardId uint64 `protobuf:"varint,14,opt,name=last_initial_shard_id,json=lastInitialShardId,proto3" json:"last_initial_shard_id,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -2347,6 +2400,13 @@ func (x *CatalogRoot) GetSnapshotCount() uint64 {
 		return x.SnapshotCount
 	}
 	return 0
+}
+
+func (x *CatalogRoot) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 func (x *CatalogRoot) GetLastShardId() uint64 {
@@ -2827,7 +2887,8 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xb4\t\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xd3\n" +
+	"\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -2849,8 +2910,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06report\x18\x0e \x01(\v2\".driftproof.internal.v1.NodeReportH\x00R\x06report\x12P\n" +
 	"\rset_node_mode\x18\x0f \x01(\v2*.driftproof.internal.v1.SetNodeModeRequestH\x00R\vsetNodeMode\x12L\n" +
 	"\vsplit_shard\x18\x10 \x01(\v2).driftproof.internal.v1.SplitShardRequestH\x00R\n" +
-	"splitShardB\v\n" +
-	"\toperation\"\xc7\x05\n" +
+	"splitShard\x12Y\n" +
+	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
+	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestoreB\v\n" +
+	"\toperation\"\xb4\x06\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -2865,7 +2928,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tdirectory\x18\t \x01(\v2!.driftproof.internal.v1.DirectoryR\tdirectory\x12\x17\n" +
 	"\anode_id\x18\n" +
 	" \x01(\x04R\x06nodeId\x12>\n" +
-	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12I\n" +
+	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12F\n" +
+	"\fcatalog_info\x18( \x01(\v2#.driftproof.internal.v1.CatalogInfoR\vcatalogInfo\x12#\n" +
+	"\rtenant_hidden\x18) \x01(\bR\ftenantHidden\x12I\n" +
 	"\rnode_progress\x18\f \x01(\v2$.driftproof.internal.v1.NodeProgressR\fnodeProgress\x12B\n" +
 	"\vshard_loads\x18\r \x03(\v2!.driftproof.internal.v1.ShardLoadR\n" +
 	"shardLoads\"g\n" +
@@ -2999,7 +3064,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12:\n" +
-	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\"\xed\x03\n" +
+	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\"\xad\x04\n" +
 	"\vCatalogRoot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3016,7 +3081,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"lastNodeId\x12(\n" +
 	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12%\n" +
-	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\x12\"\n" +
+	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\x12>\n" +
+	"\arestore\x18( \x01(\v2$.driftproof.internal.v1.RestoreStateR\arestore\x12\"\n" +
 	"\rlast_shard_id\x18\r \x01(\x04R\vlastShardId\x121\n" +
 	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardId\"~\n" +
 	"\x0eDeletionRecord\x12\x1b\n" +
@@ -3109,10 +3175,14 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*NodeSilences)(nil),            // 35: driftproof.internal.v1.NodeSilences
 	(*RetentionSamples_Sample)(nil), // 36: driftproof.internal.v1.RetentionSamples.Sample
 	(*NodeSilences_Silence)(nil),    // 37: driftproof.internal.v1.NodeSilences.Silence
-	(*Directory)(nil),               // 38: driftproof.internal.v1.Directory
-	(*Node)(nil),                    // 39: driftproof.internal.v1.Node
-	(*Route)(nil),                   // 40: driftproof.internal.v1.Route
-	(*Descriptor)(nil),              // 41: driftproof.internal.v1.Descriptor
+	(*GetCatalogInfoRequest)(nil),   // 38: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),          // 39: driftproof.internal.v1.RestoreRequest
+	(*Directory)(nil),               // 40: driftproof.internal.v1.Directory
+	(*CatalogInfo)(nil),             // 41: driftproof.internal.v1.CatalogInfo
+	(*Node)(nil),                    // 42: driftproof.internal.v1.Node
+	(*Route)(nil),                   // 43: driftproof.internal.v1.Route
+	(*Descriptor)(nil),              // 44: driftproof.internal.v1.Descriptor
+	(*RestoreState)(nil),            // 45: driftproof.internal.v1.RestoreState
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3129,46 +3199,50 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	24, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
 	15, // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
-	3,  // 14: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 15: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 16: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 17: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 18: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	38, // 19: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	27, // 20: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	16, // 21: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 22: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	0,  // 23: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 24: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	39, // 25: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 26: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	18, // 27: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	39, // 28: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	40, // 29: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 30: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	39, // 31: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 32: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	41, // 33: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 34: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	25, // 35: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 36: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	38, // 37: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 38: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	41, // 39: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	39, // 40: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	41, // 41: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	3,  // 42: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 43: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 44: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	36, // 45: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	39, // 46: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 47: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	37, // 48: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	38, // 14: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	39, // 15: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	3,  // 16: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 17: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 18: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 19: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 20: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	40, // 21: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	27, // 22: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	41, // 23: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	16, // 24: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 25: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	0,  // 26: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 27: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	42, // 28: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 29: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	18, // 30: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	42, // 31: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	43, // 32: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 33: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	42, // 34: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 35: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	44, // 36: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 37: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	25, // 38: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 39: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	40, // 40: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 41: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	44, // 42: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	42, // 43: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	44, // 44: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	45, // 45: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 46: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 47: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 48: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	36, // 49: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	42, // 50: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 51: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	37, // 52: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3176,6 +3250,7 @@ func file_internal_wire_control_proto_init() {
 	if File_internal_wire_control_proto != nil {
 		return
 	}
+	file_internal_wire_backup_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_control_proto_msgTypes[0].OneofWrappers = []any{
@@ -3193,6 +3268,8 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_Report)(nil),
 		(*ControlRequest_SetNodeMode)(nil),
 		(*ControlRequest_SplitShard)(nil),
+		(*ControlRequest_GetCatalogInfo)(nil),
+		(*ControlRequest_Restore)(nil),
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}

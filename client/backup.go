@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// SplitScan returns queries that cover the tenant in key order, about one for each of its shards.
+// With [At], they can be read in parallel. It performs no I/O.
+func (t *Tenant) SplitScan() []ScanQuery {
+	return convertSlice(t.handle.SplitScan(), func(query kv.ScanQuery) ScanQuery { return ScanQuery(query) })
+}
+
+// CatalogInfo is what a backup records about a cluster, and what a restore checks.
+type CatalogInfo struct {
+	ClusterID string
+	// LastTenantID is 0 if the cluster has never had a tenant.
+	LastTenantID TenantID
+	// IsRestoring is set from the first step of a restore until its last.
+	IsRestoring bool
+}
+
+// GetCatalogInfo reads the catalog's current state, or with [At] an earlier one.
+func (c *Client) GetCatalogInfo(ctx context.Context, options ...ReadOption) (CatalogInfo, error) {
+	info, err := c.session.GetCatalogInfo(ctx, mergeReadOptions(options).At)
+	return CatalogInfo{ClusterID: info.GetClusterId(), LastTenantID: TenantID(info.GetLastTenantId()), IsRestoring: info.GetRestoring()},
+		wrapError(ctx, err)
+}
+
+// CommitRestoreStep serves the restore command. Its argument is internal and may change.
+func (c *Client) CommitRestoreStep(ctx context.Context, step *wire.RestoreRequest) error {
+	return wrapError(ctx, c.session.CommitRestoreStep(ctx, step))
+}

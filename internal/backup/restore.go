@@ -1,0 +1,171 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/bulk"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const newClusterAdvice = "Restore into a new cluster: stop the nodes, empty their data directories, start them and run 'driftproof init'"
+
+// Source is one backup of a directory, with the earlier ones that it depends on.
+type Source struct {
+	Summary
+	directory string
+	// chain starts with a full backup and ends with this one.
+	chain []entry
+}
+
+// Open reads the manifest and selects backup number, or the newest if that is 0.
+func Open(directory string, number int) (*Source, error) {
+	entries, err := readManifest(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no complete backup: %w", directory, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	chain, err := selectChain(entries, number)
+	if err != nil {
+		return nil, err
+	}
+	return &Source{Summary: chain[len(chain)-1].Summary, directory: directory, chain: chain}, nil
+}
+
+func listFiles(chain []entry) (files []fileEntry) {
+	for _, backup := range chain {
+		files = append(append(files, backup.TenantsFile), backup.DataFiles...)
+	}
+	return files
+}
+
+// readFiles calls visit concurrently for different files.
+func (s *Source) readFiles(ctx context.Context, files []fileEntry, visit func(*wire.BackupPage) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fileConcurrency)
+	for _, file := range files {
+		group.Go(func() error { return readFile(ctx, s.directory, file, visit) })
+	}
+	return group.Wait()
+}
+
+// Verify reads every file that a restore needs, and checks it against the manifest.
+func (s *Source) Verify(ctx context.Context) error {
+	return s.readFiles(ctx, listFiles(s.chain), func(page *wire.BackupPage) error {
+		for _, item := range page.Items {
+			if err := wire.ValidateKeyValue(item.Key, item.Value); err != nil {
+				return fmt.Errorf("tenant ID %d: %w", page.TenantId, err)
+			}
+		}
+		return nil
+	})
+}
+
+// Restore verifies the backup and writes it to a cluster that has never had a tenant.
+// The tenants get their names after all data is written.
+func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
+	names, err := s.prepareRestore(ctx, job)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was written", err)
+	}
+	run := restoreRun{job: job, id: []byte(rand.Text())}
+	err = run.commitStep(ctx, &wire.RestoreRequest{BackupTimestamp: uint64(s.Timestamp), LastTenantId: uint64(s.chain[len(s.chain)-1].LastTenantID)})
+	if errors.Is(err, client.ErrFutureTimestamp) {
+		return fmt.Errorf("%w\nThe cluster's clocks are behind the backup's time, %s. Correct them, or repeat the restore after that time. Nothing was written",
+			err, s.Timestamp.Time().Format(time.RFC3339))
+	}
+	if err != nil {
+		return err
+	}
+	if err = s.loadData(ctx, job, names); err == nil {
+		err = run.publishNames(ctx, names)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe restore did not complete. %s", err, newClusterAdvice)
+	}
+	return nil
+}
+
+// prepareRestore makes every check that writes nothing, and returns the tenants.
+func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wire.RestoreRequest_Name, err error) {
+	switch info, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.CatalogInfo, error) { return job.Cluster.GetCatalogInfo(ctx) }); {
+	case err != nil:
+		return nil, err
+	case info.IsRestoring:
+		return nil, errors.New("another restore into this cluster is running or was interrupted. " + newClusterAdvice)
+	case info.LastTenantID != 0:
+		return nil, fmt.Errorf("the cluster is not empty: it has issued tenant IDs up to %d. Restore needs a new cluster that has never had a tenant", info.LastTenantID)
+	}
+	job.Progress.Printf("Verifying backup %d, taken at %s", s.Number, s.Timestamp.Time().Format(time.RFC3339))
+	if err := s.Verify(ctx); err != nil {
+		return nil, err
+	}
+	err = readFile(ctx, s.directory, s.chain[len(s.chain)-1].TenantsFile, func(page *wire.BackupPage) error {
+		for _, item := range page.Items {
+			names = append(names, &wire.RestoreRequest_Name{TenantId: page.TenantId, Name: string(item.Key)})
+		}
+		return nil
+	})
+	return names, err
+}
+
+// loadData applies each backup of the chain after the one before it. It skips the tenants that were deleted meanwhile.
+func (s *Source) loadData(ctx context.Context, job bulk.Job, names []*wire.RestoreRequest_Name) error {
+	tenants := make(map[uint64]*client.Tenant, len(names))
+	for _, tenant := range names {
+		tenants[tenant.TenantId] = job.Cluster.OpenTenant(client.TenantInfo{ID: client.TenantID(tenant.TenantId), Name: tenant.Name})
+	}
+	for _, backup := range s.chain {
+		job.Progress.Printf("Writing backup %d: %s", backup.Number, backup.Totals)
+		writer := job.StartWriter(ctx)
+		err := s.readFiles(ctx, backup.DataFiles, func(page *wire.BackupPage) error {
+			tenant := tenants[page.TenantId]
+			if tenant == nil {
+				return nil
+			}
+			for _, item := range page.Items {
+				if err := writer.Submit(bulk.Write{Tenant: tenant, Key: item.Key, Value: item.Value, IsDelete: item.Deleted}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err := cmp.Or(writer.Close(), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreRun numbers the catalog steps of one restore.
+type restoreRun struct {
+	job      bulk.Job
+	id       []byte
+	nextStep uint64
+}
+
+func (r *restoreRun) commitStep(ctx context.Context, step *wire.RestoreRequest) error {
+	step.RunId, step.Step = r.id, r.nextStep
+	r.nextStep++
+	return r.job.Call(ctx, func(ctx context.Context) error { return r.job.Cluster.CommitRestoreStep(ctx, step) })
+}
+
+func (r *restoreRun) publishNames(ctx context.Context, names []*wire.RestoreRequest_Name) error {
+	for chunk := range slices.Chunk(names, wire.MaxRestoreNames) {
+		if err := r.commitStep(ctx, &wire.RestoreRequest{Names: chunk}); err != nil {
+			return err
+		}
+	}
+	return r.commitStep(ctx, &wire.RestoreRequest{IsLast: true})
+}

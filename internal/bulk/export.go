@@ -1,0 +1,59 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+// Export writes tenant to output as JSON Lines in key order, and returns the timestamp read at: at, or
+// a fresh one if that is 0. If since is not 0 it writes only the net changes above since.
+func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client.Timestamp, output io.Writer) (client.Timestamp, error) {
+	oldest := at
+	if since >= tenant.Info().CreatedAt {
+		oldest = min(since, cmp.Or(at, since))
+	}
+	// Only a held timestamp is read from followers, so that the result does not depend on which replica lags.
+	var replicas client.ReadOption
+	hold, err := j.holdTenant(ctx, tenant, oldest)
+	switch {
+	case err == nil:
+		defer hold.Release()
+		if replicas = client.AllowFollower(); oldest == 0 {
+			at = hold.Timestamp
+		}
+	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, client.ErrTenantNotFound):
+		j.Progress.Printf("warning: exporting without a snapshot, so garbage collection may end the export with below_watermark: %v", err)
+	default:
+		return 0, err
+	}
+	var buffer []byte
+	timestamp, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, []client.ReadOption{selectTimestamp(at), replicas},
+		func(items []client.Item) error {
+			buffer = buffer[:0]
+			for _, item := range items {
+				buffer = appendRecord(buffer, item)
+			}
+			_, err := output.Write(buffer)
+			return err
+		})
+	if err != nil {
+		return 0, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
+	}
+	return timestamp, nil
+}
+
+// holdTenant holds the whole cluster for a deleted tenant, which can have no new snapshot of its own.
+func (j Job) holdTenant(ctx context.Context, tenant *client.Tenant, at client.Timestamp) (*Hold, error) {
+	hold, err := j.StartHold(ctx, tenant, at, HoldTTL)
+	if errors.Is(err, client.ErrTenantNotFound) && at != 0 {
+		if hold, clusterErr := j.StartHold(ctx, j.Cluster, at, HoldTTL); clusterErr == nil {
+			return hold, nil
+		}
+	}
+	return hold, err
+}

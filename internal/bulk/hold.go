@@ -1,0 +1,90 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+const (
+	// HoldTTL bounds how long a killed command delays garbage collection.
+	HoldTTL = 5 * time.Minute
+	// renewalsPerTTL lets several renewals in a row fail before the snapshot expires.
+	renewalsPerTTL = 5
+	releaseTimeout = 5 * time.Second
+)
+
+// SnapshotScope is a *client.Tenant, or a *client.Client for all tenants.
+type SnapshotScope interface {
+	CreateSnapshot(ctx context.Context, ttl time.Duration, options ...client.ReadOption) (client.Snapshot, error)
+	DeleteSnapshot(ctx context.Context, id uint64) error
+}
+
+// Hold keeps reads at Timestamp and above permitted until Release, through a series of overlapping snapshots.
+type Hold struct {
+	Timestamp client.Timestamp
+	cancel    context.CancelFunc
+	released  chan struct{}
+}
+
+// StartHold holds scope at timestamp at, or at a fresh one if at is 0. The end of ctx releases the hold too.
+func (j Job) StartHold(ctx context.Context, scope SnapshotScope, at client.Timestamp, ttl time.Duration) (*Hold, error) {
+	current, err := j.CreateSnapshot(ctx, scope, at, ttl)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	hold := &Hold{Timestamp: current.Timestamp, cancel: cancel, released: make(chan struct{})}
+	go func() {
+		defer close(hold.released)
+		for ticks := time.Tick(ttl / renewalsPerTTL); ; {
+			select {
+			case <-ctx.Done():
+				j.ReleaseSnapshot(ctx, scope, current.ID)
+				return
+			case <-ticks:
+			}
+			// A canceled renewal could leave a snapshot whose ID is unknown.
+			next, err := j.CreateSnapshot(context.WithoutCancel(ctx), scope, hold.Timestamp, ttl)
+			if err != nil {
+				j.Progress.Printf("warning: snapshot %d was not renewed: %v", current.ID, err)
+				continue
+			}
+			j.ReleaseSnapshot(ctx, scope, current.ID)
+			current = next
+		}
+	}()
+	return hold, nil
+}
+
+// Release deletes the snapshot.
+func (h *Hold) Release() {
+	h.cancel()
+	<-h.released
+}
+
+// CreateSnapshot holds scope for ttl at timestamp at, or at a fresh one if at is 0.
+func (j Job) CreateSnapshot(ctx context.Context, scope SnapshotScope, at client.Timestamp, ttl time.Duration) (client.Snapshot, error) {
+	return Fetch(ctx, j, func(ctx context.Context) (client.Snapshot, error) {
+		return scope.CreateSnapshot(ctx, ttl, selectTimestamp(at))
+	})
+}
+
+// ReleaseSnapshot deletes a snapshot, even if ctx has ended. A failure is only a warning, because snapshots expire.
+func (j Job) ReleaseSnapshot(ctx context.Context, scope SnapshotScope, id uint64) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	if err := scope.DeleteSnapshot(ctx, id); err != nil && !errors.Is(err, client.ErrSnapshotNotFound) {
+		j.Progress.Printf("warning: snapshot %d was not deleted, and stays until it expires: %v", id, err)
+	}
+}
+
+// selectTimestamp returns the option for timestamp at, or the zero option for 0.
+func selectTimestamp(at client.Timestamp) (option client.ReadOption) {
+	if at != 0 {
+		option = client.At(at)
+	}
+	return option
+}

@@ -1,0 +1,74 @@
+package catalog
+
+// A restore has three phases (S7):
+//
+//  1. Reserve: every shard moves above the backup's timestamp, and the backup's tenant IDs are taken.
+//  2. Load: the client writes the data under those IDs. They have no names, so no other client reaches them.
+//  3. Publish: the tenants get their names, above all those writes.
+//
+// Only one run ever passes phase 1. A second could not exclude the delayed writes of the first.
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// ReadInfo returns the cluster's ID and its highest tenant ID, at timestamp at or, if that is 0, by a current read.
+func (c *Catalog) ReadInfo(ctx context.Context, at hlc.Timestamp) (*wire.CatalogInfo, error) {
+	item, _, err := c.readItem(ctx, rootKey, at, 0)
+	if err != nil {
+		return nil, err
+	}
+	root, err := decodeItem[wire.CatalogRoot](item)
+	return &wire.CatalogInfo{ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root)}, err
+}
+
+// Restore commits one step of phase 1 or 3 above after, and returns the transaction's timestamp.
+func (c *Catalog) Restore(ctx context.Context, after hlc.Timestamp, request *wire.RestoreRequest) (hlc.Timestamp, error) {
+	if err := request.Validate(); err != nil {
+		return 0, err
+	}
+	if request.Step == 0 {
+		// A shard's timestamps never fall, and it refuses one that its clock cannot approach in time (T7).
+		var err error
+		if after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), max(after, hlc.Timestamp(request.BackupTimestamp))); err != nil {
+			return 0, err
+		}
+	}
+	return c.submit(ctx, after, func(t *transaction) error { return t.applyRestoreStep(request) })
+}
+
+func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
+	state := t.root.Restore
+	isSameRun := bytes.Equal(state.GetRunId(), request.RunId)
+	switch {
+	case isSameRun && request.Step < state.NextStep:
+		return nil
+	case !isSameRun && (state != nil || t.root.LastTenantId != 0):
+		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the cluster is not empty: it has had a tenant or another restore")
+	case request.Step != state.GetNextStep() || state.GetIsComplete():
+		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "restore step %d is out of order after %d steps", request.Step, state.GetNextStep())
+	}
+	for _, entry := range request.Names {
+		if entry.TenantId == 0 || entry.TenantId > t.root.LastTenantId {
+			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "tenant ID %d is outside the reserved range 1 to %d", entry.TenantId, t.root.LastTenantId)
+		}
+	}
+	if request.Step == 0 {
+		t.root.LastTenantId = request.LastTenantId
+	}
+	for _, entry := range request.Names {
+		t.putTenant(&wire.Tenant{Id: entry.TenantId, Name: entry.Name})
+	}
+	t.root.Restore, t.isDirty = &wire.RestoreState{RunId: request.RunId, NextStep: request.Step + 1, IsComplete: request.IsLast}, true
+	return nil
+}
+
+func isRestoring(root *wire.CatalogRoot) bool { return root.GetRestore() != nil && !root.Restore.IsComplete }
+
+var errRestoring = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
+	"no tenant can be created during a restore; if the restore was interrupted, restore into a new cluster")
