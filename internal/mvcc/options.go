@@ -26,6 +26,8 @@ type Options struct {
 	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
 	// node (S6), and must neither block nor call the Engine.
 	OnFatal func(error)
+	// Pace, if set, is called often by sweeps, scans and exports. It may block to let requests run.
+	Pace func()
 	// ManualFlush turns off background flushes and compactions, so that the durable state depends only
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
 	// simulator: without compactions, reads slow down with every flush (journal/storage-tuning.md).
@@ -35,6 +37,9 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.Pace == nil {
+		o.Pace = func() {}
 	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}

@@ -67,6 +67,7 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 	var newest []byte
 	visitCount := 0
 	for iterator.First(); iterator.Valid(); visitCount++ {
+		s.engine.options.Pace()
 		prefix := getPrefix(iterator.Key())
 		if visitCount >= maxRescanEntries {
 			return bytes.Clone(prefix), nil

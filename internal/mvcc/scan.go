@@ -71,6 +71,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, maxSteps int,
 	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
 	var prefix, target []byte
 	for cursor.isPositioned() {
+		r.engine.options.Pace()
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
 		if cursor.stepCount > maxSteps {
 			return prefix, nil

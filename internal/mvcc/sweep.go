@@ -12,7 +12,7 @@ import (
 )
 
 // maxSweepWrites ends a Sweep at the next record boundary. It bounds the time that Commit takes.
-const maxSweepWrites = 1024
+const maxSweepWrites = 256
 
 // Sweep is one atomic step of garbage collection. It ends with one call of Commit or Discard.
 //
@@ -95,6 +95,7 @@ func (s *Sweep) planKeys(iterator *pebble.Iterator, seekKeys [][]byte) error {
 	slices.SortFunc(seekKeys, bytes.Compare)
 	ranges := makeDataRanges(s.span)
 	for len(seekKeys) > 0 {
+		s.engine.options.Pace()
 		newest, writeCount := seekKeys[0], 1
 		for writeCount < len(seekKeys) && bytes.Equal(getPrefix(seekKeys[writeCount]), getPrefix(newest)) {
 			writeCount++

@@ -26,6 +26,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/node/core"
+	"github.com/driftproof/driftproof/internal/pacing"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/transport"
@@ -91,7 +92,12 @@ func Run(ctx context.Context, config Config) error {
 		Local:        func(requests []*wire.Request, respond func(*wire.Response)) { p.node.Submit(requests, respond) },
 	})
 	defer pool.Close()
-	if p.node, err = core.Open(p.makeCoreConfig(pool)); err != nil {
+	pacer, err := pacing.New()
+	if err != nil {
+		return err
+	}
+	defer pacer.Close()
+	if p.node, err = core.Open(p.makeCoreConfig(pool, pacer)); err != nil {
 		return err
 	}
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
@@ -115,7 +121,7 @@ func newProcess(config Config, endpoints endpoints) *process {
 	return p
 }
 
-func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
+func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core.Config {
 	return core.Config{
 		DataDirectory:     p.config.DataDirectory,
 		Address:           p.endpoints.grpcAdvertised,
@@ -131,7 +137,8 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
-		FS:                p.fileSystem,
+		FS:                pacer.WrapFS(p.fileSystem),
+		Pace:              pacer.Pace,
 		FingerprintFile:   fingerprintFile,
 		Clock:             p.clock,
 		Runtime:           task.System{},

@@ -132,7 +132,8 @@ func (c *incarnation) open() (err error) {
 func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
 	config := &c.node.config
 	return mvcc.Open(path, mvcc.Options{
-		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, ManualFlush: config.ManualFlush, Logger: c.logger, OnFatal: c.tasks.fail,
+		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, ManualFlush: config.ManualFlush, Pace: config.Pace,
+		Logger: c.logger, OnFatal: c.tasks.fail,
 	})
 }
 

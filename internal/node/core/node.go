@@ -63,6 +63,8 @@ type Config struct {
 	// TrustCopiedData starts a copied data directory as if it were the original.
 	TrustCopiedData bool
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
+	// Pace is mvcc.Options.Pace.
+	Pace                          func()
 	EngineMemoryBytes, CacheBytes int64
 	ManualFlush                   bool
 	SegmentBytes, LogKeepBytes    int64

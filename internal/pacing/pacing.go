@@ -1,0 +1,122 @@
+// Package pacing lets background work yield to requests on a machine with few cores.
+//
+// Go polls the network only when no goroutine is runnable, or every 10 ms. On one
+// core, a flush therefore adds 10 ms to every hop of every request while it runs.
+// runtime.Gosched does not help, because the yielding goroutine stays runnable,
+// and a short sleep idles the core for a millisecond. A Pacer instead waits for
+// a byte that it sends to itself through the network poller: it resumes behind
+// every request that was ready, and at once if there is none.
+package pacing
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Background work runs for half as long as it last had to wait, within these
+// bounds. Under saturation it thus keeps about a third of a core.
+const (
+	minQuantumPerCore = 250 * time.Microsecond
+	maxQuantum        = 3 * time.Millisecond
+)
+
+// Pacer is safe for concurrent use.
+type Pacer struct {
+	origin         time.Time
+	minQuantum     time.Duration
+	reader, writer *os.File
+	// quantumEnd is the time since origin until which Pace returns at once.
+	quantumEnd atomic.Int64
+
+	mutex sync.Mutex
+	// resumed is non-nil while a byte is in the pipe, and is closed when it has been read.
+	resumed chan struct{}
+}
+
+// New returns a running Pacer. The caller closes it after the last call of Pace.
+func New() (*Pacer, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	p := &Pacer{origin: time.Now(), minQuantum: minQuantumPerCore * time.Duration(runtime.GOMAXPROCS(0)), reader: reader, writer: writer}
+	go p.resumeWaiters()
+	return p, nil
+}
+
+// Close stops the Pacer.
+func (p *Pacer) Close() error { return errors.Join(p.writer.Close(), p.reader.Close()) }
+
+// Pace is called often by long loops. Once their quantum has ended, it blocks until waiting requests have run.
+func (p *Pacer) Pace() {
+	start := time.Since(p.origin)
+	if int64(start) < p.quantumEnd.Load() {
+		return
+	}
+	p.mutex.Lock()
+	if p.resumed == nil {
+		if _, err := p.writer.Write([]byte{0}); err != nil {
+			p.mutex.Unlock()
+			return
+		}
+		p.resumed = make(chan struct{})
+	}
+	resumed := p.resumed
+	p.mutex.Unlock()
+	<-resumed
+	runtime.Gosched() // Goes behind the goroutines that the same poll made runnable.
+	end := time.Since(p.origin)
+	p.quantumEnd.Store(int64(end + min(max((end-start)/2, p.minQuantum), maxQuantum)))
+}
+
+func (p *Pacer) resumeWaiters() {
+	var buffer [1]byte
+	for {
+		_, err := p.reader.Read(buffer[:])
+		p.mutex.Lock()
+		resumed := p.resumed
+		p.resumed = nil
+		p.mutex.Unlock()
+		if resumed != nil {
+			close(resumed)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// WrapFS paces the writers of the storage engine's tables and blob files: flushes, compactions and snapshot imports.
+func (p *Pacer) WrapFS(fs vfs.FS) vfs.FS { return pacedFS{FS: fs, pacer: p} }
+
+type pacedFS struct {
+	vfs.FS
+	pacer *Pacer
+}
+
+func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
+		return file, err
+	}
+	return pacedFile{File: file, pacer: fs.pacer}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	pacer *Pacer
+}
+
+func (f pacedFile) Write(data []byte) (int, error) {
+	f.pacer.Pace()
+	return f.File.Write(data)
+}
