@@ -1,16 +1,19 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // The limits of one direction of a delayed stream. Beyond them it applies backpressure.
 const (
-	maxDelayedMessages = 1 << 15
+	maxDelayedMessages = 1 << 11
 	maxDelayedBytes    = 128 << 20
 )
 
@@ -100,8 +103,26 @@ func (s *delayedStream) send(message any) error {
 		s.outgoing, s.senderDone = newDelayQueue(s.exchange), make(chan struct{})
 		go s.sendDelayed(s.outgoing, s.senderDone)
 	}
-	s.outgoing.push(proto.Clone(message.(proto.Message)), nil) // The caller may reuse message.
+	s.outgoing.push(cloneMessage(message.(proto.Message)), nil)
 	return s.getError()
+}
+
+// cloneMessage copies a message that its sender may reuse. Frames are immutable, so that a
+// benchmark with delayed links does not measure copies that a real link would not make.
+func cloneMessage(message proto.Message) proto.Message {
+	if batch, isFrames := message.(*wire.FrameBatch); isFrames {
+		return &wire.FrameBatch{Frames: slices.Clone(batch.Frames)}
+	}
+	return proto.Clone(message)
+}
+
+// moveMessage makes destination share the fields of source.
+func moveMessage(destination, source proto.Message) {
+	proto.Reset(destination)
+	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		destination.ProtoReflect().Set(field, value)
+		return true
+	})
 }
 
 func (s *delayedStream) sendDelayed(queue *delayQueue, done chan<- struct{}) {
@@ -132,8 +153,7 @@ func (s *delayedStream) receive(destination any) error {
 			return err
 		}
 		if ok {
-			proto.Reset(destination.(proto.Message))
-			proto.Merge(destination.(proto.Message), message)
+			moveMessage(destination.(proto.Message), message)
 			return nil
 		}
 		s.incoming = nil
