@@ -141,7 +141,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core
 		Pace:              pacer.Pace,
 		FingerprintFile:   fingerprintFile,
 		Clock:             p.clock,
-		Runtime:           task.System{},
+		Runtime:           task.NewRecyclingSystem(),
 		Caller:            pool,
 		Exchanger:         exchanger{dialOptions: p.dialOptions},
 		OpenNetwork:       p.openNetwork,
