@@ -82,7 +82,12 @@ func Run(ctx context.Context, config Config) error {
 	defer httpListener.Close()
 	configureGarbageCollector(config.Memory)
 
-	p := newProcess(config, endpoints)
+	pacer, err := pacing.New()
+	if err != nil {
+		return err
+	}
+	defer pacer.Close()
+	p := newProcess(config, endpoints, pacer.NewFS())
 	if err := p.loadCertificates(); err != nil {
 		return err
 	}
@@ -92,11 +97,6 @@ func Run(ctx context.Context, config Config) error {
 		Local:        func(requests []*wire.Request, respond func(*wire.Response)) { p.node.Submit(requests, respond) },
 	})
 	defer pool.Close()
-	pacer, err := pacing.New()
-	if err != nil {
-		return err
-	}
-	defer pacer.Close()
 	if p.node, err = core.Open(p.makeCoreConfig(pool, pacer)); err != nil {
 		return err
 	}
@@ -111,8 +111,8 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func newProcess(config Config, endpoints endpoints) *process {
-	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: vfs.Default}
+func newProcess(config Config, endpoints endpoints, fileSystem vfs.FS) *process {
+	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: fileSystem}
 	if config.FaultInjection {
 		injector := faults.NewInjector(p.clock)
 		p.fileSystem, p.setFaults = injector.WrapFS(p.fileSystem), injector.Apply
@@ -137,7 +137,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core
 		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
-		FS:                pacer.WrapFS(p.fileSystem),
+		FS:                p.fileSystem,
 		Pace:              pacer.Pace,
 		FingerprintFile:   fingerprintFile,
 		Clock:             p.clock,

@@ -12,12 +12,9 @@ import (
 	"errors"
 	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Background work runs for half as long as it last had to wait, within these
@@ -93,30 +90,3 @@ func (p *Pacer) resumeWaiters() {
 	}
 }
 
-// WrapFS paces the writers of the storage engine's tables and blob files: flushes, compactions and snapshot imports.
-func (p *Pacer) WrapFS(fs vfs.FS) vfs.FS { return pacedFS{FS: fs, pacer: p} }
-
-type pacedFS struct {
-	vfs.FS
-	pacer *Pacer
-}
-
-func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
-
-func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
-		return file, err
-	}
-	return pacedFile{File: file, pacer: fs.pacer}, nil
-}
-
-type pacedFile struct {
-	vfs.File
-	pacer *Pacer
-}
-
-func (f pacedFile) Write(data []byte) (int, error) {
-	f.pacer.Pace()
-	return f.File.Write(data)
-}

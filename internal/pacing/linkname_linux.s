@@ -1,0 +1,1 @@
+// This file lets sync_linux.go declare functions without a body.
