@@ -12,11 +12,14 @@ gRPC's keepalive cannot probe more often than every 10 s. A timeout for each att
 healthy node holds on purpose, such as one that waits for a ceiling. So each stream pings after 100 ms of silence with
 outstanding calls, and fails them after 400 ms. New calls fail as "not sent" until the node answers.
 
-Three things would otherwise look like silence:
+Four things would otherwise look like silence:
 
 - A pause of the client. The watchdog counts its own ticks, and a ticker drops the ones that it cannot deliver.
 - A large response on a slow link. Any byte from the socket counts, not only a whole message.
 - A large request ahead of the ping. The limit grows by 1 s for each MiB of the largest outstanding request.
+- A round trip above 300 ms. With a fixed limit, every call on such a link failed before its response arrived. Pings are now timed, and
+  the limit grows by twice the part of the last round trip above 100 ms. A resumed node also answers late once, so a slow sample is
+  followed by another ping at once, and the limit falls back with its response.
 
 One put right after the leader was paused took 480 ms, and after it was killed 493 ms (one run each, three nodes on a busy machine).
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -234,6 +235,31 @@ func TestSlowResponseIsNotSilence(t *testing.T) {
 	require.Len(t, response.Value, int(request.Limit))
 }
 
+func TestSlowRoundTripExtendsTheSilenceLimitUntilItEnds(t *testing.T) {
+	target := newConnection("node", nil)
+	startHeldCall := func() *call {
+		pending := &call{result: make(chan callResult, 1)}
+		require.NoError(t, target.enqueueCall(t.Context(), newPut(nil), pending))
+		return pending
+	}
+	answerPing := func(delay time.Duration) {
+		require.NotZero(t, target.timedPingID)
+		target.timedPingAt = time.Now().Add(-delay)
+		target.deliverResponses([]*wire.Response{{Id: target.timedPingID}}, nil)
+	}
+	pending := startHeldCall()
+	_, _ = target.checkCalls(pingTicks)
+	answerPing(3 * failTicks * tickInterval)
+	for silentTicks := range 4 * failTicks {
+		_, _ = target.checkCalls(silentTicks)
+	}
+	require.Empty(t, pending.result)
+
+	answerPing(-time.Minute) // Below zero, however slowly this test runs.
+	_, _ = target.checkCalls(failTicks)
+	require.ErrorContains(t, (<-pending.result).err, "no response for")
+}
+
 func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
 	target := newConnection("node", nil)
 	pending := &call{result: make(chan callResult, 1)}
@@ -320,4 +346,15 @@ func TestServerRefusesAnOversizedBatch(t *testing.T) {
 	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{large, large, large}}))
 	_, err := stream.Recv()
 	require.ErrorContains(t, err, "a batch of several requests")
+}
+
+func TestBatchDecodingLimitsSteps(t *testing.T) {
+	for stepCount, isAccepted := range map[int]bool{maxRequestFields: true, maxRequestFields + 1: false} {
+		request := &wire.Request{Steps: slices.Repeat([]*wire.TransactionStep{{}}, stepCount)}
+		for _, requests := range [][]*wire.Request{{request}, {newPut(nil), request}} {
+			data, err := (&wire.RequestBatch{Requests: requests}).MarshalVT()
+			require.NoError(t, err)
+			require.Equal(t, isAccepted, (&boundedBatch{}).UnmarshalVTUnsafe(data) == nil, "%d steps", stepCount)
+		}
+	}
 }

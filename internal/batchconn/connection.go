@@ -66,9 +66,14 @@ type connection struct {
 	queue []*encodedBatch
 	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to wake them.
 	queueSpace chan struct{}
-	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping.
+	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
 	lastID, sentID uint64
 	tick           uint64
+	// timedPingID is the unanswered ping that was queued at timedPingAt, or 0.
+	timedPingID uint64
+	timedPingAt time.Time
+	// roundTripTicks is how long the last timed ping took.
+	roundTripTicks int
 	// failure is not nil while the node is unreachable or silent. calls is then empty.
 	failure error
 }
@@ -177,9 +182,14 @@ func (c *connection) appendRequest(request *wire.Request) int {
 	return size
 }
 
-// appendPing requires c.mutex.
+// appendPing times the ping unless an earlier one is being timed. It requires c.mutex.
 func (c *connection) appendPing() {
-	c.appendRequest(&wire.Request{Operation: wire.Operation_OPERATION_PING})
+	ping := &wire.Request{Operation: wire.Operation_OPERATION_PING}
+	if c.timedPingID == 0 {
+		c.lastID++
+		ping.Id, c.timedPingID, c.timedPingAt = c.lastID, c.lastID, time.Now()
+	}
+	c.appendRequest(ping)
 }
 
 // takeBatch returns the oldest unsent batch, or nil.
@@ -216,6 +226,9 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 	c.mutex.Lock()
 	c.failure = nil
 	for _, response := range responses {
+		if c.timedPingID != 0 && response.Id == c.timedPingID {
+			c.timedPingID, c.roundTripTicks = 0, min(int(time.Since(c.timedPingAt)/tickInterval), redialTicks)
+		}
 		buffer = append(buffer, c.calls[response.Id])
 		delete(c.calls, response.Id)
 	}
@@ -242,6 +255,9 @@ func (c *connection) failCalls(cause error) {
 		} else {
 			c.finishCall(id, callResult{err: unresolved})
 		}
+	}
+	if c.timedPingID > c.sentID {
+		c.timedPingID = 0
 	}
 	c.queue, c.sentID = nil, c.lastID
 	c.releaseQueueSpace()

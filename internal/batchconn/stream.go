@@ -43,6 +43,7 @@ func (c *connection) run(ctx context.Context) {
 			delay = minReconnectDelay
 		}
 		c.failCalls(cause)
+		c.timedPingID = 0
 		c.appendPing() // Its response, on the next stream, ends the failure.
 		c.mutex.Unlock()
 		if c.isInDemand.Swap(false) {

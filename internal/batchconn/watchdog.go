@@ -74,14 +74,17 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 			}
 		}
 	}
+	// A slow link extends both limits by twice its round trip, less what the limits already allow for.
+	extraTicks := 2 * max(c.roundTripTicks-pingTicks, 0)
 	switch {
 	case c.failure != nil:
-		if silentTicks >= redialTicks {
+		if silentTicks >= redialTicks+extraTicks {
 			return false, describeSilence(silentTicks)
 		}
-	case silentTicks == pingTicks:
+	// One late response may come from a pause of the node, so a slow round trip is measured again at once.
+	case silentTicks == pingTicks, extraTicks > 0 && c.timedPingID == 0:
 		c.appendPing()
-	case silentTicks >= failTicks && silentTicks >= failTicks+c.findLargestRequest()/uploadBytesPerTick:
+	case silentTicks >= failTicks+extraTicks && silentTicks >= failTicks+extraTicks+c.findLargestRequest()/uploadBytesPerTick:
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
 	}
