@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 // The leader's clock is 300 ms fast and its successor's is 300 ms slow. Before each failure the
@@ -19,23 +20,23 @@ func TestNewLeaderWithSlowClockNeverUndercutsTimestamps(t *testing.T) {
 	const drift, readAhead = 300 * time.Millisecond, 700 * time.Millisecond
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{ShardCount: 1})
-	owner, probe := createTenant(t, cluster.Nodes[0], "load"), createTenant(t, cluster.Nodes[0], "probe")
-	load := startLoad(t, owner, cluster.Nodes, time.Second)
+	owner, probe := harness.CreateTenant(t, cluster.Nodes[0], "load"), harness.CreateTenant(t, cluster.Nodes[0], "probe")
+	load := harness.StartLoad(t, owner, cluster.Nodes, time.Second)
 
 	for round, failure := range []string{"kill", "pause", "partition", "kill"} {
-		leader := waitForLeader(t, cluster, owner)
-		followers := listOtherNodes(cluster, leader)
-		setClockOffset(t, leader, drift)
+		leader := harness.WaitForLeader(t, cluster, owner)
+		followers := harness.ListOtherNodes(cluster, leader)
+		harness.SetClockOffset(t, leader, drift)
 		for _, follower := range followers {
-			setClockOffset(t, follower, -drift)
+			harness.SetClockOffset(t, follower, -drift)
 		}
-		load.waitForPuts(t, 20)
+		load.WaitForPuts(t, 20)
 
 		key := fmt.Sprint("key-", round)
-		before := probe.makePut(key, "before").requireSuccess(t, leader)
-		readTimestamp := max(before.timestamp, hlc.FromTime(time.Now().Add(drift+readAhead)))
-		read := probe.makeGet(key).addParameter("at", readTimestamp)
-		require.Equal(t, "before", read.requireSuccess(t, leader).body)
+		before := probe.MakePut(key, "before").RequireSuccess(t, leader)
+		readTimestamp := max(before.Timestamp, hlc.FromTime(time.Now().Add(drift+readAhead)))
+		read := probe.MakeGet(key).AddParameter("at", readTimestamp)
+		require.Equal(t, "before", read.RequireSuccess(t, leader).Body)
 
 		switch failure {
 		case "kill":
@@ -43,24 +44,24 @@ func TestNewLeaderWithSlowClockNeverUndercutsTimestamps(t *testing.T) {
 		case "pause":
 			require.NoError(t, leader.Pause())
 		case "partition":
-			setBlockedPeers(t, leader, followers...)
+			harness.SetBlockedPeers(t, leader, followers...)
 		}
-		after := probe.makePut(key, "after").requireSuccess(t, followers[0])
-		require.Greater(t, after.timestamp, readTimestamp, "first write after the %s", failure)
-		require.Equal(t, "before", read.requireSuccess(t, followers[1]).body, "repeated read after the %s", failure)
-		load.waitForPuts(t, 20)
+		after := probe.MakePut(key, "after").RequireSuccess(t, followers[0])
+		require.Greater(t, after.Timestamp, readTimestamp, "first write after the %s", failure)
+		require.Equal(t, "before", read.RequireSuccess(t, followers[1]).Body, "repeated read after the %s", failure)
+		load.WaitForPuts(t, 20)
 
 		switch failure {
 		case "kill":
-			restartNodes(t, cluster, leader)
+			harness.RestartNodes(t, cluster, leader)
 		case "pause":
 			require.NoError(t, leader.Resume())
 		case "partition":
-			stale := probe.makeGet(key).addParameter("timeout", "300ms").send(t.Context(), leader)
-			require.True(t, stale.isRetryable(), "the isolated leader answered a current read: %s", stale)
-			setBlockedPeers(t, leader)
+			stale := probe.MakeGet(key).AddParameter("timeout", "300ms").Send(t.Context(), leader)
+			require.True(t, stale.IsRetryable(), "the isolated leader answered a current read: %s", stale)
+			harness.SetBlockedPeers(t, leader)
 		}
-		require.Equal(t, "after", probe.makeGet(key).requireSuccess(t, leader).body, "former leader after the %s", failure)
+		require.Equal(t, "after", probe.MakeGet(key).RequireSuccess(t, leader).Body, "former leader after the %s", failure)
 	}
-	load.check(t, cluster.Nodes[0])
+	load.Check(t, cluster.Nodes[0])
 }

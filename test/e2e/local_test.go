@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 // manifestNode spells out the documented names in cluster.json.
@@ -65,7 +66,7 @@ func startLocal(t *testing.T, directory string, basePort int) (*exec.Cmd, []mani
 	command := makeLocalCommand(t, directory, basePort)
 	startCommand(t, command)
 	var manifest struct{ Nodes []manifestNode }
-	waitUntil(t, "cluster.json is written", func() bool {
+	harness.WaitUntil(t, "cluster.json is written", func() bool {
 		data, err := os.ReadFile(path)
 		return err == nil && string(data) != string(previous) && json.Unmarshal(data, &manifest) == nil
 	})
@@ -82,8 +83,8 @@ func TestLocalCommandReusesDataAndLeavesNoProcess(t *testing.T) {
 		require.Equal(t, fmt.Sprint("127.0.0.1:", basePort+2*index), node.Address)
 		require.Equal(t, filepath.Join(directory, fmt.Sprint("node-", index+1)), node.DataDirectory)
 	}
-	owner := createTenant(t, nodes[0].makeTarget(), "acme")
-	expected := owner.putKeys(t, nodes[0].makeTarget(), "key-", 10, 64)
+	owner := harness.CreateTenant(t, nodes[0].makeTarget(), "acme")
+	expected := owner.PutKeys(t, nodes[0].makeTarget(), "key-", 10, 64)
 
 	output, err := makeLocalCommand(t, directory, basePort).CombinedOutput()
 	require.Error(t, err)
@@ -91,10 +92,10 @@ func TestLocalCommandReusesDataAndLeavesNoProcess(t *testing.T) {
 
 	// A node that dies stays down until its command is run.
 	require.NoError(t, syscall.Kill(nodes[1].PID, syscall.SIGKILL))
-	waitUntil(t, "the killed node is reaped", func() bool { return syscall.Kill(nodes[1].PID, 0) != nil })
+	harness.WaitUntil(t, "the killed node is reaped", func() bool { return syscall.Kill(nodes[1].PID, 0) != nil })
 	restarted := exec.CommandContext(t.Context(), nodes[1].Command[0], nodes[1].Command[1:]...)
 	startCommand(t, restarted)
-	owner.requireContents(t, nodes[1].makeTarget(), 0, expected)
+	owner.RequireContents(t, nodes[1].makeTarget(), 0, expected)
 	require.NoError(t, restarted.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, restarted.Wait())
 
@@ -110,14 +111,14 @@ func TestLocalCommandReusesDataAndLeavesNoProcess(t *testing.T) {
 	require.Contains(t, string(output), "start the cluster with all its nodes")
 
 	command, nodes = startLocal(t, directory, basePort)
-	owner.requireContents(t, nodes[2].makeTarget(), 0, expected)
+	owner.RequireContents(t, nodes[2].makeTarget(), 0, expected)
 	if runtime.GOOS == "linux" {
 		require.NoError(t, command.Process.Kill())
 	} else {
 		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	}
 	for _, node := range nodes {
-		waitUntil(t, "the node has exited with its parent", func() bool { return !node.isListening() })
+		harness.WaitUntil(t, "the node has exited with its parent", func() bool { return !node.isListening() })
 	}
 }
 

@@ -1,0 +1,162 @@
+package knownfailures
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+// The requests wait in the paused leader's socket, so it handles them before it can learn of its successor.
+func TestRow01ResumedLeaderIssuesNothing(t *testing.T) {
+	const ceilingWindow = time.Second
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	former := f.findLeader("key")
+	others, shard := harness.ListOtherNodes(f.Cluster, former), f.locate("key").Shard.ShardId
+	channel, err := grpc.NewClient(former.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer channel.Close()
+	stream, err := wire.NewShardsClient(channel).Stream(f.withTimeout(harness.WaitTimeout))
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{Operation: wire.Operation_OPERATION_PING}}}))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	before := f.owner.MakePut("key", "before").RequireSuccess(t, former)
+
+	require.NoError(t, former.Pause())
+	for _, node := range others {
+		harness.SetBlockedPeers(t, node, former)
+	}
+	time.Sleep(3 * ceilingWindow)
+	after := f.owner.MakePut("key", "after").RequireSuccess(t, others[0])
+	require.Greater(t, after.Timestamp, before.Timestamp)
+
+	put, readAtWrite := f.makeRequest(wire.Operation_OPERATION_PUT, "key"), f.makeRequest(wire.Operation_OPERATION_GET, "key")
+	put.Value, put.RequestId, put.IsFirstAttempt, readAtWrite.At = []byte("deposed"), []byte("0123456789abcdef"), true, uint64(after.Timestamp)
+	requests := []*wire.Request{put, readAtWrite, f.makeRequest(wire.Operation_OPERATION_GET, "key"), f.makeRequest(wire.Operation_OPERATION_READ_TIMESTAMP, "key")}
+	for index, request := range requests {
+		request.Id, request.ShardId, request.TimeoutMs = uint64(index), shard, 2000
+	}
+	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: requests}))
+	require.NoError(t, former.Resume())
+	for responseCount := 0; responseCount < len(requests); {
+		batch, err := stream.Recv()
+		require.NoError(t, err)
+		for _, response := range batch.Responses {
+			require.Contains(t, []wire.Code{wire.Code_CODE_REDIRECT, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_CEILING_EXHAUSTED, wire.Code_CODE_CLOCK_SKEW},
+				response.Code, "answer to %v: %v", requests[response.Id], response)
+			responseCount++
+		}
+	}
+
+	for _, node := range others {
+		harness.SetBlockedPeers(t, node)
+	}
+	f.requireContentsOn(former, map[string]harness.Version{"key": {Value: "after", Timestamp: after.Timestamp}})
+}
+
+// The shard has no version left from which to rebuild its timestamp.
+func TestRow02EmptiedShardRestartsAboveItsLastDelete(t *testing.T) {
+	t.Parallel()
+	f := startCleaningFixture(t)
+	f.owner.MakePut("key", "value").RequireSuccess(t, f.Nodes[0])
+	deletedAt := f.owner.MakeDelete("key").RequireSuccess(t, f.Nodes[0]).Timestamp
+	f.waitForSweeps(2, f.Nodes...)
+	f.killAll()
+
+	// Each node gets its offset while no other runs, so no majority ever sees the true time.
+	offset := time.Until(deletedAt.Time()) - 5*time.Second
+	for _, node := range f.Nodes {
+		require.NoError(t, node.Restart())
+		f.setFaults(node, faults.Settings{ClockOffsetMS: new(offset.Milliseconds())})
+		require.NoError(t, node.Pause())
+	}
+	for _, node := range f.Nodes {
+		require.NoError(t, node.Resume())
+	}
+	// The internal request carries neither a session timestamp nor the tenant's created_at.
+	response := f.operator.Do(f.withTimeout(harness.WaitTimeout), f.makeRequest(wire.Operation_OPERATION_PUT, "key"))
+	require.NoError(t, response.Err())
+	require.Greater(t, hlc.Timestamp(response.Timestamp), deletedAt)
+	f.owner.RequireContents(t, f.Nodes[0], 0, map[string]harness.Version{"key": {Timestamp: hlc.Timestamp(response.Timestamp)}})
+}
+
+func TestRow03FastClockDoesNotSpread(t *testing.T) {
+	const maxLead = 750*time.Millisecond + harness.MaxCeilingLead
+	t.Parallel()
+	f := startCleaningFixture(t)
+	fast, healthy := f.Nodes[0], f.Nodes[1:]
+	load := harness.StartLoad(t, f.owner, f.Nodes, time.Second)
+	probe := harness.CreateTenant(t, healthy[0], "probe")
+	requireNoJump := func(node *localcluster.Node) {
+		t.Helper()
+		load.WaitForPuts(t, 20)
+		written := probe.MakePut("key", "value").RequireSuccess(t, node).Timestamp
+		require.Less(t, written, hlc.FromTime(time.Now().Add(maxLead)))
+		watermark, err := f.handle.Watermark(f.withTimeout(harness.WaitTimeout))
+		require.NoError(t, err)
+		require.Less(t, watermark.SafePoint, hlc.FromTime(time.Now().Add(maxLead-harness.ShortRetention)))
+		require.LessOrEqual(t, watermark.Watermark, watermark.SafePoint)
+	}
+	for _, offset := range []time.Duration{time.Second, time.Hour} {
+		f.transferLeader("key", fast)
+		// The catalog's leader advances the safe point.
+		harness.WaitUntil(t, "the catalog accepts a transfer", func() bool {
+			return f.operator.StartTransfer(f.withTimeout(attemptTimeout), keyspace.FullSpan().Start, f.findNodeID(fast)) == nil
+		})
+		harness.SetClockOffset(t, fast, offset)
+		for range 5 {
+			time.Sleep(2 * harness.ShortGCInterval)
+			requireNoJump(healthy[0])
+		}
+		require.NotEqual(t, fast, f.findLeader("key"))
+		harness.SetClockOffset(t, fast, 0)
+	}
+
+	nextYear := uint64(hlc.FromTime(time.Now().AddDate(1, 0, 0)))
+	put, get := f.makeRequest(wire.Operation_OPERATION_PUT, "future"), f.makeRequest(wire.Operation_OPERATION_GET, "future")
+	put.After, get.At = nextYear, nextYear
+	for _, request := range []*wire.Request{put, get} {
+		require.Equal(t, wire.Code_CODE_FUTURE_TIMESTAMP, f.operator.Do(f.withTimeout(harness.WaitTimeout), request).Code)
+	}
+
+	f.transferLeader("key", fast)
+	requireNoJump(fast)
+	// After a restart a leader starts above every durable ceiling, which would show one that had jumped.
+	f.restartAll()
+	requireNoJump(fast)
+	load.Check(t, fast)
+}
+
+// A round trip takes four times the delay, because each end delays both directions. That is longer than
+// a lease, a ceiling's lead and the skew bound. Writes may be slow, but they must succeed (T6).
+func TestSlowRoundTripsAreNotTakenForSkew(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{300 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Config{})
+			previous := f.owner.MakePut("key", "value").RequireSuccess(t, f.Nodes[0])
+			f.setPeerDelay(delay, f.Nodes...)
+			time.Sleep(harness.MaxCeilingLead)
+			// Two of the nodes forward each request to the leader, over a slow link too.
+			for _, node := range f.Nodes {
+				next := f.owner.MakePut("key", "value").AddParameter("timeout", "20s").RequireSuccess(t, node)
+				require.Greater(t, next.Timestamp, previous.Timestamp)
+				require.Equal(t, next.Timestamp, f.owner.MakeGet("key").AddParameter("timeout", "20s").RequireSuccess(t, node).Version)
+				require.EqualValues(t, len(f.Nodes), harness.SumMetric(t, "driftproof_clock_healthy", f.Nodes...))
+				previous = next
+			}
+		})
+	}
+}

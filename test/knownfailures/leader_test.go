@@ -1,0 +1,163 @@
+package knownfailures
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+// A transfer starts just before each stall and is requested again during it.
+func TestRow04LeaseNeverShrinksOnSlowDisk(t *testing.T) {
+	const period = 5 * time.Second
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	slow := f.Nodes[2]
+	slowID, key := f.findNodeID(slow), f.makeKey(registerKey)
+	load := f.startRegister()
+	for round := range 4 {
+		f.transferLeader(registerKey, f.Nodes[round%2])
+		load.waitForProgress()
+		if round >= 2 {
+			f.transferLeader(registerKey, slow)
+		}
+		harness.SetDiskStall(t, stallDuration, slow)
+		for end := time.Now().Add(stallDuration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			_ = f.operator.StartTransfer(f.withTimeout(attemptTimeout), key, slowID) // A refusal is permitted.
+		}
+		time.Sleep(period - stallDuration)
+	}
+	load.check()
+}
+
+// The target is paused, so the message that tells it to campaign waits in its socket past the transfer's timeout.
+func TestRow05LateTransferLeavesNoStaleLease(t *testing.T) {
+	const holdDuration = 2 * time.Second
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	load := f.startRegister()
+	for round := range 3 {
+		former, target, third := f.Nodes[round], f.Nodes[(round+1)%3], f.Nodes[(round+2)%3]
+		harness.WaitUntil(t, "a transfer to a paused node starts", func() bool {
+			require.NoError(t, target.Resume())
+			f.transferLeader(registerKey, former)
+			load.waitForProgress()
+			require.NoError(t, target.Pause())
+			return f.operator.StartTransfer(f.withTimeout(attemptTimeout), f.makeKey(registerKey), f.findNodeID(target)) == nil
+		})
+		time.Sleep(holdDuration)
+		harness.SetBlockedPeers(t, former, third)
+		require.NoError(t, target.Resume())
+		f.isolate(former)
+
+		written := f.owner.MakePut("key", fmt.Sprint(round)).RequireSuccess(t, target)
+		stale := f.owner.MakeGet("key").AddParameter("timeout", "300ms").Send(t.Context(), former)
+		require.True(t, stale.IsRetryable(), "the isolated node answered after the write at %s: %s", written.Timestamp, stale)
+		load.waitForProgress()
+		harness.SetBlockedPeers(t, former)
+	}
+	load.check()
+}
+
+func TestRow13IsolatedLeaderCannotRemoveItsPeers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	expected := f.owner.PutKeys(t, f.Nodes[0], "early-", 20, 64)
+	isolated := f.findLeader("key")
+	majority, shard := harness.ListOtherNodes(f.Cluster, isolated), f.locate("key").Shard
+	isolatedID := f.findNodeID(isolated)
+	requireRefusal := func(request *wire.Request) {
+		request.ShardId = shard.ShardId
+		assert.Error(t, f.operator.DoOnNode(f.withTimeout(2*attemptTimeout), isolatedID, request).Err(), "the isolated node accepted %v", request)
+	}
+	var removals []*wire.Request
+	for _, peer := range majority {
+		removal := f.makeRequest(wire.Operation_OPERATION_CHANGE_REPLICAS, "key")
+		removal.Generation, removal.RemoveNodeId = shard.Generation, uint64(f.findNodeID(peer))
+		removals = append(removals, removal)
+	}
+
+	// The first requests arrive while the leader still has its lease.
+	f.isolate(isolated)
+	var requests sync.WaitGroup
+	for _, request := range append(removals, f.makeRequest(wire.Operation_OPERATION_PUT, "minority")) {
+		requests.Go(func() { requireRefusal(request) })
+	}
+	requests.Wait()
+	maps.Copy(expected, f.owner.PutKeys(t, majority[0], "majority-", 20, 64))
+	requireRefusal(f.makeRequest(wire.Operation_OPERATION_PUT, "minority"))
+
+	harness.SetBlockedPeers(t, isolated)
+	for _, node := range f.Nodes {
+		f.requireContentsOn(node, expected)
+	}
+	require.Equal(t, shard.Generation, f.locate("key").Shard.Generation)
+}
+
+// The old replicas' clocks are fast and the new ones' are slow, so only the membership entries carry the promise.
+func TestRow13ReplacingAllReplicasKeepsEarlierReads(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 6})
+	f.owner.MakePut("key", "before").RequireSuccess(t, f.Nodes[0])
+	load := f.startRegister()
+	for range 2 {
+		members, others := f.listReplicaNodes("key")
+		for index := range members {
+			harness.SetClockOffset(t, members[index], drift)
+			harness.SetClockOffset(t, others[index], -drift)
+		}
+		read, answer := f.readAhead("key", members[0], drift+readLead)
+		for _, member := range members {
+			sameZone := slices.IndexFunc(others, func(node *localcluster.Node) bool { return node.Zone == member.Zone })
+			f.replaceReplica("key", member, others[sameZone])
+		}
+		f.requireWriteAbove("key", others[0], read, answer)
+		load.waitForProgress()
+	}
+	load.check()
+	f.requireReplicasAgree()
+}
+
+func TestRow16ElectionsReturnToBaselineOnThousandsOfShards(t *testing.T) {
+	const shardCount, window = 4000, 2 * time.Second
+	f := startFixture(t, localcluster.Config{ShardCount: shardCount})
+	expected := f.owner.PutKeys(t, f.Nodes[0], "key-", 10, 64)
+	measure := func(metric string) float64 { return harness.SumMetric(t, metric, f.Nodes...) }
+	waitForBaseline := func(disruption string) {
+		harness.WaitUntilServing(t, f.Cluster)
+		harness.WaitUntil(t, "the cluster is idle after "+disruption, func() bool {
+			const messagesMetric, syncsMetric = "driftproof_raft_messages_sent_total", "driftproof_raft_log_syncs_total"
+			electionCount, entryCount := measure(harness.ElectionsMetric), measure(harness.EntriesProposedMetric)
+			messageCount, syncCount := measure(messagesMetric), measure(syncsMetric)
+			time.Sleep(window)
+			return measure(harness.ElectionsMetric) == electionCount && measure(harness.EntriesProposedMetric)-entryCount < shardCount/100 &&
+				measure(messagesMetric)-messageCount < shardCount/10 && measure(syncsMetric)-syncCount < shardCount/10
+		})
+		harness.WaitUntilServing(t, f.Cluster)
+		f.owner.RequireContents(t, f.Nodes[0], 0, expected)
+	}
+	waitForBaseline("its start")
+
+	for _, node := range f.Nodes {
+		require.NoError(t, node.Stop())
+		harness.RestartNodes(t, f.Cluster, node)
+	}
+	waitForBaseline("a rolling restart")
+
+	require.NoError(t, f.Nodes[0].Pause()) // Each zone has one node.
+	time.Sleep(10 * time.Second)
+	require.NoError(t, f.Nodes[0].Resume())
+	waitForBaseline("a zone's pause")
+
+	f.restartAll()
+	waitForBaseline("a full restart")
+}

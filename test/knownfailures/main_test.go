@@ -1,0 +1,11 @@
+// Package knownfailures replays, on real processes, failures that similar systems have had.
+// docs/chaos.md lists the scenarios and their reports.
+package knownfailures
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
