@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -96,14 +95,14 @@ func (m *model) requireBalanced(t *testing.T, event string) {
 	t.Logf("%s: %d shards, deviations %.2f (replicas) and %.2f (leader load), at most %d peers, actions %v",
 		event, len(m.shards)-1, replicas, leaderLoad, m.countPeers(), m.operationCounts)
 	clear(m.operationCounts)
-	assert.LessOrEqual(t, replicas, 0.15, event)
-	assert.LessOrEqual(t, leaderLoad, 0.15, event)
+	require.LessOrEqual(t, replicas, 0.15, event)
+	require.LessOrEqual(t, leaderLoad, 0.15, event)
 	for _, shard := range m.shards {
 		require.Equal(t, 3, m.countZones(shard.descriptor))
 	}
 }
 
-func TestZipfLoadIsBalancedAndStaysPutUnderNoise(t *testing.T) {
+func TestZipfLoadIsBalancedAndStableUnderNoise(t *testing.T) {
 	for _, shape := range []struct {
 		zoneSize, shardCount int
 		totalRate            float64
@@ -117,7 +116,7 @@ func TestZipfLoadIsBalancedAndStaysPutUnderNoise(t *testing.T) {
 				actionCount += m.applyPass(t)
 			}
 			t.Log("actions under noise:", m.operationCounts)
-			assert.LessOrEqual(t, actionCount, len(m.shards)/5)
+			require.LessOrEqual(t, actionCount, len(m.shards)/5, "in 30 passes")
 			clear(m.operationCounts)
 			for _, zone := range []string{"a", "b", "c"} {
 				m.addNode(zone)
@@ -134,8 +133,8 @@ func TestNewNodeTakesItsShare(t *testing.T) {
 		id := m.addNode("a")
 		m.converge(t)
 		t.Log(m.countReplicas(id), "replicas,", m.countPeers(), "peers,", m.operationCounts)
-		assert.InEpsilon(t, float64(20*zoneSize)/float64(zoneSize+1), m.countReplicas(id), 0.15)
-		assert.LessOrEqual(t, m.countPeers(), 12)
+		require.InEpsilon(t, float64(20*zoneSize)/float64(zoneSize+1), m.countReplicas(id), 0.15)
+		require.LessOrEqual(t, m.countPeers(), 12)
 		require.GreaterOrEqual(t, m.countLeaders()[id-1], 5)
 	}
 }

@@ -90,6 +90,8 @@ type testCluster struct {
 	running sync.Map
 	// losesResponse makes the next control request of the client execute without a response.
 	losesResponse atomic.Bool
+	// reportedShardCount counts the shards in all reports.
+	reportedShardCount atomic.Int64
 }
 
 func runWithCluster(t *testing.T, test func(c *testCluster)) {
@@ -119,6 +121,7 @@ func (c *testCluster) deliverCall(ctx context.Context, address string, request *
 	if err := control.UnmarshalVT(request.Value); err != nil {
 		return nil, err
 	}
+	c.reportedShardCount.Add(int64(len(control.GetReport().GetServing())))
 	response := target.(*testNode).controller.Handle(ctx, request)
 	if response.Err() == nil && control.GetReport() == nil && c.losesResponse.Swap(false) {
 		return nil, catalogtest.ErrLost
@@ -274,12 +277,15 @@ func TestDeadNodeIsRepairedAcrossFrequentTakeovers(t *testing.T) {
 	})
 }
 
-func TestIdleClusterCommitsOnceASecond(t *testing.T) {
+func TestIdleClusterReportsNoShardAndCommitsOnceASecond(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		time.Sleep(time.Minute)
 		before := c.shards.CountTransactions()
+		require.NotZero(c, c.reportedShardCount.Swap(0))
 		time.Sleep(time.Minute)
 		require.LessOrEqual(c, c.shards.CountTransactions()-before, 61)
+		require.Zero(c, c.reportedShardCount.Load())
+		requireShardCounts(c.T, c.getStatus(), 0, 0)
 	})
 }
 

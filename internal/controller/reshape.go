@@ -8,8 +8,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxPassSplits bounds the splits of one pass.
-const maxPassSplits = 128
+const (
+	// maxPassSplits bounds the splits of one pass.
+	maxPassSplits = 128
+	// splitExcess is how far above the mean a node must be for a split. Leader transfers start lower, and often suffice.
+	splitExcess = 0.12
+)
 
 func (p *planner) planSplits() {
 	splitCount := 0
@@ -25,7 +29,7 @@ func (p *planner) planSplits() {
 func (p *planner) selectSplitKey(shard *shardView) keyspace.Key {
 	load := &shard.load
 	if load.loadSplitKey != nil && load.rate >= p.policy.getSplitRate(p.meanRate) {
-		limit := max(p.policy.BusyRate, p.meanRate+getRateTolerance(p.meanRate))
+		limit := max(p.policy.BusyRate, p.meanRate+max(splitExcess*p.meanRate, getRateTolerance(p.meanRate)))
 		if load.rate >= p.policy.SplitRate || p.getNode(shard.leader).leaderRate > limit {
 			return load.loadSplitKey
 		}

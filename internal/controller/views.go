@@ -23,7 +23,7 @@ const (
 	// If one half of a split is left with under 1/futileSplitRatio of the other's load, the load is moving through
 	// the key space, as with increasing keys. The other half then does not split by load for futileSplitDelay.
 	futileSplitRatio = 8
-	futileSplitDelay = time.Minute
+	futileSplitDelay = 15 * time.Second
 )
 
 // preparePass adds elapsed to each node's silence or health, and returns the planner's input unless the pass can be skipped.
