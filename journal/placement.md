@@ -39,15 +39,63 @@ One node of 60 died, with 200 of 4,000 shards:
   all return to its successor. It also waits up to 5 s for a target's first report. Without that, on six real nodes, a pass
   between the successor's join and its report gave 16 of 33 replicas to the zone's other node, which then had 49.
 - A dead node's replica moves within its zone, or to a zone that the shard does not use. With three zones, a lost zone causes no move.
-- Silence is counted in planning passes, so a paused controller does not find every node dead when it resumes. The count starts
-  again with each controller, so repair of a dead node needs one catalog leader to last for the repair delay.
+- Silence is counted in planning passes, so a paused controller does not find every node dead when it resumes. The count first
+  started again with each controller, so a catalog leader had to last for the whole repair delay. It is now stored while it grows.
 - Disk tokens have no order. The join of a wiped disk and the delayed join of the disk before it look the same, so a join retires
   the node at its address only after that node has been silent for 3 s.
 
-## Leaders
+## Balancing
 
-A transfer goes to a node that leads at least two fewer shards. That lowers the sum of the squared counts, so it cannot
-oscillate. Reports lag by a second, so the planner counts a transfer as done from the moment that it is sent.
+The planner was tuned on a model with 9,000 Zipf tenants in which every action completes before the next pass
+(`go test -v -run 'Zipf|NewNode' ./internal/controller`).
+
+Leader transfers cannot take load out of a triple, so replicas must move too. Moving one replica gives its new node two more peers.
+The planner therefore also considers moving all three to nodes that already share shards, and divides a move's gain by one plus four
+times the pairs that it adds. That copies up to three times the data, and leaves 600 nodes with at most 6 peers after 1,703 splits.
+
+Separate balancers for size and load could undo each other. Instead, each move must lower one sum of squares over both. A replica's
+load is a third of its shard's, whoever leads, so transfers cannot cause moves. A shard moves only if it is under three quarters of
+the difference between the nodes, so noise cannot send it back.
+
+| Version | 18 + 3 nodes: replicas off the mean | 600 nodes: leader load off the mean, passes | Peers of one new node among 18, 600 |
+| --- | --- | --- | --- |
+| Only the highest node gives to the lowest | 20% | 19%, 74 | 12, 16 |
+| Four partners, the peers' other partners, and half the weight on load | 12% | 16%, 71 | 8, 12 |
+| A three-replica move counts once against the limits; narrower band for replica load | 12% | 16%, 45 | 8, 12 |
+| Two leaders can be exchanged | 11% | 9%, 45 | 8, 12 |
+| Splits start at 12% above the mean, not 8% (chosen) | 9% | 11%, 50 | 8, 12 |
+
+- The guess that a narrower band for replicas would fix the leaders was wrong. With about ten shards a node, no single transfer
+  was small enough, and an exchange was.
+- With splits starting at 8%, noise alone caused 45 splits in 30 passes on 600 nodes. At 12% it causes 2. It still causes 66
+  replica changes and 324 transfers, about one transfer a minute for each node. The model has no cooldown.
+- One new node among 600 misses the aim of 8 peers. It needs 18 replicas, and each donor can spare only two within the band.
+- A quiet cluster balances leader counts instead. A blended weight was rejected without a trial: the count term would distort the
+  load by more than the band. The two rules use different thresholds, so that neither undoes the other.
+
+## Splits by load
+
+The split key is chosen from the older half of 256 sampled keys, must divide the newer half, and must still do so 1.5 s later.
+Strictly increasing keys and one hot key never pass. `parcel` does, because its window of recent keys moves slowly: a split helps
+for tens of seconds, and then the right half is hot again. So a shard whose other half has gone cold waits before it splits again.
+
+Three runs on 18 real nodes with 120 shards at 18,000 operations a second, on a machine with a load average over 30. No request
+failed, and `verify` passed. Latencies missed the limits on that machine and were not compared.
+
+| Run | Busiest leader over the mean: first, after 24 s, worst later | Splits |
+| --- | --- | --- |
+| Splits at 8%, wait of 60 s | 1.96, 1.06, 1.11 | 18 in 60 s |
+| Splits at 12%, wait of 60 s | 1.94, 1.06, 1.31 and rising | 10 in 60 s |
+| Splits at 12%, wait of 15 s (chosen) | 1.81, 1.09, 1.21 in one sample | 14 in 90 s |
+
+In the second run one shard grew from 700 to 1,325 requests a second without splitting. The long wait is the likely cause: with
+15 s that did not recur.
+
+## Merges
+
+Counting shards would not keep the initial count: two controllers, or one with a stale directory, could both merge the last spare
+shard. A merge removes the right shard, so the rule is that it is never one of the bootstrap plan's. That needs no count, and
+keeps the even initial boundaries for later load.
 
 ## Cost
 
@@ -55,8 +103,12 @@ For 1,000 nodes and 40,000 shards, on a shared AMD EPYC machine, one run of `go 
 
 | Work | Time |
 | --- | --- |
-| A planning pass: healthy, one node dead, half of a zone dead, a zone dead | 40, 41, 46, 42 ms |
-| Decoding and applying one report from every node | 63 ms |
+| A planning pass: healthy, one node dead, half of a zone dead, a zone dead, uneven load | 53, 66, 40, 39, 83 ms |
+| Decoding and applying one complete report from every node | 50 ms |
 
-A new controller cannot know what each node's directory lacks, so it sends everything again. That is paged at 100,000 routes for
-each round of reports, because routes are only hints. Node addresses have their own sequence and do not wait behind routes.
+Reports list only the shards that changed, and planning drops to one pass in 5 s while nothing does. With 4,000 idle shards on 3 nodes
+a 40 s profile put 0.38% of a core in this package on the controller's node, and 0.23% and 0.28% on the others.
+
+A new controller used to send the whole directory to every node: 40 million routes at 100,000 a second. Each node now keeps the
+catalog timestamp up to which it has every stored descriptor, and gets only later ones. A leader is sent again only if no earlier
+controller acknowledged its term. A hint that is lost in the takeover costs one redirect.
