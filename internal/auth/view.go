@@ -29,6 +29,16 @@ func (v *tenantView) clipRoute(route *wire.Route) *wire.Route {
 	return clipped
 }
 
+// makePlaceholderRoutes sends the keys of all other tenants to the catalog's nodes, under shard ID 0. A request
+// for one then gets CODE_PERMISSION_DENIED at once, where it would time out without a route.
+func (v *tenantView) makePlaceholderRoutes(catalog *wire.Descriptor) []*wire.Route {
+	routes := []*wire.Route{{Shard: &wire.Descriptor{StartKey: catalog.EndKey, EndKey: v.span.Start, Replicas: catalog.Replicas}}}
+	if len(v.span.End) > 0 {
+		routes = append(routes, &wire.Route{Shard: &wire.Descriptor{StartKey: v.span.End, Replicas: catalog.Replicas}})
+	}
+	return routes
+}
+
 func (v *tenantView) filterRoutes(respond func(*wire.Response)) func(*wire.Response) {
 	return func(response *wire.Response) {
 		response.Route = v.clipRoute(response.Route)
@@ -55,6 +65,9 @@ func (v *tenantView) filterDirectory(value []byte) *wire.Response {
 	for _, route := range directory.Routes {
 		if clipped := v.clipRoute(route); clipped != nil {
 			visible.Routes = append(visible.Routes, clipped)
+		}
+		if route.GetShard().GetShardId() == uint64(keyspace.CatalogShard) {
+			visible.Routes = append(visible.Routes, v.makePlaceholderRoutes(route.Shard)...)
 		}
 	}
 	for _, node := range directory.Nodes {

@@ -1,0 +1,182 @@
+package auth
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The endpoints are tested on real processes in test/security.
+
+// memoryCatalog holds the log, and returns it in pages of two entries.
+type memoryCatalog struct {
+	mutex     sync.Mutex
+	items     []*wire.Item
+	scanCount int
+	isDown    bool
+}
+
+func (c *memoryCatalog) send(_ context.Context, request *wire.Request) *wire.Response {
+	time.Sleep(time.Millisecond)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var following []*wire.Item
+	for _, item := range c.items {
+		if bytes.Compare(item.Key, request.Key) >= 0 {
+			following = append(following, item)
+		}
+	}
+	switch {
+	case c.isDown:
+		return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the catalog has no leader")
+	case request.Operation == wire.Operation_OPERATION_SCAN:
+		if c.scanCount++; len(following) > 2 {
+			return &wire.Response{Items: following[:2], ResumeKey: following[2].Key}
+		}
+		return &wire.Response{Items: following}
+	case len(following) > 0:
+		return &wire.Response{Code: wire.Code_CODE_CONDITION_FAILED}
+	}
+	c.items = append(c.items, &wire.Item{Key: request.Key, Value: request.Value})
+	return &wire.Response{}
+}
+
+func (c *memoryCatalog) setDown(isDown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isDown = isDown
+}
+
+func startAuthenticator(t *testing.T, catalog *memoryCatalog) *Authenticator {
+	a := NewAuthenticator(Config{Send: catalog.send, CheckReady: func() error { return nil }, Logger: slog.New(slog.DiscardHandler)})
+	var running sync.WaitGroup
+	running.Go(func() { a.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return a
+}
+
+func newCreation() (string, *wire.TokenCreation) {
+	secret, hash := GenerateSecret()
+	return secret, &wire.TokenCreation{Hash: hash, Token: &wire.Token{Role: wire.TokenRole_TOKEN_ROLE_ADMIN}}
+}
+
+func authenticate(t *testing.T, a *Authenticator, secret string) wire.Code {
+	_, err := a.Authenticate(t.Context(), nil, []string{"Bearer " + secret})
+	return wire.CodeOf(err)
+}
+
+func TestUnknownTokensShareCatalogReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		a := startAuthenticator(t, catalog)
+		var callers sync.WaitGroup
+		for range 2000 {
+			callers.Go(func() {
+				secret, _ := GenerateSecret()
+				assert.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, a, secret))
+			})
+			time.Sleep(time.Second / 2000)
+		}
+		callers.Wait()
+		require.LessOrEqual(t, catalog.scanCount, int(time.Second/minRefreshInterval)+2)
+	})
+}
+
+func TestRevocationArrivesOnceCatalogReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		writer, reader := startAuthenticator(t, catalog), startAuthenticator(t, catalog)
+		secret, creation := newCreation()
+		_, err := writer.createToken(t.Context(), creation)
+		require.NoError(t, err)
+		require.Equal(t, wire.Code_CODE_OK, authenticate(t, reader, secret))
+		_, err = writer.revokeToken(t.Context(), 1)
+		require.NoError(t, err)
+		catalog.setDown(true)
+		time.Sleep(time.Hour)
+		require.Equal(t, wire.Code_CODE_OK, authenticate(t, reader, secret))
+		catalog.setDown(false)
+		time.Sleep(refreshInterval)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secret))
+
+		_, err = reader.createToken(t.Context(), creation)
+		require.NoError(t, err)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secret), "a delayed creation does not restore the token")
+	})
+}
+
+func TestConcurrentRepeatedCreationsAppendOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		writers := []*Authenticator{startAuthenticator(t, catalog), startAuthenticator(t, catalog), startAuthenticator(t, catalog)}
+		var callers sync.WaitGroup
+		var secrets []string
+		for range 20 {
+			secret, creation := newCreation()
+			secrets = append(secrets, secret)
+			for _, writer := range writers {
+				callers.Go(func() {
+					_, err := writer.createToken(t.Context(), creation)
+					assert.NoError(t, err)
+				})
+			}
+		}
+		callers.Wait()
+		require.Len(t, catalog.items, len(secrets))
+		restarted := startAuthenticator(t, catalog)
+		for _, secret := range secrets {
+			require.Equal(t, wire.Code_CODE_OK, authenticate(t, restarted, secret))
+		}
+	})
+}
+
+func TestUnknownLogFormatIsRefused(t *testing.T) {
+	value := encodeResponse(&wire.TokenLogEntry{FormatVersion: logFormatVersion + 1}).Value
+	require.ErrorContains(t, newTable().applyItem(&wire.Item{Key: makeLogKey(1), Value: value}), "format version 2")
+	require.ErrorContains(t, newTable().applyItem(&wire.Item{Key: makeLogKey(2), Value: value}), "lacks entry 1")
+}
+
+func BenchmarkGuardStream(b *testing.B) {
+	const batchLength = 100
+	principal := &Principal{token: &wire.Token{Role: wire.TokenRole_TOKEN_ROLE_READ_WRITE, Tenant: &wire.Tenant{Id: 7}}}
+	response, requests := &wire.Response{}, make([]*wire.Request, batchLength)
+	for index := range requests {
+		requests[index] = &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: 7}
+	}
+	submit := NewAuthenticator(Config{}).GuardStream(b.Context(), principal, func(requests []*wire.Request, respond func(*wire.Response)) {
+		for range requests {
+			respond(response)
+		}
+	})
+	for b.Loop() {
+		submit(requests, func(response *wire.Response) {
+			if response.Code != wire.Code_CODE_OK {
+				panic(fmt.Sprint(response))
+			}
+		})
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/request")
+}
+
+func BenchmarkAuthenticate(b *testing.B) {
+	a := NewAuthenticator(Config{})
+	secret, creation := newCreation()
+	entry := encodeResponse(&wire.TokenLogEntry{FormatVersion: logFormatVersion, Creation: creation}).Value
+	require.NoError(b, a.table.applyItem(&wire.Item{Key: makeLogKey(1), Value: entry}))
+	headers := []string{"Bearer " + secret}
+	for b.Loop() {
+		if _, err := a.Authenticate(b.Context(), nil, headers); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package certs
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCreateAndLoad(t *testing.T) {
+	caDirectory, directory := t.TempDir(), filepath.Join(t.TempDir(), "node")
+	require.NoError(t, CreateCA(caDirectory, time.Hour))
+	require.ErrorIs(t, CreateCA(caDirectory, time.Hour), os.ErrExist)
+	for _, host := range []string{"", "node.test:7400", "https://node.test", "a,b"} {
+		require.ErrorContains(t, CreateNode(caDirectory, directory, []string{host}, time.Hour), "is not a DNS name or an IP address")
+	}
+	require.NoError(t, CreateNode(caDirectory, directory, []string{"*.nodes.test", "::1"}, DefaultNodeLifetime))
+	require.NoFileExists(t, filepath.Join(directory, CAKeyFile))
+	for _, path := range []string{filepath.Join(caDirectory, CAKeyFile), filepath.Join(directory, NodeKeyFile)} {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o600), info.Mode())
+	}
+	for _, host := range []string{"a.nodes.test", "::1"} {
+		reloader, err := NewReloader(directory, host)
+		require.NoError(t, err)
+		require.True(t, reloader.GetExpiry().Before(time.Now().Add(2*time.Hour)), "the certificate expires with the CA")
+	}
+	_, err := NewReloader(directory, "other.test")
+	require.ErrorContains(t, err, "does not cover the advertised host")
+
+	require.NoError(t, CreateNode(caDirectory, directory, []string{"::1"}, -time.Minute))
+	_, err = LoadNodeConfig(directory)
+	require.ErrorContains(t, err, "expired")
+}

@@ -1,0 +1,232 @@
+package security_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	_ "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	_ "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/dynamicpb"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	_ "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// audience lists the credentials that may use an endpoint.
+type audience string
+
+const (
+	nodes         audience = "node"
+	admins                 = nodes + " admin"
+	monitors               = admins + " monitor"
+	writers                = admins + " read-write"
+	readers                = writers + " read-only"
+	authenticated          = readers + " monitor other-tenant"
+	everyone               = authenticated + " none malformed unknown revoked user-certificate"
+)
+
+func (a audience) includes(name string) bool { return slices.Contains(strings.Fields(string(a)), name) }
+
+// The outcomes of a request. A permitted one may still fail for another reason.
+const (
+	permitted       = "permitted"
+	unauthenticated = "unauthenticated"
+	denied          = "permission_denied"
+)
+
+func classifyCode(code string) string {
+	if code == unauthenticated || code == denied || code == "unavailable" {
+		return code
+	}
+	return permitted
+}
+
+func classifyGRPC(err error) string {
+	names := map[codes.Code]string{codes.Unauthenticated: unauthenticated, codes.PermissionDenied: denied, codes.Unavailable: "unavailable"}
+	return classifyCode(names[status.Code(err)])
+}
+
+const ownPath = "/v1/tenants/own"
+
+var httpAudiences = map[string]audience{
+	"GET /healthz": everyone, "GET /readyz": everyone,
+	"GET /": monitors, "GET /metrics": monitors, "GET /v1/status": monitors,
+	"GET /absent": authenticated, "PATCH /v1/status": authenticated,
+	"PUT /debug/faults {}": admins, "GET /debug/pprof/cmdline": admins, "GET /debug/pprof/threadcreate": admins, "GET /debug/pprof/": admins,
+	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": admins, "DELETE " + ownPath + "?id=999": admins,
+	`POST /v1/snapshots {"ttl":"1m"}`: admins, "GET /v1/snapshots": admins, "DELETE /v1/snapshots/999": admins,
+	"PUT " + ownPath + "/keys/w v": writers, "DELETE " + ownPath + "/keys/w": writers,
+	"POST " + ownPath + `/write-batch {"writes":[{"key":"dw=="}]}`: writers,
+	"GET " + ownPath: readers, "GET " + ownPath + "/keys/k": readers, "GET " + ownPath + "/keys": readers,
+	"GET " + ownPath + "/history/k": readers, "POST " + ownPath + `/multi-get {"keys":["aw=="]}`: readers,
+	"GET " + ownPath + "/watermark": readers, "GET " + ownPath + "/locate/k": readers,
+	"POST " + ownPath + `/snapshots {"ttl":"1m"}`: readers, "GET " + ownPath + "/snapshots": readers, "DELETE " + ownPath + "/snapshots/999": readers,
+	"GET " + ownPath + "/keys/k?tenant_id=999": admins, "GET /v1/tenants/absent/keys/k": admins,
+}
+
+// namedAudiences is by gRPC service, gRPC method, operation or control request. The test finds these
+// by reflection, and expects admins for any that is not listed.
+var namedAudiences = map[string]audience{
+	"Health": everyone, "ServerReflection": authenticated, "Shards": authenticated, "Peer": nodes, "Membership": nodes,
+
+	"Put": writers, "Delete": writers, "WriteBatch": writers, "GetStatus": monitors,
+	"Get": readers, "MultiGet": readers, "Scan": readers, "History": readers, "GetTenant": readers, "GetWatermark": readers, "Locate": readers,
+	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers,
+
+	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
+	"OPERATION_PUT": writers, "OPERATION_DELETE": writers,
+	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
+
+	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
+	"get_status": monitors, "join": nodes, "report": nodes,
+}
+
+func findAudience(name protoreflect.Name) audience {
+	return cmp.Or(namedAudiences[string(name)], admins)
+}
+
+// caller is one row of the matrix.
+type caller struct {
+	*fixture
+	name       string
+	connection *grpc.ClientConn
+	own        client.TenantInfo
+}
+
+func (c *caller) checkOutcome(allowed audience, endpoint, actual string) {
+	expected := unauthenticated
+	if allowed.includes(c.name) {
+		expected = permitted
+	} else if authenticated.includes(c.name) {
+		expected = denied
+	}
+	assert.Equal(c.t, expected, actual, "credential %s at %s", c.name, endpoint)
+}
+
+// fillTenant addresses message to the tenant, if it has a field for one.
+func (c *caller) fillTenant(message protoreflect.Message) proto.Message {
+	fields := message.Descriptor().Fields()
+	for _, name := range []protoreflect.Name{"tenant", "name"} {
+		if field := fields.ByName(name); field != nil && field.Kind() == protoreflect.StringKind {
+			message.Set(field, protoreflect.ValueOfString(c.own.Name))
+		}
+	}
+	if field := fields.ByName("tenant_id"); field != nil {
+		message.Set(field, protoreflect.ValueOfUint64(uint64(c.own.ID)))
+	}
+	return message.Interface()
+}
+
+func (c *caller) checkGRPC(service protoreflect.ServiceDescriptor) {
+	for index := range service.Methods().Len() {
+		method := service.Methods().Get(index)
+		allowed := cmp.Or(namedAudiences[string(service.Name())], findAudience(method.Name()))
+		ctx, cancel := context.WithCancel(c.ctx)
+		fullName := fmt.Sprintf("/%s/%s", service.FullName(), method.Name())
+		outcome := classifyGRPC(callMethod(ctx, c.connection, fullName, c.fillTenant(dynamicpb.NewMessage(method.Input())), &emptypb.Empty{}))
+		cancel()
+		if allowed == nodes && c.name != "node" {
+			assert.Equal(c.t, denied, outcome, "credential %s at %s", c.name, fullName)
+		} else {
+			c.checkOutcome(allowed, fullName, outcome)
+		}
+	}
+}
+
+// checkWire sends requests without a shard ID or a request ID, so that a permitted one changes nothing.
+func (c *caller) checkWire() {
+	check := func(allowed audience, request *wire.Request) {
+		c.checkOutcome(allowed, request.String(), classifyCode(c.sendWire(c.connection, request).Code.Name()))
+	}
+	for number, name := range wire.Operation_name {
+		allowed := findAudience(protoreflect.Name(name))
+		check(allowed, &wire.Request{Operation: wire.Operation(number), TenantId: uint64(c.own.ID), Key: []byte("k")})
+		check(cmp.Or(map[audience]audience{writers: nodes, readers: admins}[allowed], allowed),
+			&wire.Request{Operation: wire.Operation(number), Key: []byte("root")})
+	}
+	operations := (&wire.ControlRequest{}).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
+	for index := range operations.Len() {
+		field, control := operations.Get(index), &wire.ControlRequest{}
+		checkControl := func(allowed audience) {
+			value, err := control.MarshalVT()
+			require.NoError(c.t, err)
+			check(allowed, &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: value})
+		}
+		allowed, operation := findAudience(field.Name()), control.ProtoReflect().Mutable(field).Message()
+		checkControl(cmp.Or(map[audience]audience{readers: admins}[allowed], allowed)) // Addresses the whole cluster.
+		c.fillTenant(operation)
+		checkControl(allowed)
+	}
+}
+
+func listServices(f *fixture) (services []protoreflect.ServiceDescriptor) {
+	response := &reflectionpb.ServerReflectionResponse{}
+	require.NoError(f.t, callMethod(f.ctx, f.dial(f.GetNodeCredentials()), reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName,
+		&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}, response))
+	for _, service := range response.GetListServicesResponse().GetService() {
+		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service.Name))
+		require.NoError(f.t, err, service.Name)
+		services = append(services, descriptor.(protoreflect.ServiceDescriptor))
+	}
+	require.GreaterOrEqual(f.t, len(services), 7)
+	return services
+}
+
+func TestEveryEndpointWithEveryCredential(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	own := f.createTenant("own")
+	f.createTenant("other")
+	unknownSecret, _ := auth.GenerateSecret()
+	credentials := map[string]auth.Credentials{
+		"none": f.anonymous, "malformed": f.withToken("password"), "unknown": f.withToken(unknownSecret),
+		"user-certificate": f.withCertificate(f.createUserCertificate()), "node": f.GetNodeCredentials(),
+	}
+	credentials["admin"], _ = f.createToken(client.RoleAdmin, "")
+	credentials["monitor"], _ = f.createToken(client.RoleMonitor, "")
+	credentials["read-write"], _ = f.createToken(client.RoleReadWrite, "own")
+	credentials["read-only"], _ = f.createToken(client.RoleReadOnly, "own")
+	credentials["other-tenant"], _ = f.createToken(client.RoleReadWrite, "other")
+	var revokedID uint64
+	credentials["revoked"], revokedID = f.createToken(client.RoleAdmin, "")
+	_, err := f.admin.RevokeToken(f.ctx, revokedID)
+	require.NoError(t, err)
+	require.Len(t, credentials, len(strings.Fields(string(everyone))))
+
+	services := listServices(f)
+	for name, credential := range credentials {
+		c := &caller{fixture: f, name: name, connection: f.dial(credential), own: own}
+		for request, allowed := range httpAudiences {
+			code, body := f.sendHTTP(f.Nodes[0], credential, request)
+			c.checkOutcome(allowed, request, classifyCode(code))
+			if credential.Token != "" {
+				assert.NotContains(t, body, credential.Token)
+			}
+		}
+		for _, service := range services {
+			c.checkGRPC(service)
+		}
+		if name == "unknown" { // Its stream is refused as a whole, and each attempt waits for the catalog.
+			require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, f.sendWire(c.connection, &wire.Request{Operation: wire.Operation_OPERATION_PING}).Code)
+		} else {
+			c.checkWire()
+		}
+	}
+}
