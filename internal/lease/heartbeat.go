@@ -38,6 +38,21 @@ func (t *Table) chooseCeiling(now hlc.Reading) hlc.Timestamp {
 	return ceiling
 }
 
+// EstimateHeadroom returns how far a majority's ceiling is above the timestamps in use, for a shard of three replicas on the best peers.
+func (t *Table) EstimateHeadroom(now hlc.Reading) time.Duration {
+	snapshot := t.Snapshot()
+	ceiling := snapshot.MaxGranted
+	if len(snapshot.peers) > 0 {
+		var highest, second hlc.Timestamp
+		for index := range snapshot.peers {
+			granted := snapshot.peers[index].Grant.Ceiling
+			highest, second = max(highest, granted), max(second, min(highest, granted))
+		}
+		ceiling = max(second, min(highest, ceiling))
+	}
+	return max(ceiling.Sub(max(now.Timestamp(), hlc.Timestamp(t.demand.Load()))), -time.Minute)
+}
+
 // GrantToSelf accepts this node's own request, for a shard with no other voter.
 // Otherwise a node records no ceiling that no peer accepted (T6).
 func (t *Table) GrantToSelf(now hlc.Reading) {

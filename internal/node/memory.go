@@ -15,6 +15,9 @@ func getEngineShare(budget ByteSize) ByteSize { return budget / 2 }
 // getCacheShare returns the part of the budget for the cache of newest versions, which is on the Go heap.
 func getCacheShare(budget ByteSize) ByteSize { return budget / 8 }
 
+// getRequestShare returns the part of the budget for requests in progress. It always fits a few of the largest.
+func getRequestShare(budget ByteSize) ByteSize { return max(budget/8, 32<<20) }
+
 // configureGarbageCollector fits the Go heap into budget. GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") == "" {

@@ -137,6 +137,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core
 		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
+		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
 		Pace:              pacer.Pace,
 		FingerprintFile:   fingerprintFile,

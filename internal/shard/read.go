@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -12,6 +13,9 @@ import (
 
 // maxPendingRounds bounds the quorum round trips in flight. Reads that arrive meanwhile share the next one.
 const maxPendingRounds = 2
+
+// maxReadRewind is how far below the clock a current read may move to avoid waiting for a write.
+const maxReadRewind = 100 * time.Millisecond
 
 // readRound confirms leadership for the current reads that arrived before it started (T8).
 type readRound struct {
@@ -127,7 +131,8 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
 		switch written := hlc.Timestamp(write.mutation.Timestamp); {
 		case written > read.Timestamp:
-		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && r.commitIndex <= r.state.AppliedIndex:
+		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && r.commitIndex <= r.state.AppliedIndex &&
+			written >= r.readClock().Add(-maxReadRewind):
 			// The write was not committed when the read began, so the read may precede it.
 			read.Timestamp = written - 1
 		case awaited != nil && awaited.command.Sequence > write.proposal.command.Sequence:

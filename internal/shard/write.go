@@ -15,11 +15,12 @@ import (
 func (r *Replica) proposeWrites() {
 	l := r.leader
 	for len(l.writes) > 0 && l.hasCapacity() && !r.isPaused() {
+		l.promoteLightTenants()
 		p := &proposal{}
 		isDiskFull := r.isAnyDiskFull()
 		count := 0
 		for _, call := range l.writes {
-			if p.byteCount >= maxProposalBytes || p.command.Fence != nil || p.changesDescriptor() {
+			if p.byteCount >= maxProposalBytes || count >= maxProposalWrites || p.command.Fence != nil || p.changesDescriptor() {
 				break
 			}
 			count++
@@ -34,6 +35,23 @@ func (r *Replica) proposeWrites() {
 			r.propose(p)
 		}
 	}
+}
+
+// promoteLightTenants keeps one tenant's backlog from delaying the others in the shard. Each tenant's writes stay in order.
+func (l *leadership) promoteLightTenants() {
+	if len(l.writes) <= 2*fairShareWrites {
+		return
+	}
+	counts := map[keyspace.TenantID]int{}
+	var deferred []*Call
+	promoted := slices.DeleteFunc(l.writes, func(call *Call) bool {
+		if counts[call.tenant()]++; counts[call.tenant()] > fairShareWrites {
+			deferred = append(deferred, call)
+			return true
+		}
+		return false
+	})
+	l.writes = append(promoted, deferred...)
 }
 
 // evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.

@@ -2,12 +2,14 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/shard"
 )
 
 type counters struct {
 	shard.Counters
+	readLatency, writeLatency         histogram
 	requests, overloadedRequests      atomic.Uint64
 	versionsRemoved                   atomic.Uint64
 	heartbeats                        atomic.Uint64
@@ -16,7 +18,7 @@ type counters struct {
 	snapshotsSent, snapshotsInstalled atomic.Uint64
 }
 
-// Stats holds totals since Open, and GarbageBacklog.
+// Stats holds totals since Open, and two present values.
 type Stats struct {
 	EntriesProposed uint64
 	// Elections counts campaigns that raised the term.
@@ -31,6 +33,10 @@ type Stats struct {
 	// MessagesSent counts Raft messages, many of which share a frame.
 	MessagesSent                      uint64
 	SnapshotsSent, SnapshotsInstalled uint64
+	// ReadLatency covers gets, and WriteLatency puts and deletes.
+	ReadLatency, WriteLatency Histogram
+	// CeilingHeadroom is how far the node's best grant is above the timestamps in use. Requests wait once it is negative.
+	CeilingHeadroom time.Duration
 	// GarbageBacklog is the present number of writes that no sweep has visited.
 	GarbageBacklog uint64
 }
@@ -39,6 +45,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	c := &s.counters
 	stats := Stats{
+		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(s.config.Clock.Read()),
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
 		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),

@@ -51,6 +51,8 @@ type Config struct {
 	GCInterval time.Duration
 	// LogKeepBytes is how much flushed log stays for followers that are briefly down. 0 is the default.
 	LogKeepBytes int64
+	// AdmissionBytes bounds the requests in progress. 0 is the default.
+	AdmissionBytes int64
 	// CacheBytes bounds the cache of newest versions.
 	CacheBytes int64
 	// IsDiskCopied says that the data directory was restored or moved since it last ran. Each replica then

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -10,27 +9,24 @@ import (
 )
 
 const (
-	// maxAdmittedBytes bounds the requests that a node holds; each counts requestOverheadBytes besides its payload.
-	maxAdmittedBytes     = 256 << 20
-	requestOverheadBytes = 4 << 10
-	maxTransactionBytes  = 6 << 20
-	defaultTimeout       = 5 * time.Second
+	maxTransactionBytes = 6 << 20
+	defaultTimeout      = 5 * time.Second
 )
-
-// admission counts the bytes of the requests that are not answered yet.
-type admission struct{ byteCount atomic.Int64 }
-
-func measureRequest(request *wire.Request) int64 {
-	return int64(requestOverheadBytes + len(request.Key) + len(request.Value))
-}
 
 // Submit starts shard operations. It never blocks. It calls respond once for
 // each request, on any task, and respond must not block either.
 func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	s.counters.requests.Add(uint64(len(requests)))
-	now := s.config.Clock.Read().Monotonic
+	now, startedAt := s.config.Clock.Read().Monotonic, s.config.Runtime.Now()
 	finish := func(call *shard.Call, response *wire.Response) {
-		s.admission.byteCount.Add(-measureRequest(call.Request))
+		s.admission.release(call.Request)
+		switch operation := call.Request.Operation; {
+		case response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED:
+		case operation == wire.Operation_OPERATION_GET:
+			s.counters.readLatency.record(s.config.Runtime.Now().Sub(startedAt))
+		case operation == wire.Operation_OPERATION_PUT || operation == wire.Operation_OPERATION_DELETE:
+			s.counters.writeLatency.record(s.config.Runtime.Now().Sub(startedAt))
+		}
 		respond(response)
 	}
 	calls := make([]shard.Call, len(requests))
@@ -42,13 +38,12 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		}
 		call := &calls[index]
 		*call = shard.Call{Request: request, Deadline: now + timeout, Respond: finish}
-		// The catalog is exempt, so that tenant deletion and cleanup continue under overload.
-		isOverloaded := s.admission.byteCount.Add(measureRequest(request)) > maxAdmittedBytes && request.TenantId != uint64(keyspace.CatalogTenant)
+		refusal := s.admit(request, now)
 		if err := validateRequest(request); err != nil {
 			call.Finish(wire.ErrorResponse(err))
-		} else if isOverloaded {
+		} else if refusal != nil {
 			s.counters.overloadedRequests.Add(1)
-			call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED, "node %d already holds its limit of %d bytes of requests", s.config.Node, maxAdmittedBytes))
+			call.Finish(refusal)
 		} else {
 			worker := request.ShardId % uint64(len(s.workers))
 			if callsByWorker[worker] == nil {

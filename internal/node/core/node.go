@@ -64,12 +64,12 @@ type Config struct {
 	TrustCopiedData bool
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
 	// Pace is mvcc.Options.Pace.
-	Pace                          func()
-	EngineMemoryBytes, CacheBytes int64
-	ManualFlush                   bool
-	SegmentBytes, LogKeepBytes    int64
-	RepairDelay                   time.Duration
-	Placement                     controller.Policy
+	Pace                                          func()
+	EngineMemoryBytes, CacheBytes, AdmissionBytes int64
+	ManualFlush                                   bool
+	SegmentBytes, LogKeepBytes                    int64
+	RepairDelay                                   time.Duration
+	Placement                                     controller.Policy
 
 	FS              vfs.FS
 	FingerprintFile datadir.FingerprintFunction

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	defaultAdmissionBytes = 256 << 20
+	// requestOverheadBytes approximates the memory of a request in progress beyond its key and value.
+	requestOverheadBytes = 1 << 10
+	// standingQueueLimit is the number of requests per worker that keeps it busy with full batches.
+	standingQueueLimit = 2048
+	// A queue above the limit for burstTimeout is overload, not a burst. Shedding then lasts until recoveryTimeout after the last excess.
+	burstTimeout    = 250 * time.Millisecond
+	recoveryTimeout = 500 * time.Millisecond
+	// lightTenantLimit is the number of requests in progress up to which a tenant is spared from shedding.
+	lightTenantLimit = 4
+	tenantSlotCount  = 1024
+)
+
+// admission refuses requests before any work is spent on them: when they would exceed the node's
+// memory, when a queue stands, and when their tenant is over its rate limit.
+type admission struct {
+	byteCount, requestCount atomic.Int64
+	// tenantCounts holds the requests in progress by tenant ID modulo its length.
+	tenantCounts [tenantSlotCount]atomic.Int32
+	// excessSince is when requestCount rose above its limit, or 0. sheddingUntil ends the overload.
+	excessSince, sheddingUntil atomic.Int64
+
+	buckets atomic.Pointer[map[keyspace.TenantID]*tokenBucket]
+}
+
+func measureRequest(request *wire.Request) int64 {
+	return int64(requestOverheadBytes + len(request.Key) + len(request.Value))
+}
+
+// release undoes the accounting of admit, which counts refused requests too.
+func (a *admission) release(request *wire.Request) {
+	a.byteCount.Add(-measureRequest(request))
+	a.requestCount.Add(-1)
+	a.tenantCounts[request.TenantId%tenantSlotCount].Add(-1)
+}
+
+// admit returns a refusal, or nil.
+func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
+	a := &s.admission
+	byteCount, requestCount := a.byteCount.Add(measureRequest(request)), a.requestCount.Add(1)
+	tenantCount := a.tenantCounts[request.TenantId%tenantSlotCount].Add(1)
+	// The catalog and administration are exempt, so that cleanup and rebalancing continue under overload.
+	if request.TenantId == uint64(keyspace.CatalogTenant) || request.Operation > wire.Operation_OPERATION_READ_TIMESTAMP {
+		return nil
+	}
+	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
+	isShedding := a.observeQueue(requestCount > int64(standingQueueLimit*len(s.workers)) || byteCount > byteLimit/2, now)
+	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit) {
+		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
+	}
+	if buckets := a.buckets.Load(); buckets != nil {
+		if bucket := (*buckets)[keyspace.TenantID(request.TenantId)]; bucket != nil {
+			return bucket.take(now)
+		}
+	}
+	return nil
+}
+
+// observeQueue reports whether a request that finds the queue in excess should be shed.
+func (a *admission) observeQueue(isExcess bool, now time.Duration) bool {
+	since := time.Duration(a.excessSince.Load())
+	switch {
+	case !isExcess:
+		if since != 0 {
+			a.excessSince.Store(0)
+		}
+		return false
+	case now < time.Duration(a.sheddingUntil.Load()) || (since != 0 && now-since > burstTimeout):
+		a.sheddingUntil.Store(int64(now + recoveryTimeout))
+		return true
+	case since == 0:
+		a.excessSince.Store(int64(now))
+	}
+	return false
+}
+
+// tokenBucket admits rate operations a second, and bursts of one second's worth.
+type tokenBucket struct {
+	mutex        sync.Mutex
+	rate, tokens float64
+	refilledAt   time.Duration
+}
+
+func (b *tokenBucket) take(now time.Duration) *wire.Response {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if now > b.refilledAt {
+		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
+	}
+	if b.tokens < 1 {
+		return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
+	}
+	b.tokens--
+	return nil
+}
+
+// SetTenantLimits replaces the operations a second that this node admits for each tenant. An absent tenant is unlimited.
+func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
+	buckets, previous := make(map[keyspace.TenantID]*tokenBucket, len(rates)), s.admission.buckets.Load()
+	for tenant, rate := range rates {
+		bucket := &tokenBucket{tokens: max(rate, 1)}
+		if previous != nil {
+			bucket = cmp.Or((*previous)[tenant], bucket)
+		}
+		bucket.mutex.Lock()
+		bucket.rate = rate
+		bucket.mutex.Unlock()
+		buckets[tenant] = bucket
+	}
+	s.admission.buckets.Store(&buckets)
+}
