@@ -1,0 +1,72 @@
+package mvcc
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+func TestChangesAreTheDifferenceOfTwoScans(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f, span := newFixture(t, Options{}), keyspace.TenantSpan(testTenant)
+		const lastTimestamp = 40
+		for timestamp := hlc.Timestamp(1); timestamp <= lastTimestamp; timestamp++ {
+			f.put(rapid.SampledFrom([]string{"a", "a\x00", "ab", "b", "c"}).Draw(t, "key"), timestamp, rapid.SampledFrom([][]byte{nil, {}, {1}}).Draw(t, "value"))
+		}
+		since := hlc.Timestamp(rapid.IntRange(1, lastTimestamp).Draw(t, "since"))
+		at, limit := hlc.Timestamp(rapid.IntRange(int(since), lastTimestamp).Draw(t, "at")), rapid.IntRange(0, 3).Draw(t, "limit")
+		expected := map[string]string{}
+		f.read(func(reader *Reader) {
+			before, _ := scanAll(t, reader, span, since, 0)
+			after, _ := scanAll(t, reader, span, at, 0)
+			for _, item := range before {
+				expected[string(item.Key)] = "deleted"
+			}
+			for _, item := range after {
+				if expected[string(item.Key)] = fmt.Sprint(item.Timestamp, item.Value); item.Timestamp <= uint64(since) {
+					delete(expected, string(item.Key))
+				}
+			}
+		})
+		f.sweepAll(testShard, span, hlc.Timestamp(rapid.IntRange(0, int(since)).Draw(t, "watermark")))
+		var keys []string
+		f.read(func(reader *Reader) {
+			for start := []byte{}; start != nil; {
+				items, resumeKey, err := reader.ScanChanges(keyspace.UserSpan(testTenant, start, nil), since, at, limit)
+				require.NoError(t, err)
+				for _, item := range items {
+					actual := fmt.Sprint(item.Timestamp, item.Value)
+					if item.Deleted {
+						actual = "deleted"
+					}
+					require.Equal(t, expected[string(item.Key)], actual)
+					keys = append(keys, string(item.Key))
+				}
+				start = resumeKey
+			}
+		})
+		require.Equal(t, slices.Sorted(maps.Keys(expected)), keys)
+	})
+}
+
+func TestPageOfChangesEndsAmongUnchangedKeys(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.write(func(batch *Batch) {
+		for index := range 2 * maxScanSteps {
+			putVersion(batch, fmt.Sprintf("%06d", index), 1, []byte("value"))
+		}
+	})
+	f.read(func(reader *Reader) {
+		items, resumeKey, err := reader.ScanChanges(keyspace.TenantSpan(testTenant), 1, 2, 0)
+		require.NoError(t, err)
+		require.Empty(t, items)
+		require.NotNil(t, resumeKey)
+	})
+}
