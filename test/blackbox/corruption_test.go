@@ -1,0 +1,233 @@
+package blackbox
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// corruption changes one operation of a good record so that it breaks one promise.
+type corruption struct {
+	name     string
+	expected promise
+	// corrupt changes a copy of an operation, and reports whether that operation was suitable.
+	corrupt func(c *collectionIndex, o *operation) bool
+}
+
+func isStable(o *operation) bool { return slices.Contains(stableTenants, o.Tenant) }
+
+func isPlainPut(o *operation) bool {
+	return o.Kind == kindPut && o.Code == codeOK && o.IdempotencyKey == "" && o.IfMatch == 0 && !o.IfAbsent && isStable(o)
+}
+
+func isCurrentGet(o *operation) bool { return o.Kind == kindGet && o.Code == codeOK && o.At == 0 }
+
+func refuseRead(o *operation) { o.Code, o.Items, o.Timestamp = "below_watermark", nil, 0 }
+
+// removeUndeletedItem makes a get miss a value that no delete can have removed and that is below the watermark.
+func removeUndeletedItem(c *collectionIndex, o *operation) bool {
+	if !isCurrentGet(o) {
+		return false
+	}
+	watermark, _ := c.watermarks[o.Tenant].findHighestBefore(o.Start)
+	timestamp := o.Items[0].Timestamp
+	o.Code, o.Items = "key_not_found", nil
+	return timestamp < watermark.timestamp && len(c.keys[keyID{o.Tenant, o.Key}].listUnresolvedStarts(kindDelete)) == 0
+}
+
+// findFirstAttempt returns the first attempt of o's idempotent write if o is a later one.
+func findFirstAttempt(c *collectionIndex, o *operation) *operation {
+	if o.IdempotencyKey != "" {
+		for _, w := range c.keys[keyID{o.Tenant, o.Key}].writes {
+			if first := w.attempts[0]; first.IdempotencyKey == o.IdempotencyKey && first.Start < o.Start {
+				return first
+			}
+		}
+	}
+	return nil
+}
+
+var corruptions = []corruption{
+	{"lost write", promiseDurability, func(_ *collectionIndex, o *operation) bool {
+		if !o.IsFinal || o.Tenant != insertTenant || len(o.Items) == 0 || o.NextPageToken != "" {
+			return false
+		}
+		o.Items = o.Items[:len(o.Items)-1] // one of the initial keys, which are acknowledged
+		return true
+	}},
+	{"undercut timestamp", promiseShardOrder, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp -= 60_000 << logicalBits
+		return isPlainPut(o)
+	}},
+	{"timestamp equal to the session's", promiseSession, func(_ *collectionIndex, o *operation) bool {
+		o.After = o.Timestamp
+		return isPlainPut(o)
+	}},
+	{"read of a version above its timestamp", promiseExactRead, func(_ *collectionIndex, o *operation) bool {
+		if !isCurrentGet(o) {
+			return false
+		}
+		o.Timestamp = o.Items[0].Timestamp - 1
+		return true
+	}},
+	{"value that nobody wrote", promiseExactRead, func(_ *collectionIndex, o *operation) bool {
+		if !isCurrentGet(o) {
+			return false
+		}
+		o.Items[0].Value = "corrupt"
+		return true
+	}},
+	{"stale current read", promiseLinearizable, func(c *collectionIndex, o *operation) bool {
+		o.Start, o.End = never-1, never-1
+		return isCurrentGet(o) && isStable(o) && o.Key == formatKey(0)
+	}},
+	{"timestamp of a wrong clock", promiseClock, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp += 10_000 << logicalBits
+		return isPlainPut(o)
+	}},
+	{"refused write that is visible", promiseNotApplied, func(c *collectionIndex, o *operation) bool {
+		isSuitable := isPlainPut(o) && slices.ContainsFunc(c.keys[keyID{o.Tenant, o.Key}].observations, func(read observation) bool {
+			return read.seen.Value == o.Value
+		})
+		o.Code, o.Timestamp = "unavailable", 0
+		return isSuitable
+	}},
+	{"repeat with a new timestamp", promiseIdempotency, func(c *collectionIndex, o *operation) bool {
+		first := findFirstAttempt(c, o)
+		o.Timestamp++
+		return first != nil && first.Code == codeOK && o.Code == codeOK && o.End < first.Start+c.Retention
+	}},
+	{"write despite If-Match", promiseConditionHeld, func(_ *collectionIndex, o *operation) bool {
+		isSuitable := isPlainPut(o)
+		o.IfMatch = 1
+		return isSuitable
+	}},
+	{"false condition_failed", promiseConditionFailed, func(c *collectionIndex, o *operation) bool {
+		if !isCurrentGet(o) || !isStable(o) || o.Key < formatKey(hotKeyCount) {
+			return false
+		}
+		*o = operation{Kind: kindDelete, Start: o.Start, End: o.End, Tenant: o.Tenant, Key: o.Key, IfMatch: o.Items[0].Timestamp, Code: "condition_failed"}
+		return true
+	}},
+	{"page at another timestamp", promisePages, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp++
+		return o.Code == codeOK && o.PageToken != ""
+	}},
+	{"page out of order", promisePages, func(_ *collectionIndex, o *operation) bool {
+		slices.Reverse(o.Items)
+		return o.Kind == kindScan && len(o.Items) > 1
+	}},
+	{"history out of order", promiseHistory, func(_ *collectionIndex, o *operation) bool {
+		if o.Kind != kindHistory || len(o.Items) < 3 || o.Items[1].Deleted {
+			return false
+		}
+		first := o.Items[0]
+		o.Items = append(o.Items[2:], first)
+		return true
+	}},
+	{"history that ends early", promiseHistory, func(c *collectionIndex, o *operation) bool {
+		if o.Kind != kindHistory || len(o.Items) < 2 || !isStable(o) || o.NextPageToken == "" {
+			return false
+		}
+		report, exists := c.findSafePointAfter(o)
+		omitted := o.Items[1]
+		o.Items, o.NextPageToken = o.Items[:1], ""
+		return exists && omitted.Timestamp > report.SafePoint && c.findVisible(keyID{o.Tenant, o.Key}, omitted.Timestamp).write != nil
+	}},
+	{"answer below the watermark", promiseWatermark, func(c *collectionIndex, o *operation) bool {
+		watermark, _ := c.watermarks[o.Tenant].findHighestBefore(o.Start)
+		o.At = watermark.timestamp - 1
+		return o.Kind == kindGet && o.isAnswered() && watermark.timestamp > 0 && isStable(o) && c.isAboutTenantAt(watermark.source, o.At)
+	}},
+	{"refusal above the safe point", promiseSafePoint, func(c *collectionIndex, o *operation) bool {
+		report, exists := c.findSafePointAfter(o)
+		refuseRead(o)
+		return o.Kind == kindGet && exists && o.At > report.SafePoint
+	}},
+	{"refusal within the retention period", promiseRetention, func(c *collectionIndex, o *operation) bool {
+		if !isCurrentGet(o) {
+			return false
+		}
+		o.At = o.Timestamp
+		refuseRead(o)
+		w := c.findVisible(keyID{o.Tenant, o.Key}, o.At).write
+		return w != nil && w.acknowledged != nil && o.End < w.attempts[0].Start+time.Second
+	}},
+	{"refusal at a snapshot", promiseSnapshotHold, func(c *collectionIndex, o *operation) bool {
+		refuseRead(o)
+		return o.Kind == kindGet && slices.ContainsFunc(c.holds[o.At], func(h hold) bool {
+			return h.created.End < o.Start && o.End < h.end && (h.created.Tenant == "" || h.created.Tenant == o.Tenant)
+		})
+	}},
+	{"stale snapshot", promiseSnapshotFresh, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp = 1
+		return o.Kind == kindCreateSnapshot && o.Code == codeOK && o.At == 0
+	}},
+	{"snapshot that cannot be released", promiseSnapshotRelease, func(c *collectionIndex, o *operation) bool {
+		if !isCurrentGet(o) {
+			return false
+		}
+		for _, holds := range c.holds {
+			if h := holds[0]; h.created.End < o.Start && o.End < h.end {
+				*o = operation{Kind: kindDeleteSnapshot, Start: o.Start, End: o.End, SnapshotID: h.created.ID, Code: "snapshot_not_found"}
+				return true
+			}
+		}
+		return false
+	}},
+	{"live version swept", promiseCleanup, removeUndeletedItem},
+	{"successor's data purged", promiseSuccessorData, func(c *collectionIndex, o *operation) bool {
+		return removeUndeletedItem(c, o) && c.findIncarnation(o.Tenant, o.Timestamp) != c.tenants[o.Tenant][0]
+	}},
+	{"reused tenant ID", promiseUniqueTenantID, func(c *collectionIndex, o *operation) bool {
+		isSuitable := o.Kind == kindGetTenant && o.Code == codeOK && o.ID != c.tenants[o.Tenant][0].id
+		if isSuitable {
+			o.ID = c.tenants[o.Tenant][0].id
+		}
+		return isSuitable
+	}},
+	{"stale writer reaches a successor", promiseTenantIsolation, func(c *collectionIndex, o *operation) bool {
+		if o.Kind != kindPut || o.Code != codeOK {
+			return false
+		}
+		o.TenantID = c.tenants[o.Tenant][0].id
+		return c.findIncarnation(o.Tenant, o.Timestamp).id != o.TenantID
+	}},
+	{"live tenant not found", promiseTenantExists, func(_ *collectionIndex, o *operation) bool {
+		isSuitable := isCurrentGet(o) && isStable(o)
+		o.Code, o.Items = "tenant_not_found", nil
+		return isSuitable
+	}},
+	{"undocumented response", promiseResponseEncoding, func(_ *collectionIndex, o *operation) bool {
+		isSuitable := o.Code == codeOK
+		o.Code = codeMalformed
+		return isSuitable
+	}},
+}
+
+// checkCorruptions shows that each check can fail. It starts its search for a suitable operation in the middle of the record.
+func checkCorruptions(t *testing.T, original *model) {
+	collection := original.indexCollection()
+	for _, p := range allPromises {
+		require.True(t, slices.ContainsFunc(corruptions, func(c corruption) bool { return c.expected == p }), "no corruption breaks %s", p)
+	}
+	for _, c := range corruptions {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			corrupted := *original.record
+			corrupted.Operations = slices.Clone(corrupted.Operations)
+			for offset := range corrupted.Operations {
+				index := (len(corrupted.Operations)/2 + offset) % len(corrupted.Operations)
+				o := *corrupted.Operations[index]
+				if o.Items = slices.Clone(o.Items); c.corrupt(collection, &o) {
+					corrupted.Operations[index] = &o
+					require.Greater(t, len(checkRecord(&corrupted).violations[c.expected]), len(original.violations[c.expected]), "%v", &o)
+					return
+				}
+			}
+			t.Fatal("the record has no suitable operation")
+		})
+	}
+}

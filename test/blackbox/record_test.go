@@ -1,0 +1,136 @@
+package blackbox
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"os"
+	"sync"
+	"time"
+)
+
+type operationKind string
+
+const (
+	kindPut            operationKind = "put"
+	kindDelete         operationKind = "delete"
+	kindGet            operationKind = "get"
+	kindScan           operationKind = "scan"
+	kindHistory        operationKind = "history"
+	kindCreateTenant   operationKind = "create_tenant"
+	kindGetTenant      operationKind = "get_tenant"
+	kindDeleteTenant   operationKind = "delete_tenant"
+	kindCreateSnapshot operationKind = "create_snapshot"
+	kindDeleteSnapshot operationKind = "delete_snapshot"
+	kindWatermark      operationKind = "watermark"
+	kindLocate         operationKind = "locate"
+	kindFault          operationKind = "fault"
+)
+
+// Results that have no error code in the API.
+const (
+	codeOK         = "ok"
+	codeNotSent    = "not_sent"    // the connection was refused
+	codeNoResponse = "no_response" // the node may still process the request, at any later time
+	codeMalformed  = "malformed"
+)
+
+// logicalBits is the width of a timestamp's counter.
+const logicalBits = 18
+
+// item is one version in a response.
+type item struct {
+	Key       string `json:",omitzero"`
+	Value     string `json:",omitzero"`
+	Timestamp uint64
+	Deleted   bool `json:",omitzero"`
+}
+
+// operation is one HTTP request with its response, or one fault. Each page and each retry is an operation.
+type operation struct {
+	Kind       operationKind
+	Start, End time.Duration // monotonic, since record.Origin
+	Node       int
+
+	Tenant         string `json:",omitzero"`
+	TenantID       uint64 `json:",omitzero"` // tenant_id, or the id of a tenant deletion
+	Key            string `json:",omitzero"` // for a scan, its start; for a fault, its name
+	EndKey         string `json:",omitzero"`
+	Value          string `json:",omitzero"` // unique to one write and its retries
+	IdempotencyKey string `json:",omitzero"`
+	IfMatch        uint64 `json:",omitzero"`
+	IfAbsent       bool   `json:",omitzero"`
+	After          uint64 `json:",omitzero"`
+	At             uint64 `json:",omitzero"`
+	Consistency    string `json:",omitzero"`
+	AllowFollower  bool   `json:",omitzero"`
+	Limit          int    `json:",omitzero"`
+	PageToken      string `json:",omitzero"`
+	FirstPageAt    uint64 `json:",omitzero"` // the timestamp of the first page, on later pages
+	Previous       item   `json:",omitzero"` // the last item of the earlier pages
+	SnapshotID     uint64 `json:",omitzero"`
+	LocateRound    int    `json:",omitzero"`
+	IsFinal        bool   `json:",omitzero"` // sent after the last fault
+
+	Code          string
+	Message       string `json:",omitzero"`
+	Timestamp     uint64 `json:",omitzero"` // Driftproof-Timestamp, created_at, deleted_at, or a snapshot's
+	Items         []item `json:",omitzero"`
+	NextPageToken string `json:",omitzero"`
+	ID            uint64 `json:",omitzero"` // of a tenant, snapshot or shard
+	Watermark     uint64 `json:",omitzero"`
+	SafePoint     uint64 `json:",omitzero"`
+}
+
+func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindDelete }
+
+func (o *operation) isRead() bool {
+	return o.Kind == kindGet || o.Kind == kindScan || o.Kind == kindHistory
+}
+
+// isAnswered reports whether the operation succeeded; an absent key is a successful read.
+func (o *operation) isAnswered() bool { return o.Code == codeOK || o.Code == "key_not_found" }
+
+func (o *operation) isUnknown() bool { return o.Code == codeNoResponse || o.Code == "outcome_unknown" }
+
+// getRequestedTimestamp returns the timestamp that a read must use, or 0 for a write or a current read.
+func (o *operation) getRequestedTimestamp() uint64 { return max(o.At, o.FirstPageAt) }
+
+func (o *operation) String() string {
+	encoded, _ := json.Marshal(o) // operation has no field that can fail
+	return string(encoded)
+}
+
+// record is all that the checker knows about a run.
+type record struct {
+	Origin     time.Time
+	Retention  time.Duration
+	Operations []*operation
+}
+
+// recorder collects operations from concurrent clients.
+type recorder struct {
+	mutex  sync.Mutex
+	record record
+}
+
+func (r *recorder) readClock() time.Duration { return time.Since(r.record.Origin) }
+
+func (r *recorder) appendOperation(o *operation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.Operations = append(r.record.Operations, o)
+}
+
+// writeFile stores the operations as JSON Lines.
+func (r *record) writeFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(file)
+	for _, o := range r.Operations {
+		_, _ = writer.WriteString(o.String() + "\n") // Flush reports the error
+	}
+	return errors.Join(writer.Flush(), file.Close())
+}
