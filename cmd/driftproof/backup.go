@@ -21,6 +21,7 @@ func newBackupCommand() *cobra.Command {
 		Args:    requireArguments,
 	}
 	flags := addClientFlags(command, bulkTimeout)
+	flags.addZoneFlag(command)
 	isFull := command.Flags().Bool("full", false, "take a full backup even if DIR holds an earlier one")
 	// Off by default: it allows incremental backups further apart than the retention, but no garbage is collected meanwhile.
 	// Turn it on if the disks have room for that much garbage. See journal/export-and-backup.md.

@@ -17,6 +17,8 @@ type clientFlags struct {
 	endpoints *endpointsFlag
 	output    *outputFormat
 	timeout   *time.Duration
+	// zone is empty unless the command has --zone.
+	zone string
 }
 
 // connection is a command's client, with its output and the deadline of each request.
@@ -42,7 +44,7 @@ func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Cont
 	}
 	connectCtx, cancelConnect := context.WithTimeout(command.Context(), min(*f.timeout, defaultTimeout))
 	defer cancelConnect()
-	cluster, err := client.Connect(connectCtx, addresses, client.WithTLS(credentials.TLS), client.WithToken(credentials.Token))
+	cluster, err := client.Connect(connectCtx, addresses, client.WithTLS(credentials.TLS), client.WithToken(credentials.Token), client.WithZone(f.zone))
 	if errors.Is(err, client.ErrUnauthenticated) {
 		return fmt.Errorf("%w\nSet --token-file or $%s to a token of this cluster", err, tokenVariable)
 	}

@@ -27,6 +27,10 @@ func (f *clientFlags) runJob(command *cobra.Command, showsTerminalProgress bool,
 	})
 }
 
+func (f *clientFlags) addZoneFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.zone, "zone", "", "prefer the replicas in this zone (default: spread the reads over all replicas)")
+}
+
 func (f *tenantFlags) openTenantInJob(ctx context.Context, job bulk.Job, at client.Timestamp) (*client.Tenant, error) {
 	return bulk.Fetch(ctx, job, func(ctx context.Context) (*client.Tenant, error) { return f.openTenant(ctx, job.Cluster, at) })
 }
@@ -42,6 +46,7 @@ func newExportCommand() *cobra.Command {
 	}
 	flags, tenantFlags := addClientFlags(command, bulkTimeout), addTenantFlags(command, "name of the tenant (required)")
 	command.Flags().Lookup("output").Hidden = true // An export has one format.
+	flags.addZoneFlag(command)
 	at := addTimestampFlag(command, "at", "timestamp to read at")
 	since := addTimestampFlag(command, "since", "write only the net changes after this timestamp, deletes included")
 	command.PreRunE = func(*cobra.Command, []string) error { return tenantFlags.requireName() }

@@ -67,6 +67,9 @@ func (j Job) StartWriter(ctx context.Context) *Writer {
 	for index := range w.queues {
 		w.queues[index] = make(chan Write, queueLength)
 		w.senders.Go(func() {
+			// Each write's timeout locks its parent context, so the senders do not share one.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
 			for write := range w.queues[index] {
 				w.send(ctx, &write)
 				w.pendingBytes.Release(int64(write.measure()))
