@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -99,7 +98,7 @@ func (e endpoint) Call(ctx context.Context, address string, request *wire.Reques
 	c, sent := e.cluster, request.CloneVT()
 	timeout := time.Duration(request.TimeoutMs)*time.Millisecond + expiryGrace
 	return executeCall(ctx, e, c.findByAddress(address), timeout, func(server *instance, respond func(*wire.Response, error)) {
-		isAnswered, highWater := false, c.monitor.highWaters[keyspace.ShardID(sent.ShardId)]
+		isAnswered, arrival := false, c.observeArrival(sent)
 		server.core.Submit([]*wire.Request{sent}, func(response *wire.Response) {
 			if isAnswered {
 				c.Errorf("%s answered one %s twice", server.node, sent.Operation)
@@ -107,7 +106,7 @@ func (e endpoint) Call(ctx context.Context, address string, request *wire.Reques
 			isAnswered = true
 			c.trace.addNumber(uint64(response.Code) ^ response.Timestamp ^ response.Checksum)
 			c.trace.addBytes(response.Value)
-			c.checkResponse(server, sent, response, highWater)
+			c.checkResponse(server, sent, response, arrival)
 			respond(response.CloneVT(), nil)
 		})
 	})

@@ -7,15 +7,14 @@ import (
 
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Read holds the options of a read. The zero value is a current read.
 type Read struct {
-	At            hlc.Timestamp
-	RequireQuorum bool
+	At                           hlc.Timestamp
+	RequireQuorum, AllowFollower bool
 	// PageSize is the most items on one page of a scan or history.
 	PageSize int
 
@@ -23,11 +22,15 @@ type Read struct {
 }
 
 func (r Read) getOptions() kv.ReadOptions {
-	return kv.ReadOptions{At: kv.OptionalTimestamp{Value: r.At, IsSet: r.At != 0}, RequireQuorum: r.RequireQuorum}
+	return kv.ReadOptions{At: kv.OptionalTimestamp{Value: r.At, IsSet: r.At != 0}, RequireQuorum: r.RequireQuorum, AllowFollower: r.AllowFollower}
 }
 
 // addRead leaves out a refused read by name, because it is unknown which tenant ID the refusal is about.
-func (c *Client) addRead(tenant kv.TenantInfo, r *history.Record) *history.Record {
+func (c *Client) addRead(tenant kv.TenantInfo, read Read, r *history.Record) *history.Record {
+	if read.AllowFollower {
+		// A follower is exact, but may not know the newest watermark, so no earlier observation binds it.
+		r.Invoked = history.Time(startTime)
+	}
 	if tenant.ID == 0 && !r.IsServed() {
 		return r
 	}
@@ -42,14 +45,14 @@ func (c *Client) Get(tenant kv.TenantInfo, key string, read Read) *history.Recor
 		r.Timestamp, r.Version, r.Digest = result.Timestamp, result.Version, xxhash.Sum64(result.Value)
 		return err
 	})
-	return c.addRead(tenant, r)
+	return c.addRead(tenant, read, r)
 }
 
-// GetFromNode reads key from node's own replica. If read.At is set, a follower may answer (T10).
+// GetFromNode reads key from node's own replica.
 func (c *Client) GetFromNode(node *Node, tenant kv.TenantInfo, key string, read Read) *history.Record {
 	request := &wire.Request{
 		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(tenant.ID), Key: []byte(key), TimeoutMs: uint32(c.Timeout.Milliseconds()),
-		At: uint64(read.At), AllowFollower: read.At != 0, RequireQuorum: read.RequireQuorum,
+		At: uint64(read.At), AllowFollower: read.AllowFollower, RequireQuorum: read.RequireQuorum,
 	}
 	if read.At == 0 {
 		request.After = uint64(max(c.session.Timestamp(), tenant.CreatedAt))
@@ -66,23 +69,16 @@ func (c *Client) GetFromNode(node *Node, tenant kv.TenantInfo, key string, read 
 			return err
 		}
 		r.Timestamp, r.Version, r.Digest = hlc.Timestamp(response.Timestamp), hlc.Timestamp(response.VersionTimestamp), xxhash.Sum64(response.Value)
-		if isLeader := keyspace.NodeID(c.cluster.findRouteByID(request.ShardId).GetLeaderNodeId()) == node.id; read.At != 0 && !isLeader && response.Timestamp == request.At {
-			c.cluster.counts["read answered by a follower"]++
-		}
 		return response.Err()
 	})
 	if r.Code == wire.Code_CODE_TENANT_NOT_FOUND { // A fence, which package kv would resolve in the catalog.
 		return r
 	}
-	if read.At != 0 {
-		// A follower is exact, but may not know the newest watermark, so no earlier observation binds it.
-		r.Invoked = history.Time(startTime)
-	}
-	return c.addRecord(r)
+	return c.addRead(tenant, read, r)
 }
 
 // readPages calls readPage until the last page or an error, and returns one record for each page.
-func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage func(context.Context, *kv.Tenant, string) (kv.Page, error)) (records []*history.Record) {
+func (c *Client) readPages(tenant kv.TenantInfo, read Read, first *history.Record, readPage func(context.Context, *kv.Tenant, string) (kv.Page, error)) (records []*history.Record) {
 	for r, token := first, ""; ; {
 		c.execute(r, func(ctx context.Context) error {
 			page, err := readPage(ctx, c.openTenant(tenant), token)
@@ -92,7 +88,7 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 			}
 			return err
 		})
-		if records = append(records, c.addRead(tenant, r)); !r.HasMore {
+		if records = append(records, c.addRead(tenant, read, r)); !r.HasMore {
 			return records
 		}
 		next := &history.Record{
@@ -110,7 +106,7 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 // Scan reads the keys in [start, end). An empty end is the end of the tenant.
 func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*history.Record {
 	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end}}
-	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
+	return c.readPages(tenant, read, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
 		return handle.ScanPage(ctx, kv.ScanQuery{Start: []byte(start), End: []byte(end), Limit: read.PageSize, PageToken: token}, read.getOptions())
 	})
 }
@@ -118,7 +114,7 @@ func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*his
 // ReadHistory reads the retained versions of key.
 func (c *Client) ReadHistory(tenant kv.TenantInfo, key string, read Read) []*history.Record {
 	first := &history.Record{Kind: history.KindHistory, Tenant: tenant.ID, Key: key, At: read.At, Detail: &history.Detail{}}
-	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
+	return c.readPages(tenant, read, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
 		return handle.History(ctx, kv.HistoryQuery{Key: []byte(key), Limit: read.PageSize, PageToken: token}, read.getOptions())
 	})
 }

@@ -47,6 +47,7 @@ func (f *faultState) announceChange() {
 var allFaults = []action[*swarm]{
 	{"kill", 2, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Kill) }},
 	{"orderly stop", 1, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Stop) }},
+	{"drain", 1, (*swarm).drainNode},
 	{"power loss", 3, func(s *swarm) { s.crashNodes(s.drawNodes(), s.cutPower) }},
 	{"power loss of all nodes", 1, func(s *swarm) { s.crashNodes(s.Nodes, s.cutPower) }},
 	{"power loss after a flush", 3, (*swarm).cutPowerAfterFlush},
@@ -117,6 +118,16 @@ func (s *swarm) cutPowerDuringStart() {
 	s.crashNodes([]*Node{node}, s.cutPower)
 }
 
+// drainNode may fail to end the drain, which must not keep the cluster from recovering.
+func (s *swarm) drainNode() {
+	id, client := s.drawNodes()[0].id, s.NewClient()
+	for _, mode := range []wire.NodeMode{wire.NodeMode_NODE_MODE_DRAINED, wire.NodeMode_NODE_MODE_ACTIVE} {
+		_, err := client.session.SetNodeMode(context.Background(), id, &mode)
+		s.Logf("node %d is set to %s; error: %v", id, mode, err)
+		s.sleepUpTo(maxFaultDuration)
+	}
+}
+
 func (s *swarm) pauseNode() {
 	resume := s.drawNodes()[0].Pause()
 	s.sleepUpTo(maxFaultDuration)
@@ -170,7 +181,10 @@ func (s *swarm) delayLinks() {
 }
 
 func (s *swarm) stallDisks() {
-	nodes := s.drawNodes()
+	nodes := s.Nodes
+	if s.drawBool(0.8) {
+		nodes = s.drawNodes()
+	}
 	for _, node := range nodes {
 		node.StallDisk(maxFaultDuration)
 	}

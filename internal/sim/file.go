@@ -27,6 +27,8 @@ type inode struct {
 	syncedLength int
 	// overwrites holds what unsynced writes have replaced, oldest first.
 	overwrites []overwrite
+	// undoBuffer backs overwrites, and is reused after a sync.
+	undoBuffer []byte
 }
 
 type overwrite struct {
@@ -45,7 +47,7 @@ func (n *inode) clone(clones map[*inode]*inode) *inode {
 	if clones[n] != nil {
 		return clones[n]
 	}
-	n.isShared = true
+	n.isShared, n.undoBuffer = true, nil
 	cloned := &inode{
 		children: maps.Clone(n.children), syncedChildren: maps.Clone(n.syncedChildren),
 		data: n.data, isShared: true, syncedLength: n.syncedLength, overwrites: slices.Clone(n.overwrites),
@@ -69,7 +71,9 @@ func (n *inode) write(data []byte, offset int) {
 	n.unshare()
 	end := offset + len(data)
 	if offset < n.syncedLength {
-		n.overwrites = append(n.overwrites, overwrite{offset, slices.Clone(n.data[offset:min(end, n.syncedLength)])})
+		start := len(n.undoBuffer)
+		n.undoBuffer = append(n.undoBuffer, n.data[offset:min(end, n.syncedLength)]...)
+		n.overwrites = append(n.overwrites, overwrite{offset, n.undoBuffer[start:]})
 	}
 	if end > len(n.data) {
 		n.data = append(n.data, make([]byte, end-len(n.data))...)
@@ -78,7 +82,8 @@ func (n *inode) write(data []byte, offset int) {
 }
 
 func (n *inode) sync() {
-	n.syncedChildren, n.syncedLength, n.overwrites = maps.Clone(n.children), len(n.data), nil
+	n.syncedChildren, n.syncedLength = maps.Clone(n.children), len(n.data)
+	n.overwrites, n.undoBuffer = n.overwrites[:0], n.undoBuffer[:0]
 }
 
 // loseUnsynced loses each unsynced sector, and the unsynced changes of each directory, with probability lossRate.

@@ -19,6 +19,7 @@ const (
 	// enginePrefix starts every path that Pebble's goroutines use.
 	enginePrefix      = dataDirectory + "/engine"
 	engineMemoryBytes = 4 << 20
+	drainTimeout      = 3 * time.Second
 	diskBytes         = 64 << 30
 )
 
@@ -34,6 +35,8 @@ type instance struct {
 	// ctx ends when the instance is asked to stop.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// isStopping is set from the start of an orderly stop.
+	isStopping bool
 
 	// core is nil until the data directory is open. network and components are those of the newest node ID.
 	core       *core.Node
@@ -58,7 +61,7 @@ func (i *instance) run(disk *fileSystem) {
 	i.core, err = core.Open(core.Config{
 		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(node.index%c.config.ZoneCount), Seeds: c.addresses,
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
-		WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
+		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
 		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes,
 		FS: disk, FingerprintFile: func(string) (string, error) { return fingerprint, nil },
 		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
@@ -86,6 +89,15 @@ func (i *instance) run(disk *fileSystem) {
 		node.CutPower(0.5) // The kernel may drop the pages whose sync failed.
 	} else {
 		node.Kill()
+	}
+}
+
+func (i *instance) drainAndStop() {
+	defer i.cancel()
+	ctx, cancel := i.WithTimeout(i.ctx, drainTimeout)
+	defer cancel()
+	if i.core != nil {
+		_ = i.core.Drain(ctx) // A node stops after a failed drain too.
 	}
 }
 

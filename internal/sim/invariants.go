@@ -52,38 +52,67 @@ func (i *instance) recordDurableMetadata() {
 	c.monitor.durableRecords[i.components.Node] = record
 }
 
-// checkResponse checks the timestamp of a read or of a write's first attempt. highWater is the shard's as of the request's arrival.
-func (c *Cluster) checkResponse(server *instance, request *wire.Request, response *wire.Response, highWater uint64) {
-	isServed := response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_KEY_NOT_FOUND
-	isRead := request.Operation >= wire.Operation_OPERATION_GET && request.Operation <= wire.Operation_OPERATION_READ_TIMESTAMP
+// arrival is a shard's state in the whole cluster when a request reaches a node.
+type arrival struct {
+	highWater uint64
+	// leaderTerm is the highest term that has a leader. It is set only for a current read.
+	leaderTerm uint64
+}
+
+func isReadRequest(request *wire.Request) bool {
+	return request.Operation >= wire.Operation_OPERATION_GET && request.Operation <= wire.Operation_OPERATION_READ_TIMESTAMP
+}
+
+func (c *Cluster) observeArrival(request *wire.Request) arrival {
+	id := keyspace.ShardID(request.ShardId)
+	observed := arrival{highWater: c.monitor.highWaters[id]}
+	for _, node := range c.Nodes {
+		if isReadRequest(request) && request.At == 0 && node.IsOpen() {
+			if replica, _ := node.instance.components.Store.GetReplica(id); replica.IsLeader {
+				observed.leaderTerm = max(observed.leaderTerm, replica.Route.Term)
+			}
+		}
+	}
+	return observed
+}
+
+// checkResponse checks a served read or first attempt of a write.
+func (c *Cluster) checkResponse(server *instance, request *wire.Request, response *wire.Response, arrived arrival) {
+	isServed, isRead := response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_KEY_NOT_FOUND, isReadRequest(request)
 	if !isServed || (!isRead && !request.IsFirstAttempt) || !server.isAttached() || !server.isOpen() {
 		return
 	}
 	// The history shows a write below an earlier read only if both are of one key.
-	if !isRead && response.Timestamp <= highWater {
-		c.Errorf("T4: %s stamped a write on shard %d with %d, after the shard had answered with %d", server.node, request.ShardId, response.Timestamp, highWater)
+	if !isRead && response.Timestamp <= arrived.highWater {
+		c.Errorf("T4: %s stamped a write on shard %d with %d, after the shard had answered with %d", server.node, request.ShardId, response.Timestamp, arrived.highWater)
 	}
 	id := keyspace.ShardID(request.ShardId)
 	c.monitor.highWaters[id] = max(c.monitor.highWaters[id], response.Timestamp)
-	c.checkCeiling(server, request, response, isRead)
+	replica, isFound := server.components.Store.GetReplica(id)
+	if request.AllowFollower && !replica.IsLeader {
+		c.counts["read answered by a follower"]++
+	}
+	// The history shows a stale lease only if the successor has already overwritten the key.
+	if isFound && replica.Route.Term < arrived.leaderTerm {
+		c.Errorf("T8: %s served a current read of shard %d in term %d, after term %d had a leader", server.node, id, replica.Route.Term, arrived.leaderTerm)
+	}
+	// During a membership change the timestamp may have been issued under another configuration.
+	if isFound && isStable(replica.Route.Shard) {
+		c.checkCeiling(server, replica.Route.Shard, request, response)
+	}
 }
 
 // checkCeiling checks T2 against the disks: a majority's durable max_granted covers each new timestamp.
 // A read may instead be covered by an applied entry, which every later leader has.
-func (c *Cluster) checkCeiling(server *instance, request *wire.Request, response *wire.Response, isRead bool) {
-	replica, isFound := server.components.Store.GetReplica(keyspace.ShardID(request.ShardId))
-	// During a membership change the timestamp may have been issued under another configuration.
-	if !isFound || !isStable(replica.Route.Shard) {
-		return
-	}
+func (c *Cluster) checkCeiling(server *instance, descriptor *wire.Descriptor, request *wire.Request, response *wire.Response) {
 	c.counts["timestamp checked against durable grants"]++
-	if replica.Route.Shard.HasQuorum(func(member *wire.Replica) bool {
+	if descriptor.HasQuorum(func(member *wire.Replica) bool {
 		return c.monitor.durableRecords[member.Node()].GetMaxGranted() >= response.Timestamp
 	}) {
 		return
 	}
 	shards, err := server.components.Engine.LoadShards()
-	if err != nil || !isRead || !slices.ContainsFunc(shards, func(stored mvcc.StoredShard) bool {
+	if err != nil || !isReadRequest(request) || !slices.ContainsFunc(shards, func(stored mvcc.StoredShard) bool {
 		return stored.State.Shard.ShardId == request.ShardId && stored.State.Stamp >= response.Timestamp
 	}) {
 		c.Errorf("T2: %s answered %s on shard %d with timestamp %d, above the durable max_granted of a majority (error: %v)",

@@ -57,10 +57,11 @@ func (n *Node) Start() {
 	started.Go(func() { started.run(disk) })
 }
 
-// Stop asks the process to shut down in order, and does not wait for it.
+// Stop asks the process to hand over its leaderships and shut down, as SIGTERM does. It does not wait.
 func (n *Node) Stop() {
 	if i := n.instance; i != nil {
-		n.cluster.scheduleCallback(&i.process, 0, i.cancel)
+		i.isStopping = true
+		i.Go(i.drainAndStop)
 	}
 }
 
@@ -71,7 +72,7 @@ func (n *Node) Kill() {
 		return
 	}
 	n.cluster.Logf("%s is down", n)
-	n.Stop()
+	n.cluster.scheduleCallback(&killed.process, 0, killed.cancel)
 	n.instance, n.disk = nil, n.disk.fork()
 	killed.collectStats()
 	killed.pauseCount, killed.afterStep, killed.isSyncDoomed = 0, nil, false

@@ -29,7 +29,7 @@ func (c *Cluster) Heal() {
 		}
 		if i := node.instance; i != nil {
 			i.pauseCount, i.afterStep, i.isSyncDoomed = 0, nil, false
-			if i.resume(); i.hasFailedSync || i.ctx.Err() != nil {
+			if i.resume(); i.hasFailedSync || i.isStopping {
 				node.CutPower(0.5)
 			}
 		}

@@ -55,6 +55,7 @@ func TestOrphanOfMergedShardIsRemoved(t *testing.T) {
 		descriptor, _ := c.Locate(tenant.ID, "right")
 		absent := c.FindNode(descriptor.Replicas[0].Node())
 		absent.Stop() // An orderly stop flushes the split.
+		c.WaitUntil("the node stops", func() bool { return !absent.IsOpen() })
 		spare := c.Nodes[slices.IndexFunc(c.Nodes, func(node *Node) bool { return descriptor.FindByNode(node.ID()) == nil })]
 		for _, key := range []string{"left", "right"} {
 			client.MustChange(tenant.ID, key, func(current *wire.Descriptor) bool { return current.FindByNode(absent.ID()) == nil },

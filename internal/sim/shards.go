@@ -40,10 +40,6 @@ func (c *Cluster) findRoute(matches func(*wire.Descriptor) bool) (found *wire.Ro
 	return found
 }
 
-func (c *Cluster) findRouteByID(id uint64) *wire.Route {
-	return c.findRoute(func(descriptor *wire.Descriptor) bool { return descriptor.ShardId == id })
-}
-
 // Locate waits until the shard that holds key has a serving leader, and returns both.
 func (c *Cluster) Locate(tenant keyspace.TenantID, key string) (descriptor *wire.Descriptor, leader *Node) {
 	var route *wire.Route

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -36,6 +37,7 @@ type Config struct {
 
 	NodeCount, ZoneCount, ShardCount, WorkerCount int
 	Retention, GCInterval, RepairDelay            time.Duration
+	Placement                                     controller.Policy
 	// SegmentBytes is the size of a log segment, and of the flushed log that a node keeps.
 	SegmentBytes int64
 	// CacheBytes is the size of the leaders' caches of newest versions. Zero is no cache.

@@ -28,7 +28,7 @@ var (
 const defaultSeedCount = 200
 
 func TestMain(m *testing.M) {
-	// A run allocates much and keeps little, so the default would spend a third of the time in the collector.
+	// A run allocates much and keeps little.
 	debug.SetGCPercent(800)
 	os.Exit(m.Run())
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/task"
@@ -13,9 +14,9 @@ import (
 
 const (
 	// One seed in longRunPeriod has a fault phase of longRunDuration.
-	longRunPeriod    = 16
+	longRunPeriod    = 32
 	longRunDuration  = 40 * time.Second
-	shortRunDuration = 8 * time.Second
+	shortRunDuration = 6 * time.Second
 	// maxCommonClockStep bounds a step of all clocks together.
 	maxCommonClockStep = 5 * time.Second
 )
@@ -74,6 +75,13 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		LossRate: drawRate(), DuplicationRate: drawRate(), ReorderRate: drawRate(), CallLossRate: drawRate() / 2,
 		HasClockErrors:   random.IntN(4) > 0,
 		CommonClockError: drawElement(random, 0, 0, 0, 0, 0, maxCommonClockStep),
+	}
+	// The default thresholds are beyond what a run reaches.
+	if random.IntN(2) == 0 {
+		config.Placement = controller.Policy{
+			SplitBytes: drawElement[uint64](random, 0, 8<<10), SplitRate: drawElement(random, 0, 15.0), BusyRate: drawElement(random, 0, 10.0),
+			MergeDelay: drawDuration(time.Second, 1, 3), MergeInterval: 200 * time.Millisecond, Cooldown: time.Second,
+		}
 	}
 	duration := shortRunDuration
 	if random.IntN(longRunPeriod) == 0 {

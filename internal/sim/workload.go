@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -29,8 +30,9 @@ var allOperations = []action[*worker]{
 	{weight: 10, run: (*worker).writeConditionally},
 	{weight: 6, run: (*worker).writeIdempotently},
 	{weight: 16, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), w.drawCurrentRead())) }},
-	{weight: 10, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), Read{At: w.drawTimestamp()})) }},
+	{weight: 10, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), w.drawPastRead())) }},
 	{weight: 10, run: (*worker).readFromNode},
+	{weight: 4, run: (*worker).readFromEveryLeader},
 	{weight: 6, run: (*worker).scan},
 	{weight: 4, run: func(w *worker) { w.client.ReadHistory(w.drawHandle(), w.drawKey(), w.drawPagedRead()) }},
 	{weight: 3, run: func(w *worker) { w.client.ReadWatermark(w.drawTenant()) }},
@@ -81,10 +83,14 @@ func (w *worker) drawWrite() Write {
 
 func (w *worker) drawCurrentRead() Read { return Read{RequireQuorum: w.drawBool(0.25)} }
 
+func (w *worker) drawPastRead() Read {
+	return Read{At: w.drawTimestamp(), AllowFollower: w.drawBool(0.3)}
+}
+
 func (w *worker) drawPagedRead() Read {
 	read := w.drawCurrentRead()
 	if w.drawBool(0.5) {
-		read = Read{At: w.drawTimestamp()}
+		read = w.drawPastRead()
 	}
 	read.PageSize = drawElement(w.random, 0, 2, 5)
 	return read
@@ -136,10 +142,26 @@ func (w *worker) contendForKey() {
 // readFromNode reaches followers, and leaders that the routers have left.
 func (w *worker) readFromNode() {
 	read := Read{}
-	if w.drawBool(0.6) {
-		read.At = w.drawTimestamp()
+	if w.drawBool(0.5) {
+		read = Read{At: w.drawTimestamp(), AllowFollower: true}
 	}
 	w.observe(w.client.GetFromNode(drawElement(w.random, w.Nodes...), w.drawTenant(), w.drawKey(), read))
+}
+
+// readFromEveryLeader keeps asking each node that believes that it leads, and so meets the last moments of a lease.
+func (w *worker) readFromEveryLeader() {
+	tenant, key := w.drawTenant(), w.drawKey()
+	for range 4 {
+		for _, node := range w.Nodes {
+			if slices.ContainsFunc(node.ListReplicas(), func(replica store.ReplicaStatus) bool {
+				return replica.IsServing && replica.Route.Shard.Span().Contains(tenant.ID, []byte(key))
+			}) {
+				reader := w.NewClient()
+				w.Go(func() { reader.GetFromNode(node, tenant, key, Read{}) })
+			}
+		}
+		w.sleepUpTo(w.maxThinkTime)
+	}
 }
 
 func (w *worker) scan() {
