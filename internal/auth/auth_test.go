@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -153,19 +153,26 @@ func BenchmarkGuardStream(b *testing.B) {
 	for index := range requests {
 		requests[index] = &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: 7}
 	}
-	submit := NewAuthenticator(Config{}).GuardStream(b.Context(), principal, func(requests []*wire.Request, respond func(*wire.Response)) {
+	unguarded := func(requests []*wire.Request, respond func(*wire.Response)) {
 		for range requests {
 			respond(response)
 		}
-	})
-	for b.Loop() {
-		submit(requests, func(response *wire.Response) {
-			if response.Code != wire.Code_CODE_OK {
-				panic(fmt.Sprint(response))
+	}
+	for name, submit := range map[string]batchconn.SubmitFunction{
+		"unguarded": unguarded, "guarded": NewAuthenticator(Config{}).GuardStream(b.Context(), principal, unguarded),
+	} {
+		b.Run(name, func(b *testing.B) {
+			respond := func(response *wire.Response) {
+				if response.Code != wire.Code_CODE_OK {
+					b.Fatal(response)
+				}
 			}
+			for b.Loop() {
+				submit(requests, respond)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/request")
 		})
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/request")
 }
 
 func BenchmarkAuthenticate(b *testing.B) {

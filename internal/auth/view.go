@@ -41,7 +41,9 @@ func (v *tenantView) makePlaceholderRoutes(catalog *wire.Descriptor) []*wire.Rou
 
 func (v *tenantView) filterRoutes(respond func(*wire.Response)) func(*wire.Response) {
 	return func(response *wire.Response) {
-		response.Route = v.clipRoute(response.Route)
+		if response.Route != nil {
+			response.Route = v.clipRoute(response.Route)
+		}
 		respond(response)
 	}
 }

@@ -174,7 +174,7 @@ func sendRaw(t *testing.T, api *httpClient, request string, closeWrite bool) htt
 
 func testHTTPOversizedBody(t *testing.T, api *httpClient) {
 	path, _ := api.createTenant(t, "oversized")
-	head := "PUT " + path + "/keys/k HTTP/1.1\r\nHost: test\r\n"
+	head := "PUT " + path + "/keys/k HTTP/1.1\r\nHost: localhost\r\n"
 	large := strings.Repeat("v", 16<<20)
 	for name, request := range map[string]string{
 		"before the body is sent":  head + "Content-Length: 1000000000000\r\n\r\n",
