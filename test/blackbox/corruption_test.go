@@ -79,7 +79,7 @@ var corruptions = []corruption{
 		o.Items[0].Value = "corrupt"
 		return true
 	}},
-	{"stale current read", promiseLinearizable, func(c *collectionIndex, o *operation) bool {
+	{"stale current read", promiseLinearizable, func(_ *collectionIndex, o *operation) bool {
 		o.Start, o.End = never-1, never-1
 		return isCurrentGet(o) && isStable(o) && o.Key == formatKey(0)
 	}},
@@ -104,7 +104,7 @@ var corruptions = []corruption{
 		o.IfMatch = 1
 		return isSuitable
 	}},
-	{"false condition_failed", promiseConditionFailed, func(c *collectionIndex, o *operation) bool {
+	{"false condition_failed", promiseConditionFailed, func(_ *collectionIndex, o *operation) bool {
 		if !isCurrentGet(o) || !isStable(o) || o.Key < formatKey(hotKeyCount) {
 			return false
 		}

@@ -102,7 +102,7 @@ func buildRequest(ctx context.Context, address string, o *operation, timeout tim
 	}
 	if o.IdempotencyKey != "" {
 		// With the canonical spelling, net/http would resend the request without the recorder's knowledge.
-		request.Header["idempotency-key"] = []string{o.IdempotencyKey} //nolint:staticcheck // see above
+		request.Header["idempotency-key"] = []string{o.IdempotencyKey}
 	}
 	if o.IfMatch != 0 {
 		request.Header.Set("If-Match", `"`+formatDecimal(o.IfMatch)+`"`)
