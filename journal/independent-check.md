@@ -27,8 +27,8 @@ Each run had two cores of a busy machine, except the first, which had four. Ever
 | `1b3dd77` | 1 | 3 | 47 | 117,754 | 2 `safe_point` |
 | `1b3dd77` | 2 | 3 | 169 | 419,357 | 14 `safe_point`, 1 `snapshot_hold` |
 | `1b3dd77` | 3 | 5 | 153 | 239,389 | 5 `safe_point`, 1 `snapshot_hold` |
-| `d11c203` | 1 | 3 | 31 | 32,088 | 1 `safe_point` |
-| `d11c203` | 4 | 3 | 154 | 177,850 | 5 `safe_point`, 1 `snapshot_hold` |
+| `d11c203` | 1 | 3 | about 30 | 32,088 | 1 `safe_point` |
+| `d11c203` | 4 | 3 | about 155 | 177,850 | 5 `safe_point`, 1 `snapshot_hold` |
 | `d11c203` | 5 | 4 | 124 | 145,914 | 2 `safe_point`, 1 `snapshot_hold` |
 | `4e80a1d` | 1 | 3 | 29 | 48,712 | 2 `safe_point`, 8 `watermark`, 2 `snapshot_release` |
 | `4e80a1d` | 6 | 5 | 204 | 231,032 | 9 `safe_point`, 1 `snapshot_hold`, 15 `watermark`, 22 `snapshot_release` |
