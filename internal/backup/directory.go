@@ -18,7 +18,9 @@ type destination struct {
 	entries []entry
 	// subdirectory is relative to path. It belongs to this run until isCommitted.
 	subdirectory string
-	isCommitted  bool
+	// pendingName is a file that exists from the start of the run until it becomes the manifest.
+	pendingName string
+	isCommitted bool
 }
 
 // openDestination creates or locks the directory, and removes what an interrupted run left in it.
@@ -49,15 +51,16 @@ func (d *destination) prepare() (err error) {
 		return err
 	}
 	d.subdirectory = fmt.Sprintf("%06d", len(d.entries)+1)
-	// The pending manifest proves that the subdirectory is an interrupted run's, and not the user's or a lost manifest's.
-	if slices.Contains(names, pendingManifestName) {
+	d.pendingName = d.subdirectory + ".pending"
+	// The pending file proves that the subdirectory is an interrupted run's, and not the user's or a lost manifest's.
+	if slices.Contains(names, d.pendingName) {
 		if err := os.RemoveAll(filepath.Join(d.path, d.subdirectory)); err != nil {
 			return err
 		}
 	} else if slices.Contains(names, d.subdirectory) {
 		return fmt.Errorf("%s exists, but no %s lists it; move it away or choose another directory", filepath.Join(d.path, d.subdirectory), manifestName)
 	}
-	if err := os.WriteFile(filepath.Join(d.path, pendingManifestName), nil, fileMode); err != nil {
+	if err := os.WriteFile(filepath.Join(d.path, d.pendingName), nil, fileMode); err != nil {
 		return err
 	}
 	return os.Mkdir(filepath.Join(d.path, d.subdirectory), directoryMode)
@@ -65,12 +68,12 @@ func (d *destination) prepare() (err error) {
 
 // commit adds backup, whose files are durable, to the manifest.
 func (d *destination) commit(backup entry) error {
-	err := errors.Join(syncPath(filepath.Join(d.path, d.subdirectory)), writePendingManifest(d.path, append(d.entries, backup)),
+	err := errors.Join(syncPath(filepath.Join(d.path, d.subdirectory)), writeManifest(filepath.Join(d.path, d.pendingName), append(d.entries, backup)),
 		d.lock.Sync(), syncPath(filepath.Join(d.path, "..")))
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(filepath.Join(d.path, pendingManifestName), filepath.Join(d.path, manifestName)); err != nil {
+	if err := os.Rename(filepath.Join(d.path, d.pendingName), filepath.Join(d.path, manifestName)); err != nil {
 		return err
 	}
 	d.isCommitted = true
@@ -81,7 +84,7 @@ func (d *destination) commit(backup entry) error {
 func (d *destination) close() (err error) {
 	if !d.isCommitted {
 		if err = os.RemoveAll(filepath.Join(d.path, d.subdirectory)); err == nil {
-			err = os.Remove(filepath.Join(d.path, pendingManifestName))
+			err = os.Remove(filepath.Join(d.path, d.pendingName))
 		}
 	}
 	return errors.Join(err, d.lock.Close())

@@ -22,10 +22,8 @@ const (
 	// formatVersion identifies the manifest and the files that it lists.
 	formatVersion = 1
 	manifestName  = "manifest.json"
-	// pendingManifestName exists from the start of a run until it is renamed to manifestName.
-	pendingManifestName = "manifest.pending"
-	directoryMode       = 0o700
-	fileMode            = 0o600
+	directoryMode = 0o700
+	fileMode      = 0o600
 )
 
 // Summary describes one backup of a directory.
@@ -95,13 +93,12 @@ func readManifest(directory string) (entries []entry, err error) {
 	return entries, nil
 }
 
-// writePendingManifest writes the next manifest durably, under pendingManifestName.
-func writePendingManifest(directory string, entries []entry) error {
+// writeManifest returns once the file is durable.
+func writeManifest(path string, entries []entry) error {
 	backups, err := json.MarshalIndent(entries, "", "  ")
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, pendingManifestName)
 	data := fmt.Appendf(nil, `{"format_version": %d, "sha256": %q, "backups": %s}`, formatVersion, computeChecksum(backups), backups)
 	if err := os.WriteFile(path, data, fileMode); err != nil {
 		return err

@@ -38,13 +38,27 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 			for _, item := range items {
 				buffer = appendRecord(buffer, item)
 			}
-			_, err := output.Write(buffer)
-			return err
+			return writeUntilDone(ctx, output, buffer)
 		})
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
 	}
 	return timestamp, nil
+}
+
+// writeUntilDone abandons a write to a blocked pipe when ctx ends.
+func writeUntilDone(ctx context.Context, output io.Writer, data []byte) error {
+	finished := make(chan error, 1)
+	go func() {
+		_, err := output.Write(data)
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // holdTenant holds the whole cluster for a deleted tenant, which can have no new snapshot of its own.

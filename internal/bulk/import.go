@@ -28,10 +28,14 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader)
 		return fmt.Errorf("line %d: %w\nWritten: every record before line %d. Perhaps written: those from there to line %d. Not written: all later ones. %s",
 			failure.Line, failure, failure.FirstUnconfirmedLine, failure.LastSentLine, repeatAdvice)
 	}
-	if err != nil {
-		return fmt.Errorf("%w\nWritten: the first %d records. Not written: all later ones. %s", err, j.Progress.GetTotals().RecordCount, repeatAdvice)
+	switch writtenCount := j.Progress.GetTotals().RecordCount; {
+	case err == nil:
+		return nil
+	case writtenCount == 0:
+		return fmt.Errorf("%w\nNothing was written", err)
+	default:
+		return fmt.Errorf("%w\nWritten: the first %d records. Not written: all later ones. %s", err, writtenCount, repeatAdvice)
 	}
-	return nil
 }
 
 func submitRecords(writer *Writer, tenant *client.Tenant, decoder *recordDecoder) error {

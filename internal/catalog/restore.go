@@ -68,7 +68,9 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 	return nil
 }
 
-func isRestoring(root *wire.CatalogRoot) bool { return root.GetRestore() != nil && !root.Restore.IsComplete }
+func isRestoring(root *wire.CatalogRoot) bool {
+	return root.GetRestore() != nil && !root.Restore.IsComplete
+}
 
 var errRestoring = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
 	"no tenant can be created during a restore; if the restore was interrupted, restore into a new cluster")

@@ -30,7 +30,7 @@ func TestChangesAreTheDifferenceOfTwoScans(t *testing.T) {
 				expected[string(item.Key)] = "deleted"
 			}
 			for _, item := range after {
-				if expected[string(item.Key)] = fmt.Sprint(item.Timestamp, item.Value); item.Timestamp <= uint64(since) {
+				if expected[string(item.Key)] = fmt.Sprintf("%d %x", item.Timestamp, item.Value); item.Timestamp <= uint64(since) {
 					delete(expected, string(item.Key))
 				}
 			}
@@ -42,7 +42,7 @@ func TestChangesAreTheDifferenceOfTwoScans(t *testing.T) {
 				items, resumeKey, err := reader.ScanChanges(keyspace.UserSpan(testTenant, start, nil), since, at, limit)
 				require.NoError(t, err)
 				for _, item := range items {
-					actual := fmt.Sprint(item.Timestamp, item.Value)
+					actual := fmt.Sprintf("%d %x", item.Timestamp, item.Value)
 					if item.Deleted {
 						actual = "deleted"
 					}

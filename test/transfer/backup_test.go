@@ -113,7 +113,7 @@ func TestIncrementalBackupNeedsItsBase(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(directory, "000003"))
 	// This is what a killed run leaves.
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, "000003", "tenants"), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.pending"), []byte("{"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "000003.pending"), []byte("{"), 0o600))
 	require.Contains(t, f.requireSuccess("", "restore", directory, "--verify-only"), "incremental backup 2")
 	require.Zero(t, f.runBackup(directory, "--full").Since)
 

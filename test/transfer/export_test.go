@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -83,15 +85,15 @@ func TestImportKeepsOrderAndReportsFailures(t *testing.T) {
 }
 
 // startBlockedExport returns once the export has printed a line. It then blocks until output is read.
-func (f *fixture) startBlockedExport(arguments ...string) (output *bufio.Reader, closeOutput, wait func() error) {
-	command := f.newCommand(append([]string{"export"}, arguments...)...)
+func (f *fixture) startBlockedExport(arguments ...string) (command *exec.Cmd, output *bufio.Reader, closeOutput func() error) {
+	command = f.newCommand(append([]string{"export"}, arguments...)...)
 	pipe, err := command.StdoutPipe()
 	require.NoError(f.t, err)
 	require.NoError(f.t, command.Start())
 	output = bufio.NewReader(pipe)
 	_, err = output.Peek(1)
 	require.NoError(f.t, err)
-	return output, pipe.Close, command.Wait
+	return command, output, pipe.Close
 }
 
 func TestSlowExportOutlastsRetention(t *testing.T) {
@@ -101,7 +103,7 @@ func TestSlowExportOutlastsRetention(t *testing.T) {
 	f.requireSuccess(makeRecords(600, 10_000), "import", "-t", "acme", "-")
 	expected := f.requireSuccess("", "export", "-t", "acme")
 
-	output, _, wait := f.startBlockedExport("-t", "acme")
+	command, output, _ := f.startBlockedExport("-t", "acme")
 	changedAt := f.delete(tenant, "000599")
 	require.Eventually(t, func() bool {
 		status, err := f.store.Status(t.Context())
@@ -109,19 +111,22 @@ func TestSlowExportOutlastsRetention(t *testing.T) {
 	}, waitTimeout, pollInterval)
 	actual, err := io.ReadAll(output)
 	require.NoError(t, err)
-	require.NoError(t, wait())
+	require.NoError(t, command.Wait())
 	require.True(t, expected == string(actual), "the export differs")
 
-	_, closeOutput, wait := f.startBlockedExport("-t", "acme")
+	command, _, closeOutput := f.startBlockedExport("-t", "acme")
 	require.NoError(t, closeOutput())
-	require.EqualError(t, wait(), "exit status 1")
+	require.EqualError(t, command.Wait(), "exit status 1")
+	command, _, _ = f.startBlockedExport("-t", "acme")
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.EqualError(t, command.Wait(), "exit status 1")
 	require.Empty(t, f.listSnapshots())
 
-	output, _, wait = f.startBlockedExport("-t", "acme", "--timeout", "2s")
+	command, output, _ = f.startBlockedExport("-t", "acme", "--timeout", "2s")
 	f.Kill()
 	_, err = io.Copy(io.Discard, output)
 	require.NoError(t, err)
-	require.EqualError(t, wait(), "exit status 1", "a truncated export fails")
+	require.EqualError(t, command.Wait(), "exit status 1", "a truncated export fails")
 }
 
 func TestHoldOutlastsItsTTL(t *testing.T) {
