@@ -1,0 +1,63 @@
+# Export, import, backup and restore
+
+## Problem
+
+Move a tenant or a cluster at one timestamp, in constant memory, while garbage collection, failovers and tenant deletions continue.
+The options marked "reasoned" were rejected on paper and never built.
+
+## Changes between two timestamps
+
+| Option | Result |
+| --- | --- |
+| Two scans, compared by the client (reasoned) | Transfers the tenant twice |
+| Read the garbage index (reasoned) | It is in write order, and no longer lists what a split has moved |
+| `since` on the scan (chosen) | Steps over every key but fetches no unchanged value: 0.2 s for 1,000,000 keys, against 2.6 s for a full read |
+
+A key that was created and deleted within the interval is omitted, so the result equals the difference of two scans, which is what the
+property test checks. Both watermark checks use `since`: a tombstone below the watermark may be gone.
+
+The first check for a re-created tenant resolved the name through the ordinary handle. A tenant's token sees a predecessor as absent, so
+that would have passed exactly the interval that it had to refuse. The response now says that a tenant was hidden.
+
+## Keeping the base of an incremental backup
+
+A snapshot at the base stops all garbage collection until the next backup. At the target write rate a day of that fills the disks, and a
+single manual backup would cause it unnoticed. So `--keep-base` is off by default, and an expired base is refused rather than
+silently turned into a full backup.
+
+## An interrupted restore
+
+| Option | Result |
+| --- | --- |
+| Write everything again (reasoned) | A paused first run can still write a value of backup 1 over the second run's value of backup 2 |
+| An idempotency key for each backup (reasoned) | Retry records expire oldest first. A late resume rewrites backup 1 and skips backup 2: silent data loss |
+| One run for each cluster (chosen) | Costs a new `init`. Without checkpoints a resume would have repeated all writes anyway |
+
+Data goes to IDs that have no names yet, so clients never see a partial tenant. Timestamps are not kept: a write below a shard's high-water
+mark would break T1. For S7 the first step makes a current read above the backup's timestamp on every shard, which waits or refuses by T7.
+
+## Parsing
+
+`encoding/json` replaces invalid UTF-8 and lone surrogates with U+FFFD and takes the last of two equal fields, which changes data silently.
+Its successor (`go-json-experiment/json`) refuses all three. It decodes 240 MB/s and encodes 600 MB/s (`go test ./internal/bulk -bench .`).
+The decoder gets one line for each read, so the line of an error is known without a second pass.
+
+## Speed
+
+All runs shared a 32-core machine with a load average of about 50; docs/export-and-backup.md has the table. The slowest case was importing
+1,000,000 records into a new tenant, which starts in one shard: 23 s. A profile showed 2.0 of 17 CPU seconds in `context.WithTimeout` and
+1.3 s in mutexes, because 2,048 senders shared one parent context. Three alternating runs of 150,000 records:
+
+| Variant | Seconds | CPU seconds |
+| --- | --- | --- |
+| 2,048 senders, one context | 2.67, 2.06, 2.02 | 6.2, 7.4, 8.3 |
+| 2,048 senders, a context each (chosen) | 2.97, 1.86, 1.82 | 6.0, 6.7, 6.5 |
+| 512 senders, a context each | 2.90, 2.53, 2.49 | 6.7, 6.9, 7.1 |
+| 8,192 senders, a context each | 2.37, 1.85, 2.20 | 7.9, 8.8, 7.5 |
+
+The change saves about a tenth of the CPU. Its effect on the time is within the noise, and more senders do not help.
+
+Export is three times slower than backup. The guess was JSON encoding, but that took 0.9 s of a 4.0 s export, and overlaps the next read.
+An export waits for one 1 MiB page at a time, because each page's start is known only from the previous one, while a backup can read several
+shards at once. For 388 MiB, spreading the pages over the replicas took 3.08, 3.10 and 2.77 s, and one zone 3.09, 2.45 and 2.63 s.
+Ordered output in constant memory leaves little to read ahead, so this gap remains.
