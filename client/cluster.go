@@ -18,6 +18,7 @@ type Status struct {
 	UnderReplicatedShardCount int
 	// SafePoint is the cluster's: reads at or above it are permitted.
 	SafePoint Timestamp
+	Health    Health
 }
 
 // NodeStatus describes one node.
@@ -33,6 +34,8 @@ type NodeStatus struct {
 	// IsRetired is set once another data directory has taken over the address.
 	IsRetired bool
 	Mode      NodeMode
+	// Health is zero unless the node is live.
+	Health NodeHealth
 }
 
 // Status returns the state of the nodes and shards.
@@ -48,6 +51,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		UnavailableShardCount:     int(status.GetUnavailableShardCount()),
 		UnderReplicatedShardCount: int(status.GetUnderReplicatedShardCount()),
 		SafePoint:                 Timestamp(status.GetSafePoint()),
+		Health:                    convertHealth(status.GetHealth()),
 	}, nil
 }
 
@@ -62,6 +66,7 @@ func convertNodeStatus(status *wire.NodeStatus) NodeStatus {
 		LeaderCount:    int(status.LeaderCount),
 		IsRetired:      status.Retired,
 		Mode:           NodeMode(status.Mode),
+		Health:         convertNodeHealth(status.Health),
 	}
 }
 

@@ -35,7 +35,7 @@ type Config struct {
 	Router  *router.Router
 	Runtime task.Runtime
 	Clock   hlc.Clock
-	// Retention is how long an overwritten version stays readable.
+	// Retention is the initial wire.Settings.RetentionNs. Only the first controller stores its own.
 	Retention time.Duration
 	// GCInterval is the running time between advances of the safe point.
 	GCInterval time.Duration
@@ -75,6 +75,9 @@ func Acquire(ctx context.Context, config Config, term uint64, plan *wire.Bootstr
 			root.LastInitialShardId = max(root.LastInitialShardId, shard.ShardId)
 		}
 		root.LastShardId = root.LastInitialShardId
+	}
+	if settings := t.getSettings(); settings.Version == 0 {
+		t.putSettings(settings)
 	}
 	root.Epoch++
 	root.Term, root.MonotonicNs = term, int64(t.clock.Monotonic)

@@ -13,6 +13,7 @@ const (
 	rootKey      = "root"       // wire.CatalogRoot
 	safePointKey = "safe-point" // wire.SafePoint
 	samplesKey   = "samples"    // wire.RetentionSamples
+	settingsKey  = "settings"   // wire.Settings
 	silencesKey  = "silences"   // wire.NodeSilences
 
 	namePrefix     = "name/"     // name: wire.Tenant, whose created_at is 0 in the version that created it
@@ -34,6 +35,7 @@ const (
 	resultDeleteTenant   resultKind = "delete-tenant/"
 	resultCreateSnapshot resultKind = "create-snapshot/"
 	resultDeleteSnapshot resultKind = "delete-snapshot/"
+	resultChangeSettings resultKind = "change-settings/"
 )
 
 func makeIDKey(prefix string, id uint64) string {

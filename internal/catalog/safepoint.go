@@ -77,7 +77,7 @@ func (t *transaction) getSlowestClock() hlc.Timestamp {
 // both by the clock and by the running time.
 func (t *transaction) sampleRetention() hlc.Timestamp {
 	stored, _ := getRecord[wire.RetentionSamples](t, samplesKey)
-	samples, retention := stored.GetSamples(), t.catalog.config.Retention
+	samples, retention := stored.GetSamples(), time.Duration(t.getSettings().RetentionNs)
 	now, running := t.getSlowestClock(), t.root.RunningNs
 	// After a step backward, shards may issue timestamps below the earlier samples.
 	for _, sample := range samples {

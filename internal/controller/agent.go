@@ -35,6 +35,8 @@ type AgentConfig struct {
 	Engine  Engine
 	Runtime task.Runtime
 	Logger  *slog.Logger
+	// MaxClockSkew is the store's bound, which the controller compares between nodes.
+	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node refuses puts for lack of space.
 	IsDiskFull func() bool
 	// RetiredNodes returns the earlier IDs of this node whose data it still keeps.
@@ -57,6 +59,8 @@ type Agent struct {
 	leaderlessSince map[keyspace.ShardID]time.Time
 	auditIndex      int
 	meter           *meter
+	sampler         metricsSampler
+	limiter         limiter
 	// acknowledged holds the served shards as of the last report that a controller accepted.
 	acknowledged map[keyspace.ShardID]*servedShard
 	// baseSequence is that report's sequence, or 0 if the next report must be complete.
@@ -74,7 +78,7 @@ type servedShard struct {
 func NewAgent(config AgentConfig) *Agent {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	a := &Agent{config: config, acknowledged: map[keyspace.ShardID]*servedShard{}}
-	a.meter = newMeter(&a.config)
+	a.meter, a.limiter = newMeter(&a.config), limiter{admission: config.Store}
 	return a
 }
 
@@ -198,8 +202,9 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	report := &wire.NodeReport{
 		Node: a.config.Node, Sequence: a.sequence, BaseSequence: a.baseSequence, ClockOffsetMs: offset.Milliseconds(), ClockHealthy: isHealthy,
 		DiskFull: a.config.IsDiskFull != nil && a.config.IsDiskFull(), Unconfirmed: a.listUnconfirmed(replicas),
-		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion,
+		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion, Metrics: a.sampler.getMetrics(&a.config, replicas),
 	}
+	a.limiter.addDemands(report, a.config.Runtime.Now())
 	a.addServedShards(report, replicas)
 	if a.config.RetiredNodes != nil {
 		for _, id := range a.config.RetiredNodes() {
@@ -218,6 +223,7 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 		a.config.Store.SetSafePoint(hlc.Timestamp(safePoint.Timestamp), holds)
 		a.safePointVersion = safePoint.Version
 	}
+	a.limiter.applyResponse(response)
 	a.meter.setThresholds(response.GetSplitBytes(), response.GetSplitRate())
 	a.directoryVersion = response.GetDirectoryVersion()
 	if directory := response.GetDirectory(); directory != nil {

@@ -32,6 +32,8 @@ const (
 
 // Store is the part of store.Store that a Controller and an Agent use.
 type Store interface {
+	Admission
+	Stats() store.Stats
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
 	ListReplicas() []store.ReplicaStatus
 	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
@@ -47,7 +49,7 @@ type Config struct {
 	Store   Store
 	Runtime task.Runtime
 	Clock   hlc.Clock
-	// Retention is how long an overwritten version stays readable.
+	// Retention is how long an overwritten version stays readable. It applies only to a new cluster.
 	Retention time.Duration
 	// GCInterval is the time between advances of the safe point.
 	GCInterval time.Duration

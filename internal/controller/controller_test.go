@@ -67,6 +67,12 @@ func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {
 	n.holds.Store(&holds)
 }
 
+func (n *testNode) Stats() store.Stats { return store.Stats{} }
+
+func (n *testNode) SetTenantLimits(map[keyspace.TenantID]float64) {}
+
+func (n *testNode) TakeTenantCounts() map[keyspace.TenantID]uint64 { return nil }
+
 func (n *testNode) ObserveDescriptor(*wire.Descriptor) {}
 
 func (n *testNode) SampleKeys(keyspace.ShardID) []keyspace.Key { return nil }

@@ -30,7 +30,10 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		return s.getSafePoint(ctx, keyspace.TenantID(operation.GetSafePoint.TenantId), after)
 	case *wire.ControlRequest_GetStatus:
 		s.awaitFirstReports(ctx)
-		return &wire.ControlResponse{Status: s.cluster.getStatus(s.config.Runtime.Now())}, nil
+		return &wire.ControlResponse{Status: s.getStatus(operation.GetStatus.GetIncludeHistory())}, nil
+	case *wire.ControlRequest_GetSettings:
+		settings, err := s.readSettings(ctx)
+		return &wire.ControlResponse{Settings: settings}, err
 	case *wire.ControlRequest_ListShards:
 		s.awaitFirstReports(ctx)
 		directory, loads := s.cluster.getDirectory(true)
@@ -79,6 +82,12 @@ func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest
 	case *wire.ControlRequest_DeleteSnapshot:
 		deletedAt, err := s.catalog.DeleteSnapshot(ctx, origin, operation.DeleteSnapshot)
 		return &wire.ControlResponse{Timestamp: uint64(deletedAt)}, err
+	case *wire.ControlRequest_ChangeSettings:
+		err := s.catalog.ChangeSettings(ctx, origin, operation.ChangeSettings)
+		if err == nil {
+			_, _ = s.readSettings(ctx) // The change has committed, and refreshRecords repeats a failed read.
+		}
+		return &wire.ControlResponse{}, err
 	default:
 		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the control operation %T is not supported", operation)
 	}
@@ -140,5 +149,10 @@ func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wi
 			return nil, err
 		}
 	}
-	return s.cluster.applyReport(report, s.config.Runtime.Now())
+	now := s.config.Runtime.Now()
+	response, err := s.cluster.applyReport(report, now)
+	if err == nil {
+		s.limits.answerReport(report, response, now)
+	}
+	return response, err
 }

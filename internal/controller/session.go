@@ -22,6 +22,8 @@ type session struct {
 	config  Config
 	catalog *catalog.Catalog
 	cluster *cluster
+	limits  limitTable
+	monitor monitor
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
 	storedSequence uint64
 	// storedSilences is the catalog's record. One task uses it.
@@ -47,7 +49,16 @@ func startSession(ctx context.Context, config Config, term uint64) (*session, er
 	if stored.silences, err = acquired.ReadSilences(ctx); err != nil {
 		return nil, err
 	}
-	return &session{config: config, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}, nil
+	started := &session{config: config, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
+	settings, err := started.readSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if retention := time.Duration(settings.GetRetentionNs()); retention != config.Retention {
+		config.Logger.Info("the stored retention applies, not --retention; 'driftproof cluster set-retention' changes it",
+			"retention", retention.String(), "flag", config.Retention.String())
+	}
+	return started, nil
 }
 
 // run returns when ctx is done or another controller has taken over.
@@ -63,6 +74,8 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "expire request results", resultExpiryInterval, s.catalog.ExpireResults) })
 	group.Go(func() { s.repeatStep(ctx, "store node silences", maxReportInterval/2, s.storeSilences) })
 	group.Go(func() { s.repeatStep(ctx, "retire decommissioned nodes", maxReportInterval/2, s.retireEmptyNodes) })
+	group.Go(func() { s.repeatStep(ctx, "sample the cluster's health", sampleInterval, s.sampleHealth) })
+	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", sampleInterval, s.refreshRecords) })
 	group.Go(func() { s.runPlacement(ctx) })
 	return s.catalog.Run(ctx)
 }

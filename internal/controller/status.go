@@ -45,7 +45,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	for _, entry := range c.nodes {
 		if c.isListed(entry) {
 			status.Nodes = append(status.Nodes, &wire.NodeStatus{
-				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode,
+				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode, Health: describeNodeHealth(entry, now),
 				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(),
 				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
 			})

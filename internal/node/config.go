@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/controller"
 )
 
@@ -28,8 +29,6 @@ const (
 )
 
 const (
-	minRetention      = time.Second
-	maxRetention      = 10 * 365 * 24 * time.Hour
 	minGCInterval     = 10 * time.Millisecond
 	maxGCInterval     = 24 * time.Hour
 	minClockSkew      = 10 * time.Millisecond
@@ -104,7 +103,7 @@ func (c *Config) validate() error {
 		}
 	}
 	return errors.Join(
-		validateDuration("--retention", c.Retention, minRetention, maxRetention),
+		validateDuration("--retention", c.Retention, catalog.MinRetention, catalog.MaxRetention),
 		validateDuration("--gc-interval", c.GCInterval, minGCInterval, maxGCInterval),
 		validateDuration("--max-clock-skew", c.MaxClockSkew, minClockSkew, maxClockSkew),
 		validateDuration("--repair-delay", c.RepairDelay, minPlacementDelay, maxPlacementDelay),

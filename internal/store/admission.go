@@ -61,7 +61,8 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit) {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
-	if buckets := a.buckets.Load(); buckets != nil {
+	// A timestamp read names the first tenant of its span, and may be part of a snapshot of the whole cluster.
+	if buckets := a.buckets.Load(); buckets != nil && request.Operation != wire.Operation_OPERATION_READ_TIMESTAMP {
 		if bucket := (*buckets)[keyspace.TenantID(request.TenantId)]; bucket != nil {
 			return bucket.take(now)
 		}
@@ -92,11 +93,14 @@ type tokenBucket struct {
 	mutex        sync.Mutex
 	rate, tokens float64
 	refilledAt   time.Duration
+	// requestCount counts the calls of take since TakeTenantCounts.
+	requestCount atomic.Uint64
 }
 
 func (b *tokenBucket) take(now time.Duration) *wire.Response {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.requestCount.Add(1)
 	if now > b.refilledAt {
 		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
 	}
@@ -121,4 +125,17 @@ func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
 		buckets[tenant] = bucket
 	}
 	s.admission.buckets.Store(&buckets)
+}
+
+// TakeTenantCounts returns the requests of each limited tenant since the last call, admitted or not. It omits counts of 0.
+func (s *Store) TakeTenantCounts() map[keyspace.TenantID]uint64 {
+	counts := map[keyspace.TenantID]uint64{}
+	if buckets := s.admission.buckets.Load(); buckets != nil {
+		for tenant, bucket := range *buckets {
+			if count := bucket.requestCount.Swap(0); count > 0 {
+				counts[tenant] = count
+			}
+		}
+	}
+	return counts
 }

@@ -100,6 +100,8 @@ type ControlRequest struct {
 	//	*ControlRequest_SplitShard
 	//	*ControlRequest_GetCatalogInfo
 	//	*ControlRequest_Restore
+	//	*ControlRequest_GetSettings
+	//	*ControlRequest_ChangeSettings
 	Operation     isControlRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -300,6 +302,24 @@ func (x *ControlRequest) GetRestore() *RestoreRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetGetSettings() *GetSettingsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetSettings); ok {
+			return x.GetSettings
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetChangeSettings() *ChangeSettingsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ChangeSettings); ok {
+			return x.ChangeSettings
+		}
+	}
+	return nil
+}
+
 type isControlRequest_Operation interface {
 	isControlRequest_Operation()
 }
@@ -384,6 +404,16 @@ type ControlRequest_Restore struct {
 	Restore *RestoreRequest `protobuf:"bytes,41,opt,name=restore,proto3,oneof"`
 }
 
+type ControlRequest_GetSettings struct {
+	// -> settings.
+	GetSettings *GetSettingsRequest `protobuf:"bytes,50,opt,name=get_settings,json=getSettings,proto3,oneof"`
+}
+
+type ControlRequest_ChangeSettings struct {
+	// -> nothing. It needs a request_id.
+	ChangeSettings *ChangeSettingsRequest `protobuf:"bytes,51,opt,name=change_settings,json=changeSettings,proto3,oneof"`
+}
+
 func (*ControlRequest_CreateTenant) isControlRequest_Operation() {}
 
 func (*ControlRequest_DeleteTenant) isControlRequest_Operation() {}
@@ -416,6 +446,10 @@ func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
 
 func (*ControlRequest_Restore) isControlRequest_Operation() {}
 
+func (*ControlRequest_GetSettings) isControlRequest_Operation() {}
+
+func (*ControlRequest_ChangeSettings) isControlRequest_Operation() {}
+
 type ControlResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -436,6 +470,7 @@ type ControlResponse struct {
 	NodeProgress *NodeProgress `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
 	// One for each of directory.routes, without split keys.
 	ShardLoads    []*ShardLoad `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
+	Settings      *Settings    `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +606,13 @@ func (x *ControlResponse) GetNodeProgress() *NodeProgress {
 func (x *ControlResponse) GetShardLoads() []*ShardLoad {
 	if x != nil {
 		return x.ShardLoads
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -1124,9 +1166,10 @@ func (x *GetSafePointRequest) GetTenantId() uint64 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IncludeHistory bool                   `protobuf:"varint,1,opt,name=include_history,json=includeHistory,proto3" json:"include_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1157,6 +1200,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetStatusRequest) GetIncludeHistory() bool {
+	if x != nil {
+		return x.IncludeHistory
+	}
+	return false
 }
 
 type ListShardsRequest struct {
@@ -1387,8 +1437,10 @@ type NodeStatus struct {
 	ReplicaCount  uint64                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount   uint64                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// Another data directory has taken over the address. The node is listed until it holds no replica.
-	Retired       bool     `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
-	Mode          NodeMode `protobuf:"varint,8,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
+	Retired bool     `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
+	Mode    NodeMode `protobuf:"varint,8,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
+	// Unset unless the node is live.
+	Health        *NodeHealth `protobuf:"bytes,9,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1531,13 @@ func (x *NodeStatus) GetMode() NodeMode {
 	return NodeMode_NODE_MODE_ACTIVE
 }
 
+func (x *NodeStatus) GetHealth() *NodeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1487,9 +1546,10 @@ type ClusterStatus struct {
 	// Excludes the catalog.
 	ShardCount uint64 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The next two include the catalog.
-	UnavailableShardCount     uint64 `protobuf:"varint,4,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
-	UnderReplicatedShardCount uint64 `protobuf:"varint,5,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
-	SafePoint                 uint64 `protobuf:"fixed64,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	UnavailableShardCount     uint64         `protobuf:"varint,4,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
+	UnderReplicatedShardCount uint64         `protobuf:"varint,5,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
+	SafePoint                 uint64         `protobuf:"fixed64,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	Health                    *ClusterHealth `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -1564,6 +1624,13 @@ func (x *ClusterStatus) GetSafePoint() uint64 {
 		return x.SafePoint
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetHealth() *ClusterHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 // JoinRequest is idempotent by node.disk_token. It fails with CODE_PERMISSION_DENIED if that token is retired.
@@ -1836,10 +1903,15 @@ type NodeReport struct {
 	// The sequence of the report that this one amends, or 0 if it is complete.
 	BaseSequence uint64 `protobuf:"varint,10,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
 	// The shards that the node served at base_sequence, and no longer does.
-	StoppedShardIds []uint64 `protobuf:"varint,11,rep,packed,name=stopped_shard_ids,json=stoppedShardIds,proto3" json:"stopped_shard_ids,omitempty"`
-	DiskFull        bool     `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	StoppedShardIds []uint64     `protobuf:"varint,11,rep,packed,name=stopped_shard_ids,json=stoppedShardIds,proto3" json:"stopped_shard_ids,omitempty"`
+	DiskFull        bool         `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Metrics         *NodeMetrics `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	// The version of the Settings that the node has.
+	SettingsVersion uint64 `protobuf:"varint,51,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// The recent rate of requests to this node, admitted or not, of each limited tenant that has any.
+	Demands       []*TenantRate `protobuf:"bytes,52,rep,name=demands,proto3" json:"demands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1954,6 +2026,27 @@ func (x *NodeReport) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *NodeReport) GetMetrics() *NodeMetrics {
+	if x != nil {
+		return x.Metrics
+	}
+	return nil
+}
+
+func (x *NodeReport) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDemands() []*TenantRate {
+	if x != nil {
+		return x.Demands
+	}
+	return nil
 }
 
 // Hold keeps one tenant's data, and the catalog, readable at timestamp and above.
@@ -2092,8 +2185,12 @@ type ReportResponse struct {
 	SplitRate  float64 `protobuf:"fixed64,9,opt,name=split_rate,json=splitRate,proto3" json:"split_rate,omitempty"`
 	// The node has been decommissioned, and must stop.
 	Decommissioned bool `protobuf:"varint,10,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset if the node already has this version or a later one.
+	Settings *Settings `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For the tenants in NodeReport.demands, the sum over the other nodes.
+	OtherDemands  []*TenantRate `protobuf:"bytes,51,rep,name=other_demands,json=otherDemands,proto3" json:"other_demands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -2194,6 +2291,20 @@ func (x *ReportResponse) GetDecommissioned() bool {
 		return x.Decommissioned
 	}
 	return false
+}
+
+func (x *ReportResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetOtherDemands() []*TenantRate {
+	if x != nil {
+		return x.OtherDemands
+	}
+	return nil
 }
 
 // BootstrapPlan is the initial state of a cluster. Every initial node stores the same plan.
@@ -2887,8 +2998,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xd3\n" +
-	"\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xfe\v\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -2912,8 +3022,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vsplit_shard\x18\x10 \x01(\v2).driftproof.internal.v1.SplitShardRequestH\x00R\n" +
 	"splitShard\x12Y\n" +
 	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
-	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestoreB\v\n" +
-	"\toperation\"\xb4\x06\n" +
+	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12O\n" +
+	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
+	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettingsB\v\n" +
+	"\toperation\"\xf2\x06\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -2933,7 +3045,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rtenant_hidden\x18) \x01(\bR\ftenantHidden\x12I\n" +
 	"\rnode_progress\x18\f \x01(\v2$.driftproof.internal.v1.NodeProgressR\fnodeProgress\x12B\n" +
 	"\vshard_loads\x18\r \x03(\v2!.driftproof.internal.v1.ShardLoadR\n" +
-	"shardLoads\"g\n" +
+	"shardLoads\x12<\n" +
+	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"g\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2968,8 +3081,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x14ListSnapshotsRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"2\n" +
 	"\x13GetSafePointRequest\x12\x1b\n" +
-	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x12\n" +
-	"\x10GetStatusRequest\"\x13\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\";\n" +
+	"\x10GetStatusRequest\x12'\n" +
+	"\x0finclude_history\x18\x01 \x01(\bR\x0eincludeHistory\"\x13\n" +
 	"\x11ListShardsRequest\"q\n" +
 	"\x12SetNodeModeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x129\n" +
@@ -2983,7 +3097,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ablocker\x18\x05 \x01(\tR\ablocker\"B\n" +
 	"\x11SplitShardRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xb7\x02\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xf3\x02\n" +
 	"\n" +
 	"NodeStatus\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x12\n" +
@@ -2993,7 +3107,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\x04R\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\x04R\vleaderCount\x12\x18\n" +
 	"\aretired\x18\a \x01(\bR\aretired\x124\n" +
-	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\"\xa1\x02\n" +
+	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12:\n" +
+	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\"\xe0\x02\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -3003,7 +3118,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18\x04 \x01(\x04R\x15unavailableShardCount\x12?\n" +
 	"\x1cunder_replicated_shard_count\x18\x05 \x01(\x04R\x19underReplicatedShardCount\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x06 \x01(\x06R\tsafePoint\"?\n" +
+	"safe_point\x18\x06 \x01(\x06R\tsafePoint\x12=\n" +
+	"\x06health\x18\a \x01(\v2%.driftproof.internal.v1.ClusterHealthR\x06health\"?\n" +
 	"\vJoinRequest\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"\x91\x01\n" +
 	"\x10DirectoryVersion\x12\x14\n" +
@@ -3021,7 +3137,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xc9\x04\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xf1\x05\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3036,14 +3152,17 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rbase_sequence\x18\n" +
 	" \x01(\x04R\fbaseSequence\x12*\n" +
 	"\x11stopped_shard_ids\x18\v \x03(\x04R\x0fstoppedShardIds\x12\x1b\n" +
-	"\tdisk_full\x18\f \x01(\bR\bdiskFull\"A\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12=\n" +
+	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
+	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
+	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"A\n" +
 	"\x04Hold\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"w\n" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\x93\x04\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\x9a\x05\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3059,7 +3178,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"split_rate\x18\t \x01(\x01R\tsplitRate\x12&\n" +
 	"\x0edecommissioned\x18\n" +
-	" \x01(\bR\x0edecommissioned\"\x9e\x01\n" +
+	" \x01(\bR\x0edecommissioned\x12<\n" +
+	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\x12G\n" +
+	"\rother_demands\x183 \x03(\v2\".driftproof.internal.v1.TenantRateR\fotherDemands\"\x9e\x01\n" +
 	"\rBootstrapPlan\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
@@ -3177,12 +3298,19 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*NodeSilences_Silence)(nil),    // 37: driftproof.internal.v1.NodeSilences.Silence
 	(*GetCatalogInfoRequest)(nil),   // 38: driftproof.internal.v1.GetCatalogInfoRequest
 	(*RestoreRequest)(nil),          // 39: driftproof.internal.v1.RestoreRequest
-	(*Directory)(nil),               // 40: driftproof.internal.v1.Directory
-	(*CatalogInfo)(nil),             // 41: driftproof.internal.v1.CatalogInfo
-	(*Node)(nil),                    // 42: driftproof.internal.v1.Node
-	(*Route)(nil),                   // 43: driftproof.internal.v1.Route
-	(*Descriptor)(nil),              // 44: driftproof.internal.v1.Descriptor
-	(*RestoreState)(nil),            // 45: driftproof.internal.v1.RestoreState
+	(*GetSettingsRequest)(nil),      // 40: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),   // 41: driftproof.internal.v1.ChangeSettingsRequest
+	(*Directory)(nil),               // 42: driftproof.internal.v1.Directory
+	(*CatalogInfo)(nil),             // 43: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                // 44: driftproof.internal.v1.Settings
+	(*Node)(nil),                    // 45: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),              // 46: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),           // 47: driftproof.internal.v1.ClusterHealth
+	(*Route)(nil),                   // 48: driftproof.internal.v1.Route
+	(*Descriptor)(nil),              // 49: driftproof.internal.v1.Descriptor
+	(*NodeMetrics)(nil),             // 50: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),              // 51: driftproof.internal.v1.TenantRate
+	(*RestoreState)(nil),            // 52: driftproof.internal.v1.RestoreState
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3201,48 +3329,57 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
 	38, // 14: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
 	39, // 15: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	3,  // 16: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 17: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 18: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 19: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 20: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	40, // 21: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	27, // 22: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	41, // 23: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	16, // 24: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 25: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	0,  // 26: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 27: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	42, // 28: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 29: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	18, // 30: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	42, // 31: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	43, // 32: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 33: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	42, // 34: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 35: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	44, // 36: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 37: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	25, // 38: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 39: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	40, // 40: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 41: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	44, // 42: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	42, // 43: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	44, // 44: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	45, // 45: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 46: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 47: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 48: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	36, // 49: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	42, // 50: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 51: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	37, // 52: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 16: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	41, // 17: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	3,  // 18: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 19: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 20: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 21: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 22: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	42, // 23: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	27, // 24: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	43, // 25: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	16, // 26: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 27: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	44, // 28: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 29: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 30: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	45, // 31: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 32: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	46, // 33: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 34: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	47, // 35: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	45, // 36: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	48, // 37: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 38: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	45, // 39: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 40: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	49, // 41: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 42: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	50, // 43: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	51, // 44: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 45: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 46: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	42, // 47: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 48: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	49, // 49: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	44, // 50: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	51, // 51: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	45, // 52: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	49, // 53: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	52, // 54: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 55: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 56: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 57: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	36, // 58: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	45, // 59: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 60: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	37, // 61: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3251,6 +3388,7 @@ func file_internal_wire_control_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_monitor_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_control_proto_msgTypes[0].OneofWrappers = []any{
@@ -3270,6 +3408,8 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_SplitShard)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),
 		(*ControlRequest_Restore)(nil),
+		(*ControlRequest_GetSettings)(nil),
+		(*ControlRequest_ChangeSettings)(nil),
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}

@@ -168,6 +168,7 @@ func (c *incarnation) startControl() {
 		Router:             c.node.router,
 		Store:              c.store,
 		Engine:             c.engine,
+		MaxClockSkew:       config.MaxClockSkew,
 		IsDiskFull:         c.node.isDiskFull.Load,
 		Runtime:            config.Runtime,
 		Logger:             c.logger,

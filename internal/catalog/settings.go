@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The range of the retention.
+const (
+	MinRetention = time.Second
+	MaxRetention = 10 * 365 * 24 * time.Hour
+)
+
+const (
+	minTenantRate = 1
+	maxTenantRate = 1_000_000_000
+	// maxLimitCount bounds the record that every node receives after each change.
+	maxLimitCount = 16384
+)
+
+// ReadSettings returns the current settings.
+func (c *Catalog) ReadSettings(ctx context.Context) (*wire.Settings, error) {
+	item, _, err := c.readItem(ctx, settingsKey, 0, c.HighWater())
+	if err != nil {
+		return nil, err
+	}
+	return decodeItem[wire.Settings](cmp.Or(item, &wire.Item{}))
+}
+
+// ChangeSettings applies request once, so that a delayed attempt cannot undo a later change. A longer
+// retention only pauses the safe point, which never falls.
+func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wire.ChangeSettingsRequest) error {
+	resultKey := makeResultKey(resultChangeSettings, origin.Request)
+	_, err := c.submit(ctx, origin.After, func(t *transaction) (err error) {
+		if t.getItem(resultKey) != nil {
+			return nil
+		}
+		switch change := request.Change.(type) {
+		case *wire.ChangeSettingsRequest_RetentionNs:
+			err = t.setRetention(time.Duration(change.RetentionNs))
+		case *wire.ChangeSettingsRequest_Limit:
+			err = t.setLimit(change.Limit)
+		default:
+			err = wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the request changes no setting that this node knows")
+		}
+		if err == nil {
+			t.put(resultKey, &wire.ResultRecord{})
+		}
+		return err
+	}, resultKey, settingsKey)
+	return err
+}
+
+// getSettings returns the stored settings or, before the first controller has stored them, the initial ones with version 0.
+func (t *transaction) getSettings() *wire.Settings {
+	stored, _ := getRecord[wire.Settings](t, settingsKey)
+	return cmp.Or(stored, &wire.Settings{RetentionNs: int64(t.catalog.config.Retention)})
+}
+
+func (t *transaction) putSettings(settings *wire.Settings) {
+	settings.Version++
+	t.put(settingsKey, settings)
+}
+
+func (t *transaction) setRetention(retention time.Duration) error {
+	if retention < MinRetention || retention > MaxRetention {
+		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "retention %v is outside the range %v to %v", retention, MinRetention, MaxRetention)
+	}
+	settings := t.getSettings()
+	settings.RetentionNs = int64(retention)
+	t.putSettings(settings)
+	return nil
+}
+
+func findLimit(settings *wire.Settings, tenant uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(settings.Limits, tenant, func(limit *wire.TenantRate, id uint64) int { return cmp.Compare(limit.TenantId, id) })
+}
+
+func (t *transaction) setLimit(limit *wire.TenantRate) error {
+	if t.getItem(makeIDKey(tenantPrefix, limit.TenantId)) == nil {
+		return describeMissingTenant(limit.TenantId)
+	}
+	if limit.Rate == 0 {
+		t.removeLimit(limit.TenantId)
+		return nil
+	}
+	if isInRange := limit.Rate >= minTenantRate && limit.Rate <= maxTenantRate; !isInRange { // NaN is not in range.
+		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "rate limit %v is outside the range %d to %d operations a second", limit.Rate, minTenantRate, maxTenantRate)
+	}
+	settings := t.getSettings()
+	switch index, isFound := findLimit(settings, limit.TenantId); {
+	case isFound:
+		settings.Limits[index] = limit
+	case len(settings.Limits) >= maxLimitCount:
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "%d tenants have a rate limit, which is the maximum", maxLimitCount)
+	default:
+		settings.Limits = slices.Insert(settings.Limits, index, limit)
+	}
+	t.putSettings(settings)
+	return nil
+}
+
+func (t *transaction) removeLimit(tenant uint64) {
+	settings := t.getSettings()
+	if index, isFound := findLimit(settings, tenant); isFound {
+		settings.Limits = slices.Delete(settings.Limits, index, index+1)
+		t.putSettings(settings)
+	}
+}

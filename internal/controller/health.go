@@ -1,0 +1,215 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	sampleInterval = time.Second
+	// historyLength is the number of samples in the dashboard's plots.
+	historyLength = 300
+	// maxListedShards bounds the lists of unavailable and of hot shards.
+	maxListedShards = 10
+	// watermarkLagTimeout is how long the lowest watermark stays unchanged below its permitted value before its shard is named as the cause.
+	watermarkLagTimeout = 10 * time.Second
+)
+
+// monitor holds what a status needs beyond the last reports, so that a status reads nothing from the catalog.
+type monitor struct {
+	mutex   sync.Mutex
+	history []*wire.Traffic
+	// oldestSnapshot is nil if there is no snapshot.
+	oldestSnapshot *wire.Snapshot
+	// watermark has been the lowest, and below its permitted value, since laggingSince.
+	watermark    uint64
+	laggingSince time.Time
+	// warnings have been logged.
+	warnings []string
+}
+
+// summary is the part of a wire.ClusterHealth that follows from the last reports.
+type summary struct {
+	*wire.ClusterHealth
+	safePoint, watermarkShard uint64
+}
+
+func describeNodeHealth(entry *nodeEntry, now time.Time) *wire.NodeHealth {
+	metrics := entry.report.GetMetrics()
+	if metrics == nil || !entry.isLive(now) {
+		return nil
+	}
+	return &wire.NodeHealth{
+		MaxClockSkewMs: metrics.MaxClockSkewMs, CeilingHeadroomMs: metrics.CeilingHeadroomMs, GarbageWriteCount: metrics.GarbageWriteCount,
+		RequestRate: sumRates(metrics.ReadRates) + sumRates(metrics.WriteRates), DiskFull: entry.report.DiskFull,
+	}
+}
+
+// summarizeNodes sums the metrics of the live nodes.
+func (c *cluster) summarizeNodes(now time.Time) summary {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	traffic := &wire.Traffic{}
+	result := summary{ClusterHealth: &wire.ClusterHealth{Traffic: traffic}, safePoint: c.safePoint.GetTimestamp()}
+	var reads, writes bucketRates
+	nodesBySkew := map[int64][]uint64{}
+	for _, entry := range c.nodes {
+		metrics := entry.report.GetMetrics()
+		if metrics == nil || !entry.isLive(now) {
+			continue
+		}
+		reads.add(metrics.ReadRates)
+		writes.add(metrics.WriteRates)
+		traffic.OverloadedRate += metrics.OverloadedRate
+		result.GarbageWriteCount += metrics.GarbageWriteCount
+		if metrics.WatermarkShardId != 0 && (result.watermarkShard == 0 || metrics.Watermark < result.Watermark) {
+			result.Watermark, result.watermarkShard = metrics.Watermark, metrics.WatermarkShardId
+		}
+		nodesBySkew[metrics.MaxClockSkewMs] = append(nodesBySkew[metrics.MaxClockSkewMs], entry.node.Id)
+	}
+	traffic.ReadRate, traffic.ReadP50Ms, traffic.ReadP99Ms = sumRates(reads[:]), reads.estimateQuantile(0.5), reads.estimateQuantile(0.99)
+	traffic.WriteRate, traffic.WriteP50Ms, traffic.WriteP99Ms = sumRates(writes[:]), writes.estimateQuantile(0.5), writes.estimateQuantile(0.99)
+	if len(nodesBySkew) > 1 {
+		result.Warnings = append(result.Warnings, describeSkewBounds(nodesBySkew))
+	}
+	return result
+}
+
+func describeSkewBounds(nodesBySkew map[int64][]uint64) string {
+	var parts []string
+	for _, skew := range slices.Sorted(maps.Keys(nodesBySkew)) {
+		nodes := nodesBySkew[skew]
+		part := fmt.Sprintf("%v on node %d", time.Duration(skew)*time.Millisecond, nodes[0])
+		if len(nodes) > 1 {
+			part += fmt.Sprintf(" and %d more", len(nodes)-1)
+		}
+		parts = append(parts, part)
+	}
+	return "--max-clock-skew differs between nodes: " + strings.Join(parts, "; ")
+}
+
+// listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
+func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.ShardSummary) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var active []*shardEntry
+	for _, shard := range c.shards {
+		if isServing := c.isServing(shard, now); isServing && shard.load.rate > 0 {
+			active = append(active, shard)
+		} else if !isServing && len(unavailable) < maxListedShards {
+			unavailable = append(unavailable, shard.summarize())
+		}
+	}
+	slices.SortFunc(active, func(a, b *shardEntry) int { return cmp.Compare(b.load.rate, a.load.rate) })
+	for _, shard := range active[:min(len(active), maxListedShards)] {
+		hot = append(hot, shard.summarize())
+	}
+	return unavailable, hot
+}
+
+func (s *shardEntry) summarize() *wire.ShardSummary {
+	result := &wire.ShardSummary{ShardId: s.route.Shard.ShardId, LeaderNodeId: s.route.LeaderNodeId, RequestRate: s.load.rate, SizeBytes: s.load.sizeBytes}
+	for _, replica := range s.route.Shard.Replicas {
+		result.ReplicaNodeIds = append(result.ReplicaNodeIds, replica.NodeId)
+	}
+	return result
+}
+
+// recordSample extends the history, and returns the warnings that the last sample did not have.
+func (m *monitor) recordSample(current summary, now time.Time) (newWarnings []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.history = append(m.history[max(0, len(m.history)+1-historyLength):], current.Traffic)
+	permitted := current.safePoint
+	if m.oldestSnapshot != nil {
+		permitted = min(permitted, m.oldestSnapshot.Timestamp)
+	}
+	if current.Watermark >= permitted {
+		m.laggingSince = time.Time{}
+	} else if current.Watermark != m.watermark || m.laggingSince.IsZero() {
+		m.watermark, m.laggingSince = current.Watermark, now
+	}
+	newWarnings = slices.DeleteFunc(slices.Clone(current.Warnings), func(warning string) bool { return slices.Contains(m.warnings, warning) })
+	m.warnings = current.Warnings
+	return newWarnings
+}
+
+// completeHealth adds the cause of the watermark and, on request, the history.
+func (m *monitor) completeHealth(current summary, includesHistory bool, now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if includesHistory {
+		current.History = slices.Clone(m.history)
+	}
+	switch snapshot := m.oldestSnapshot; {
+	case len(current.UnavailableShards) > 0:
+		current.WatermarkCause = fmt.Sprintf("shard %d, which is unavailable", current.UnavailableShards[0].ShardId)
+	case !m.laggingSince.IsZero() && now.Sub(m.laggingSince) >= watermarkLagTimeout:
+		current.WatermarkCause = fmt.Sprintf("shard %d, which lags behind the safe point", current.watermarkShard)
+	case snapshot == nil || snapshot.Timestamp > current.safePoint:
+		current.WatermarkCause = "the retention"
+	case snapshot.TenantId == uint64(keyspace.CatalogTenant):
+		current.WatermarkCause = fmt.Sprintf("snapshot %d of the cluster", snapshot.Id)
+	default:
+		current.WatermarkCause = fmt.Sprintf("snapshot %d of tenant %d", snapshot.Id, snapshot.TenantId)
+	}
+}
+
+func (s *session) summarizeNodes(now time.Time) summary {
+	current := s.cluster.summarizeNodes(now)
+	current.Traffic.UnixMs = s.config.Clock.Read().Timestamp().Time().UnixMilli()
+	return current
+}
+
+func (s *session) getStatus(includesHistory bool) *wire.ClusterStatus {
+	now := s.config.Runtime.Now()
+	status, current := s.cluster.getStatus(now), s.summarizeNodes(now)
+	current.UnavailableShards, current.HotShards = s.cluster.listNotableShards(now)
+	current.RetentionMs = time.Duration(s.limits.getSettings().GetRetentionNs()).Milliseconds()
+	s.monitor.completeHealth(current, includesHistory, now)
+	status.Health = current.ClusterHealth
+	return status
+}
+
+func (s *session) sampleHealth(context.Context) error {
+	now := s.config.Runtime.Now()
+	if s.cluster.isAwaitingReports(now) {
+		return nil
+	}
+	for _, warning := range s.monitor.recordSample(s.summarizeNodes(now), now) {
+		s.config.Logger.Warn("the nodes' flags are inconsistent", "warning", warning)
+	}
+	return nil
+}
+
+// readSettings reads the catalog's settings, and makes them those of the next report responses.
+func (s *session) readSettings(ctx context.Context) (*wire.Settings, error) {
+	settings, err := s.catalog.ReadSettings(ctx)
+	return s.limits.observeSettings(settings), err
+}
+
+// refreshRecords learns the oldest snapshot, and any change of the settings whose request timed out.
+func (s *session) refreshRecords(ctx context.Context) error {
+	if _, err := s.readSettings(ctx); err != nil {
+		return err
+	}
+	snapshots, _, err := s.catalog.ListSnapshots(ctx, 0, 0)
+	if err != nil {
+		return err
+	}
+	s.monitor.mutex.Lock()
+	defer s.monitor.mutex.Unlock()
+	if s.monitor.oldestSnapshot = nil; len(snapshots) > 0 {
+		s.monitor.oldestSnapshot = slices.MinFunc(snapshots, func(a, b *wire.Snapshot) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// minMetricsInterval is the shortest time over which a node measures its rates.
+const minMetricsInterval = maxReportInterval * 3 / 4
+
+// metricsSampler turns a store's counters into rates. It is used only by the agent's task.
+type metricsSampler struct {
+	stats     store.Stats
+	sampledAt time.Time
+	metrics   *wire.NodeMetrics
+}
+
+// getMetrics returns a new measurement if one is due, and otherwise the last.
+func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.ReplicaStatus) *wire.NodeMetrics {
+	now := config.Runtime.Now()
+	elapsed := now.Sub(m.sampledAt)
+	if elapsed < minMetricsInterval {
+		return m.metrics
+	}
+	stats := config.Store.Stats()
+	metrics := &wire.NodeMetrics{
+		MaxClockSkewMs: config.MaxClockSkew.Milliseconds(), CeilingHeadroomMs: stats.CeilingHeadroom.Milliseconds(), GarbageWriteCount: stats.GarbageBacklog,
+		ReadRates: computeBucketRates(m.stats.ReadLatency, stats.ReadLatency, elapsed), WriteRates: computeBucketRates(m.stats.WriteLatency, stats.WriteLatency, elapsed),
+		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
+	}
+	for _, replica := range replicas {
+		if replica.IsLeader && replica.IsServing && (metrics.WatermarkShardId == 0 || uint64(replica.Watermark) < metrics.Watermark) {
+			metrics.Watermark, metrics.WatermarkShardId = uint64(replica.Watermark), replica.Route.Shard.ShardId
+		}
+	}
+	*m = metricsSampler{stats: stats, sampledAt: now, metrics: metrics}
+	return metrics
+}
+
+// computeBucketRates returns the rate of each bucket, and last that of the slower requests. It returns nil if all are 0.
+func computeBucketRates(before, after store.Histogram, elapsed time.Duration) []float32 {
+	if after.Count == before.Count {
+		return nil
+	}
+	rates, fasterCount := make([]float32, store.LatencyBucketCount+1), uint64(0)
+	for index := range rates {
+		count := after.Count - before.Count
+		if index < store.LatencyBucketCount {
+			count = after.Buckets[index] - before.Buckets[index]
+		}
+		rates[index], fasterCount = float32(float64(count-fasterCount)/elapsed.Seconds()), count
+	}
+	return rates
+}
+
+// bucketRates is a sum of results of computeBucketRates.
+type bucketRates [store.LatencyBucketCount + 1]float32
+
+func (b *bucketRates) add(rates []float32) {
+	for index := range min(len(rates), len(b)) {
+		b[index] += rates[index]
+	}
+}
+
+func sumRates(rates []float32) (total float32) {
+	for _, rate := range rates {
+		total += rate
+	}
+	return total
+}
+
+// estimateQuantile interpolates linearly within a bucket, and returns milliseconds.
+func (b *bucketRates) estimateQuantile(quantile float32) float32 {
+	remaining, lower := quantile*sumRates(b[:]), float32(0)
+	for index, rate := range b {
+		upper := float32(store.GetLatencyBound(index).Seconds() * 1000)
+		if rate > 0 && remaining <= rate {
+			return lower + (upper-lower)*remaining/rate
+		}
+		remaining, lower = remaining-rate, upper
+	}
+	return 0
+}
