@@ -133,7 +133,9 @@ func (t *tenant) checkKey(k *key) {
 // checkServedRead checks the timestamp of a read or a snapshot.
 func (t *tenant) checkServedRead(r *history.Record) {
 	t.checkWithinLifetime(r, r.Timestamp)
-	t.checkAboveWatermark(r)
+	if r.Kind != history.KindCreateSnapshot || t.isHeldBy(r) {
+		t.checkAboveWatermark(r)
+	}
 	if r.At == 0 {
 		checkIssuedTimestamp(r, r.Timestamp, r.Returned, t.options, &t.results)
 		t.checkCurrentRead(r)
