@@ -26,6 +26,8 @@ A wrong guess: we expected a few unknown outcomes to make Porcupine unusable. Wi
 still took 33 ms, and a real `parcel` history of 2.06 million operations took 6.7 s with it on 4 cores. In our tests the search
 exploded only when it had to refute a history: 60 unknown puts and one impossible read are the test of its timeout.
 
+Both conclusions failed once a history had outages: see [chaos.md](chaos.md), which also covers splits and merges.
+
 ## Unknown outcomes
 
 - A put is identified by its value's digest. It joins the version list at the timestamp where a read first shows it, and every other read must then agree.

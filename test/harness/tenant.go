@@ -139,7 +139,8 @@ func (n Tenant) ScanKeys(t *testing.T, node *localcluster.Node, at hlc.Timestamp
 			NextPageToken string `json:"next_page_token"`
 		}](t, next.RequireSuccess(t, node))
 		for _, item := range page.Items {
-			require.NotContains(t, found, string(item.Key), "the scan returned a key twice")
+			_, isRepeated := found[string(item.Key)]
+			require.False(t, isRepeated, "the scan returned key %q twice", item.Key)
 			found[string(item.Key)] = Version{string(item.Value), item.Timestamp}
 		}
 		if page.NextPageToken == "" {

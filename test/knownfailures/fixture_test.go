@@ -121,12 +121,18 @@ func (f *fixture) repeatUntilRoute(description, key string, isExpected func(*wir
 	})
 }
 
+// transferLeader first moves the replica of target's zone to target, if the balancer has moved it away.
 func (f *fixture) transferLeader(key string, target *localcluster.Node) {
 	f.t.Helper()
 	id := f.findNodeID(target)
-	f.repeatUntilRoute(target.Name+" leads the shard of "+key, key,
+	f.repeatUntilRoute(fmt.Sprintf("%s leads the shard of key %q", target.Name, key), key,
 		func(route *wire.Route) bool { return route.LeaderNodeId == uint64(id) },
-		func(ctx context.Context, _ *wire.Route) error {
+		func(ctx context.Context, route *wire.Route) error {
+			for _, other := range harness.ListOtherNodes(f.Cluster, target) {
+				if other.Zone == target.Zone && route.Shard.FindByNode(id) == nil {
+					return f.operator.StartReplicaChange(ctx, f.makeKey(key), id, f.findNodeID(other))
+				}
+			}
 			return f.operator.StartTransfer(ctx, f.makeKey(key), id)
 		})
 }
@@ -173,7 +179,7 @@ func (f *fixture) replaceReplica(key string, removed, added *localcluster.Node) 
 }
 
 // readAhead reads key at a timestamp that is ahead of real time, which leaves a promise but no log entry.
-// It returns the read and its value.
+// It returns the request and its answer.
 func (f *fixture) readAhead(key string, node *localcluster.Node, lead time.Duration) (read harness.Request, answer harness.Response) {
 	f.t.Helper()
 	read = f.owner.MakeGet(key).AddParameter("at", hlc.FromTime(time.Now().Add(lead)))
@@ -199,7 +205,8 @@ func (f *fixture) requireContentsOn(node *localcluster.Node, expected map[string
 		}
 		key = string(end.UserKey())
 	}
-	f.owner.RequireContents(f.t, node, 0, expected)
+	// The scan may outlast a retention of seconds.
+	f.owner.RequireContents(f.t, node, f.owner.CreateSnapshot(f.t, node), expected)
 }
 
 func (f *fixture) requireReplicasAgree() {
