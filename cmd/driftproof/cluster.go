@@ -12,7 +12,8 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
-		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand())
+		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand(),
+		newClusterSetRetentionCommand())
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -24,7 +25,7 @@ func newClusterStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cluster.printResult(newStatusDocument(status), formatStatus(status))
+			return cluster.printResult(addHealth(newStatusDocument(status), status.Health), formatStatus(status))
 		})
 	}
 	return command
@@ -53,13 +54,15 @@ func formatStatus(status client.Status) table {
 	rows := table{
 		{"Cluster:", formatText(status.ClusterID)},
 		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
-		{"Safe point:", fmt.Sprintf("%s (%s)", status.SafePoint, formatTime(status.SafePoint))},
-		{},
-		{"ID", "ADDRESS", "HTTP", "ZONE", "STATE", "CLOCK_OFFSET", "REPLICAS", "LEADERS"},
 	}
+	rows = append(rows, formatHealth(status)...)
+	rows.addRow()
+	rows.addRow("ID", "ADDRESS", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADERS", "CLOCK_OFFSET", "SKEW_BOUND", "HEADROOM", "REQUESTS/S")
 	for _, node := range status.Nodes {
-		rows.addRow(node.ID, formatText(node.Address), formatText(node.HTTPAddress), formatText(node.Zone),
-			describeNodeState(node), node.ClockOffset, node.ReplicaCount, node.LeaderCount)
+		rows = append(rows, append([]string{
+			fmt.Sprint(node.ID), formatText(node.Address), formatText(node.HTTPAddress), formatText(node.Zone),
+			describeNodeState(node), fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount),
+		}, formatMeasurements(node)...))
 	}
 	return rows
 }
@@ -72,6 +75,8 @@ func describeNodeState(node client.NodeStatus) string {
 		return "down"
 	case !node.IsClockHealthy:
 		return "clock_skew"
+	case node.Health.IsDiskFull:
+		return "disk_full"
 	case node.Mode == client.NodeDrained:
 		return "drained"
 	case node.Mode == client.NodeDecommissioned:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -31,7 +32,7 @@ SIGTERM, then stops its nodes. It does not restart a node that dies.`,
 	flags.StringVar(&config.Memory, "memory", "", "each node's --memory (default: the node's)")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "serve PUT /debug/faults on every node")
 	flags.BoolVar(&config.IsSecure, "secure", false, "require TLS and tokens; creates a CA and admin.token in the data directory")
-	retention := addPositiveDurationFlag(command, "retention", 0, "each node's --retention (default: the node's)")
+	retention := addPositiveDurationFlag(command, "retention", 0, "how long old versions stay readable (default: the stored value, else the node's)")
 	gcInterval := addPositiveDurationFlag(command, "gc-interval", 0, "each node's --gc-interval (default: the node's)")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Retention, config.GCInterval = *retention, *gcInterval
@@ -46,6 +47,11 @@ SIGTERM, then stops its nodes. It does not restart a node that dies.`,
 				return nil
 			}
 			return err
+		}
+		if config.Retention != 0 {
+			if err := cluster.SetRetention(ctx, config.Retention); err != nil && ctx.Err() == nil {
+				return errors.Join(fmt.Errorf("--retention: %w", err), cluster.Stop())
+			}
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NODE\tZONE\tGRPC\tHTTP\tPID\tLOG")

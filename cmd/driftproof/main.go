@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newVersionCommand(),
 	)
+	addCompletions(root)
 	return root
 }
 

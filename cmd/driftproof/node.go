@@ -18,10 +18,12 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one node",
 		Long: "Run one node until SIGINT or SIGTERM. A node with an empty data directory joins the cluster of its\n" +
-			"--join addresses, or waits for 'driftproof init' if they have none yet.",
+			"--join addresses, or waits for 'driftproof init' if they have none yet.\n\n" +
+			"Every flag has an environment variable, such as " + nodeVariablePrefix + "DATA_DIR. The flag takes precedence.",
 		Example: "  driftproof node --data-dir /var/lib/driftproof --zone a --listen 10.0.0.1:7400 --cert-dir certs-a \\\n" +
 			"    --join 10.0.0.1:7400,10.0.1.1:7400,10.0.2.1:7400",
-		Args: cobra.NoArgs,
+		Args:    cobra.NoArgs,
+		PreRunE: applyNodeVariables,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.Logger, err = createLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
 				return err
@@ -40,7 +42,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTPAddress, "http", "", "HTTP address (default: --listen with the next port)")
 	flags.StringVar(&config.Zone, "zone", node.DefaultZone, "failure domain; a shard's replicas go to different zones")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "comma-separated gRPC addresses of a few nodes, which may include this one")
-	flags.DurationVar(&config.Retention, "retention", node.DefaultRetention, "how long old versions stay readable")
+	flags.DurationVar(&config.Retention, "retention", node.DefaultRetention, "how long old versions stay readable in a new cluster; later, use 'cluster set-retention'")
 	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
 	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew, "clock difference between nodes above which writes are refused")
 	flags.Var(&config.Memory, "memory", "memory budget, half of it for the storage engine")

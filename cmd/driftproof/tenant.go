@@ -11,8 +11,8 @@ import (
 )
 
 func newTenantCommand() *cobra.Command {
-	return newGroupCommand("tenant", "Create, delete and list tenants",
-		newTenantCreateCommand(), newTenantDeleteCommand(), newTenantListCommand())
+	return newGroupCommand("tenant", "Create, delete, list and limit tenants",
+		newTenantCreateCommand(), newTenantDeleteCommand(), newTenantListCommand(), newTenantSetLimitCommand(), newTenantLimitsCommand())
 }
 
 func formatTenants(tenants ...kv.TenantInfo) table {

@@ -1,27 +1,82 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/catalog"
+	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/node/datadir"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/transport"
 )
 
-func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version of this binary",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			build, ok := debug.ReadBuildInfo()
-			if !ok {
-				return errors.New("this binary was built without module information")
-			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "driftproof %s %s %s/%s\n",
-				build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH)
-			return err
-		},
+// releaseVersion is set by the linker in a release build.
+var releaseVersion string
+
+type versionDocument struct {
+	Version   string         `json:"version"`
+	Commit    string         `json:"commit"`
+	GoVersion string         `json:"go_version"`
+	Platform  string         `json:"platform"`
+	HasCgo    bool           `json:"cgo"`
+	Formats   []namedVersion `json:"data_formats"`
+	Protocols []namedVersion `json:"protocols"`
+}
+
+type namedVersion struct {
+	Name    string `json:"name"`
+	Version string `json:"version"`
+}
+
+func describeBuild(build *debug.BuildInfo) versionDocument {
+	settings := map[string]string{}
+	for _, setting := range build.Settings {
+		settings[setting.Key] = setting.Value
 	}
+	return versionDocument{
+		Version: cmp.Or(releaseVersion, build.Main.Version), Commit: settings["vcs.revision"], GoVersion: build.GoVersion,
+		Platform: runtime.GOOS + "/" + runtime.GOARCH, HasCgo: settings["CGO_ENABLED"] == "1",
+		Formats: []namedVersion{
+			{"identity", fmt.Sprint(datadir.FormatVersion)}, {"engine", fmt.Sprint(mvcc.FormatVersion)}, {"log", fmt.Sprint(raftlog.FormatVersion)},
+			{"catalog", fmt.Sprint(catalog.FormatVersion)}, {"backup", fmt.Sprint(backup.FormatVersion)},
+		},
+		Protocols: []namedVersion{{"peer", transport.ProtocolVersion}, {"membership", fmt.Sprint(membership.ProtocolVersion)}},
+	}
+}
+
+func formatVersions(versions []namedVersion) string {
+	parts := make([]string, len(versions))
+	for index, version := range versions {
+		parts[index] = version.Name + " " + version.Version
+	}
+	return strings.Join(parts, ", ")
+}
+
+func newVersionCommand() *cobra.Command {
+	command := &cobra.Command{Use: "version", Short: "Print the versions of this binary, its data formats and its protocols", Args: cobra.NoArgs}
+	output := addOutputFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		build, ok := debug.ReadBuildInfo()
+		if !ok {
+			return errors.New("this binary was built without module information")
+		}
+		document := describeBuild(build)
+		return printer{writer: command.OutOrStdout(), format: *output}.printResult(document, table{
+			{fmt.Sprintf("driftproof %s %s %s", document.Version, document.GoVersion, document.Platform)},
+			{"Commit:", cmp.Or(document.Commit, "not recorded")},
+			{"Cgo:", fmt.Sprint(document.HasCgo)},
+			{"Data formats:", formatVersions(document.Formats)},
+			{"Protocols:", formatVersions(document.Protocols)},
+		})
+	}
+	return command
 }

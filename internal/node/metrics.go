@@ -2,18 +2,21 @@ package node
 
 import (
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/driftproof/driftproof/internal/node/core"
+	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/transport"
 )
 
 // sample holds the values of one scrape.
 type sample struct {
-	node    core.Stats
-	network transport.Stats
+	node         core.Stats
+	network      transport.Stats
+	maxClockSkew time.Duration
 }
 
 // statsCollector exports a sample. Every metric is present from the start of the process.
@@ -42,9 +45,13 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"replicas", float64(node.ReplicaCount), "Replicas on this node."},
 		{"leaders", float64(node.LeaderCount), "Shards that this node leads."},
 		{"requests_total", float64(node.Requests), "Shard operations received."},
-		{"requests_overloaded_total", float64(node.OverloadedRequests), "Shard operations refused for lack of capacity."},
+		{"requests_overloaded_total", float64(node.OverloadedRequests), "Shard operations refused for lack of capacity or by a rate limit."},
 		{"clock_offset_seconds", node.ClockOffset.Seconds(), "Offset of the local clock from the median of the peers."},
 		{"clock_healthy", encodeBool(node.IsClockHealthy), "1 while most peers accept the local clock."},
+		{"clock_skew_bound_seconds", current.maxClockSkew.Seconds(), "The node's --max-clock-skew."},
+		{"ceiling_headroom_seconds", node.CeilingHeadroom.Seconds(), "How far the node's ceiling is above the timestamps in use."},
+		{"leaderless_replicas", float64(node.LeaderlessCount), "Replicas on this node that know no live leader."},
+		{"watermark_timestamp_seconds", float64(node.Watermark.Time().UnixMilli()) / 1000, "The lowest watermark of the shards that this node leads, or 0."},
 		{"raft_entries_proposed_total", float64(node.EntriesProposed), "Raft entries proposed."},
 		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},
 		{"raft_handoffs_total", float64(node.Handoffs), "Planned transfers of leadership."},
@@ -74,6 +81,16 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("driftproof_"+metric.name, metric.help, nil, nil), valueType, metric.value)
 	}
+	metrics <- convertHistogram("driftproof_read_duration_seconds", "Time that gets spent on this node.", node.ReadLatency)
+	metrics <- convertHistogram("driftproof_write_duration_seconds", "Time that puts and deletes spent on this node.", node.WriteLatency)
+}
+
+func convertHistogram(name, help string, histogram store.Histogram) prometheus.Metric {
+	buckets := make(map[float64]uint64, len(histogram.Buckets))
+	for index, count := range histogram.Buckets {
+		buckets[store.GetLatencyBound(index).Seconds()] = count
+	}
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, nil), histogram.Count, histogram.Sum.Seconds(), buckets)
 }
 
 func encodeBool(value bool) float64 {

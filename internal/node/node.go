@@ -176,7 +176,7 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 }
 
 func (p *process) readSample() sample {
-	current := sample{node: p.node.ReadStats()}
+	current := sample{node: p.node.ReadStats(), maxClockSkew: p.config.MaxClockSkew}
 	if latest := p.transport.Load(); latest != nil {
 		current.network = latest.Stats()
 	}

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/node/datadir"
 	"github.com/driftproof/driftproof/internal/store"
 )
@@ -16,8 +17,12 @@ type Stats struct {
 
 	IsReady                   bool
 	ReplicaCount, LeaderCount int
-	ClockOffset               time.Duration
-	IsClockHealthy            bool
+	// LeaderlessCount counts the replicas that know no live leader.
+	LeaderlessCount int
+	// Watermark is the lowest of the shards that the node leads, or 0 if it leads none.
+	Watermark      hlc.Timestamp
+	ClockOffset    time.Duration
+	IsClockHealthy bool
 
 	LogBytes                         int64
 	EngineBytes, CompactionDebtBytes uint64
@@ -40,7 +45,11 @@ func (c *incarnation) fillStats(stats *Stats) {
 	for _, replica := range c.store.ListReplicas() {
 		stats.ReplicaCount++
 		if replica.IsLeader {
-			stats.LeaderCount++
+			if stats.LeaderCount++; stats.LeaderCount == 1 || replica.Watermark < stats.Watermark {
+				stats.Watermark = replica.Watermark
+			}
+		} else if replica.Route.GetLeaderNodeId() == 0 {
+			stats.LeaderlessCount++
 		}
 	}
 	engine := c.engine.Metrics()

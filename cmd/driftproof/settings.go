@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+const unlimitedText = "unlimited"
+
+func newClusterSetRetentionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-retention DURATION", Short: "Change how long old versions stay readable", Args: requireArguments,
+		Long: "Change how long old versions stay readable, such as 15m or 48h. Lowering it deletes older versions for good,\n" +
+			"unless a snapshot holds them. Raising it restores nothing: the safe point pauses until it is that old.",
+	}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		retention, err := time.ParseDuration(arguments[0])
+		if err != nil {
+			return fmt.Errorf("retention %.64q is not a duration such as 90s, 15m or 48h", arguments[0])
+		}
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			if err := cluster.SetRetention(ctx, retention); err != nil {
+				return err
+			}
+			return cluster.printResult(map[string]string{"retention": retention.String()}, table{{fmt.Sprintf("The retention is %v.", retention)}})
+		})
+	}
+	return command
+}
+
+type limitDocument struct {
+	Name string          `json:"name"`
+	ID   client.TenantID `json:"id,string"`
+	// Rate is 0 for no limit.
+	Rate float64 `json:"operations_per_second"`
+}
+
+func formatLimits(limits ...limitDocument) table {
+	rows := table{{"NAME", "ID", "OPERATIONS_PER_SECOND"}}
+	for _, limit := range limits {
+		rate := unlimitedText
+		if limit.Rate != 0 {
+			rate = strconv.FormatFloat(limit.Rate, 'f', -1, 64)
+		}
+		rows.addRow(formatText(limit.Name), limit.ID, rate)
+	}
+	return rows
+}
+
+// parseRate refuses 0, which a user may expect to block the tenant.
+func parseRate(text string) (float64, error) {
+	if text == unlimitedText {
+		return 0, nil
+	}
+	rate, err := strconv.ParseFloat(text, 64)
+	if err != nil || rate == 0 {
+		return 0, fmt.Errorf("rate %.64q is neither a positive number of operations a second nor %q", text, unlimitedText)
+	}
+	return rate, nil
+}
+
+func newTenantSetLimitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-limit NAME RATE", Short: "Limit a tenant's operations a second, or remove its limit with 'unlimited'", Args: requireArguments,
+		Example: "  driftproof tenant set-limit acme 5000\n  driftproof tenant set-limit acme unlimited",
+	}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		rate, err := parseRate(arguments[1])
+		if err != nil {
+			return err
+		}
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			tenant, err := cluster.Tenant(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			limit := limitDocument{Name: arguments[0], ID: tenant.Info().ID, Rate: rate}
+			if err := cluster.SetTenantLimit(ctx, limit.ID, rate); err != nil {
+				return err
+			}
+			return cluster.printResult(limit, formatLimits(limit))
+		})
+	}
+	return command
+}
+
+func newTenantLimitsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "limits", Short: "List the tenants that have a rate limit", Args: requireArguments}
+	flags := addClientFlags(command, defaultTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			settings, err := cluster.GetSettings(ctx)
+			if err != nil {
+				return err
+			}
+			tenants, err := cluster.ListTenants(ctx)
+			if err != nil {
+				return err
+			}
+			limits := []limitDocument{}
+			for _, tenant := range tenants {
+				if rate, isLimited := settings.TenantLimits[tenant.ID]; isLimited {
+					limits = append(limits, limitDocument{Name: tenant.Name, ID: tenant.ID, Rate: rate})
+				}
+			}
+			return cluster.printResult(map[string]any{"limits": limits}, formatLimits(limits...))
+		})
+	}
+	return command
+}
