@@ -148,9 +148,8 @@ func (m *modelMachine) crash() {
 		}
 	}
 	m.remainingOperations = 0
-	if m.log.Close() == nil {
-		require.Zero(m.t, m.log.SyncedSequence(), "only an empty log closes without I/O")
-	}
+	hasNothingToWrite := m.log.pending.sequence == 1 && len(m.log.pending.data) == 0 && len(m.log.segments) == 0
+	require.Equal(m.t, hasNothingToWrite, m.log.Close() == nil, "only a log that never had a record closes without I/O")
 	m.restart()
 }
 
