@@ -21,7 +21,7 @@ type process struct {
 	afterStep func()
 }
 
-func (p *process) addWaiter(c *coroutine, ctx context.Context) {
+func (p *process) addWaiter(ctx context.Context, c *coroutine) {
 	c.ctx, c.waiterIndex, p.waiters = ctx, len(p.waiters), append(p.waiters, c)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/checker"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -18,9 +19,13 @@ var failedSeeds = []uint64{
 	// TestRepairOnNodeThatRestartedBeforeJoining
 	25, 31, 38, 92, 93, 103, 105, 125, 141, 175, 217, 248, 250, 252, 269, 270,
 	// Errors in the checks: a snapshot from before its tenant, and a full disk that was not polled yet.
-	142, 173,
+	142, 173, 10515,
 	// TestOrphanOfMergedShardIsRemoved
 	315, 373, 703, 885, 1175, 1290, 1690, 2104, 3285, 3844, 3978, 4314, 4403, 4462, 4513, 4523, 4548,
+	// TestReplicasAgreeDuringAPurge
+	1920, 14669,
+	// TestPauseDoesNotInflateTheCeiling
+	6760,
 }
 
 func TestSweepAfterSplit(t *testing.T) {
@@ -65,5 +70,54 @@ func TestOrphanOfMergedShardIsRemoved(t *testing.T) {
 		merged, _ := c.Locate(tenant.ID, "right")
 		require.NotEqual(c, descriptor.ID(), merged.ID())
 		c.Sleep(2 * time.Second)
+	})
+}
+
+// Followers can apply a purge before a leader with a slow disk does, which looked like a checksum mismatch.
+func TestReplicasAgreeDuringAPurge(t *testing.T) {
+	runScenario(t, Config{GCInterval: 100 * time.Millisecond}, func(c *Cluster) {
+		client := c.NewClient()
+		for range 30 {
+			tenant := client.MustCreateTenant("a")
+			client.MustPut(tenant, "key")
+			client.DeleteTenant(tenant)
+			c.Sleep(100 * time.Millisecond)
+		}
+		_, leader := c.Locate(1, "key")
+		// The leader stalls after it has hashed, and a follower's answer is delayed past the next watermark.
+		client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			if request.Operation == wire.Operation_OPERATION_CHECKSUM && request.TenantId != 0 && leader.stalledUntil < c.now {
+				leader.StallDisk(280 * time.Millisecond)
+				c.Sleep(250 * time.Millisecond)
+			}
+			return true
+		}
+		for range 8 {
+			require.NoError(c, client.compareReplicas())
+			c.Sleep(50 * time.Millisecond)
+		}
+	})
+}
+
+// The heartbeats that queue up during a pause look like round trips of seconds. The node added those
+// to the ceiling that it requested, and its successor then started that far ahead of real time.
+func TestPauseDoesNotInflateTheCeiling(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		tenant := c.NewClient().MustCreateTenant("a")
+		first, second := c.Nodes[0], c.Nodes[1]
+		resumeFirst := first.Pause()
+		c.Sleep(2 * time.Second)
+		resumeSecond := second.Pause()
+		c.Sleep(3 * time.Second)
+		resumeFirst()
+		c.Sleep(150 * time.Millisecond)
+		resumeSecond()
+		c.Sleep(150 * time.Millisecond)
+		for _, node := range c.Nodes {
+			node.Kill()
+			node.Start()
+		}
+		put := c.NewClient().MustPut(tenant, "key")
+		require.Less(c, put.Timestamp.Sub(put.Returned.Timestamp()), maxClockSkew+checker.DefaultOptions().CeilingWindow)
 	})
 }

@@ -14,7 +14,7 @@ import (
 // runScenario runs script under several schedules, or under those that -seed and -seeds select.
 func runScenario(t *testing.T, config Config, script func(*Cluster)) {
 	t.Parallel()
-	for _, seed := range listSeeds(*firstSeed, getSeedCount(3)) {
+	for _, seed := range listSeeds(*firstSeed, getSeedCount(3, 1)) {
 		config.Seed, config.Trace = seed, getTraceOutput()
 		require.NoError(t, RunScript(config, script).Err, "seed %d", seed)
 	}

@@ -168,7 +168,7 @@ func (s *scheduler) recoverPanic() {
 func (s *scheduler) suspend(ctx context.Context) {
 	c := s.current
 	if ctx != context.Background() {
-		c.process.addWaiter(c, ctx)
+		c.process.addWaiter(ctx, c)
 	}
 	c.yield(struct{}{})
 	if c.ctx != nil {

@@ -3,6 +3,10 @@
 //
 // RunSeed draws a cluster, a workload and faults. RunScript runs a directed scenario. Both then heal
 // every fault, require that the cluster recovers, and pass the clients' history to package checker.
+//
+//	go test ./internal/sim                                             the default seeds and the scenarios
+//	go test ./internal/sim -run TestSeeds -seeds 100000 -timeout 0 -v  a long run, with its totals
+//	go test ./internal/sim -run TestSeeds -seed 7 -seeds 1 -trace -v   one seed, with its logs, faults and operations
 package sim
 
 import (

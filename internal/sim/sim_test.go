@@ -25,7 +25,10 @@ var (
 	isTraced  = flag.Bool("trace", false, "print the logs, faults and operations of each run")
 )
 
-const defaultSeedCount = 200
+const (
+	defaultSeedCount = 200
+	progressInterval = 5000
+)
 
 func TestMain(m *testing.M) {
 	// A run allocates much and keeps little.
@@ -40,7 +43,18 @@ func getTraceOutput() io.Writer {
 	return nil
 }
 
-func getSeedCount(defaultCount uint64) uint64 { return cmp.Or(*seedCount, defaultCount) }
+// isQuickRun is true under -short, and under the race detector, which slows a run down tenfold and can see only races with Pebble.
+func isQuickRun() bool {
+	build, _ := debug.ReadBuildInfo()
+	return testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func getSeedCount(defaultCount, quickCount uint64) uint64 {
+	if isQuickRun() {
+		defaultCount = quickCount
+	}
+	return cmp.Or(*seedCount, defaultCount)
+}
 
 func listSeeds(first, count uint64) (seeds []uint64) {
 	for offset := range count {
@@ -53,6 +67,7 @@ func listSeeds(first, count uint64) (seeds []uint64) {
 func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 	var mutex sync.Mutex
 	var failed []uint64
+	var finishedCount int
 	var group errgroup.Group
 	totals = Counts{}
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -63,6 +78,9 @@ func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
 				totals[name] += count
+			}
+			if finishedCount++; finishedCount%progressInterval == 0 {
+				fmt.Printf("%d of %d seeds have run, and %d have failed\n", finishedCount, len(seeds), len(failed))
 			}
 			if result.Err != nil {
 				failed = append(failed, seed)
@@ -78,17 +96,18 @@ func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 	}
 	t.Logf("totals of %d seeds:%s", len(seeds), table.String())
 	if slices.Sort(failed); len(failed) > 0 {
-		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -trace", len(failed), failed, failed[0])
+		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -trace -v", len(failed), failed, failed[0])
 	}
 	return totals
 }
 
 func TestSeeds(t *testing.T) {
-	if *seedCount > 0 {
-		runSeeds(t, listSeeds(*firstSeed, *seedCount))
+	seeds := listSeeds(*firstSeed, getSeedCount(defaultSeedCount, 6))
+	if *seedCount > 0 || isQuickRun() {
+		runSeeds(t, seeds)
 		return
 	}
-	seeds := slices.Concat(listSeeds(*firstSeed, defaultSeedCount), failedSeeds)
+	seeds = append(seeds, failedSeeds...)
 	slices.Sort(seeds)
 	totals := runSeeds(t, slices.Compact(seeds))
 	expected := []string{
@@ -109,7 +128,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {
-	seeds := listSeeds(*firstSeed, getSeedCount(8))
+	seeds := listSeeds(*firstSeed, max(getSeedCount(8, 2), 2))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	expected := make([]Result, len(seeds))
 	for index, seed := range seeds {
@@ -144,7 +163,7 @@ func TestRunsLeakNothing(t *testing.T) {
 		return stats.HeapAlloc
 	}
 	goroutineCount, heapBytes := runtime.NumGoroutine(), measureHeap()
-	runSeeds(t, listSeeds(1, 16))
+	runSeeds(t, listSeeds(1, getSeedCount(16, 2)))
 	// Eventually adds one goroutine.
 	require.Eventually(t, func() bool { return runtime.NumGoroutine() <= goroutineCount+1 }, time.Minute, 10*time.Millisecond)
 	require.Less(t, measureHeap(), heapBytes+(8<<20))
