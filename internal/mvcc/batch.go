@@ -70,11 +70,20 @@ func (b *Batch) deleteRanges(ranges ...keyRange) {
 
 // PutVersion adds a version of key. Its timestamp must be above those of the key's other versions.
 func (b *Batch) PutVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key []byte, version Version, request keyspace.RequestID) {
+	prefix := appendPrefix(b.key[:0], tagVersion, tenant, key)
 	entry := suffix{timestamp: version.Timestamp, kind: kindValue, request: request}
 	if version.Deleted {
-		entry.kind, version.Value = kindDeleted, nil
+		// The sweep of a tombstone always seeks, to find all older versions (G3).
+		entry.kind = kindDeleted
+		b.engine.predecessors.exchange(prefix, predecessor{})
+		b.putEntry(shard, prefix, entry, nil, predecessor{})
+		return
 	}
-	b.putEntry(shard, appendPrefix(b.key[:0], tagVersion, tenant, key), entry, version.Value)
+	previous := b.engine.predecessors.exchange(prefix, predecessor{version.Timestamp, request, uint32(len(version.Value))})
+	if previous.timestamp >= version.Timestamp {
+		previous = predecessor{} // decodeRecord would refuse it.
+	}
+	b.putEntry(shard, prefix, entry, version.Value, previous)
 }
 
 // PutRetryRecord stores the result of request on key, until a sweep at or above record.Timestamp.
@@ -83,11 +92,11 @@ func (b *Batch) PutRetryRecord(shard keyspace.ShardID, tenant keyspace.TenantID,
 	if record.ConditionFailed {
 		entry.kind = kindRetryRejected
 	}
-	b.putEntry(shard, appendRetryPrefix(b.key[:0], tenant, key, request), entry, nil)
+	b.putEntry(shard, appendRetryPrefix(b.key[:0], tenant, key, request), entry, nil, predecessor{})
 }
 
-func (b *Batch) putEntry(shard keyspace.ShardID, prefix []byte, entry suffix, value []byte) {
-	b.garbage.add(shard, prefix, entry.timestamp)
+func (b *Batch) putEntry(shard keyspace.ShardID, prefix []byte, entry suffix, value []byte, previous predecessor) {
+	b.garbage.add(shard, prefix, entry.timestamp, previous)
 	b.key = entry.appendTo(prefix)
 	b.dataBytes += uint64(len(b.key) + len(value))
 	b.set(b.key, value)

@@ -22,7 +22,7 @@ import (
 )
 
 // formatVersion identifies the layout of keys, values and snapshot chunks.
-const formatVersion byte = 1
+const formatVersion byte = 2
 
 // Engine is a node's versioned storage.
 type Engine struct {
@@ -33,8 +33,9 @@ type Engine struct {
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
 
-	garbage garbageIndexes
-	space   spaceTracker
+	garbage      garbageIndexes
+	predecessors predecessorTable
+	space        spaceTracker
 
 	failOnce sync.Once
 	// failure is set before failed is closed.
@@ -49,6 +50,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e := &Engine{options: options.withDefaults(), failed: make(chan struct{})}
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
+	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
 	var err error
 	if e.db, err = pebble.Open(directory, e.pebbleOptions); err == nil {

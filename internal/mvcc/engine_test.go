@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -27,7 +28,7 @@ func TestOpenRefusesUnknownFormat(t *testing.T) {
 	require.NoError(t, engine.db.Set(makeMetadataKey(tagFormat), []byte{formatVersion + 1}, pebble.NoSync))
 	require.NoError(t, engine.Close())
 	_, err = Open(testDirectory, options)
-	require.ErrorContains(t, err, "storage format version is [2]")
+	require.ErrorContains(t, err, fmt.Sprintf("storage format version is [%d]", formatVersion+1))
 }
 
 func TestBatchWithErrorWritesNothing(t *testing.T) {
@@ -179,6 +180,7 @@ func TestChecksumMismatchIsFatalAndNeverAbsence(t *testing.T) {
 			for number := range 1000 {
 				putVersion(batch, "a"+formatKey(number), 1, testValue)
 			}
+			putVersion(batch, "b", 1, make([]byte, 16<<10))
 			putVersion(batch, string(key), 1, value)
 		})
 		require.NoError(t, f.Close())

@@ -17,14 +17,14 @@ import (
 // order. One Pebble key holds a record of consecutive writes:
 //
 //	key    'g' shard, sequence number of the first write
-//	value  highest timestamp, then for each write its length-prefixed seek key
+//	value  highest timestamp, then for each write its length-prefixed seek key and predecessor
 //
 // A rescan record replaces the writes that a split or merge left in another shard's queue. It counts as one write:
 //
 //	value  highest timestamp, rescanMarker, length-prefixed start and end of the stored keys still to visit
 const (
-	rescanMarker      byte = 0
-	recordHeaderBytes      = 8
+	rescanMarker      = 0
+	recordHeaderBytes = 8
 	// maxRecordBytes ends a record, so that a large batch is swept in several steps.
 	maxRecordBytes = 8 << 10
 )
@@ -103,7 +103,7 @@ func (e *Engine) loadGarbageIndexes(keys keyRange) error {
 			if err != nil {
 				return err
 			}
-			tail := decodeMetadataField(iterator.Key(), 1) + uint64(max(len(record.seekKeys), 1))
+			tail := decodeMetadataField(iterator.Key(), 1) + uint64(max(len(record.writes), 1))
 			index := e.garbage.getOrCreate(shard)
 			index.reserved.Store(tail)
 			index.head.Store(head)
@@ -113,19 +113,24 @@ func (e *Engine) loadGarbageIndexes(keys keyRange) error {
 	})
 }
 
-// garbageRecord is a decoded record. It has either seekKeys or rescan.
+// garbageRecord is a decoded record. It has either writes or rescan.
 type garbageRecord struct {
-	highest  hlc.Timestamp
-	seekKeys [][]byte
-	rescan   *keyRange
+	highest hlc.Timestamp
+	writes  []indexedWrite
+	rescan  *keyRange
 }
 
-// decodeRecord returns a record that aliases value. Its own seek keys are appended to seekKeys.
-func decodeRecord(value []byte, seekKeys [][]byte) (garbageRecord, error) {
+type indexedWrite struct {
+	seekKey  []byte
+	previous predecessor
+}
+
+// decodeRecord returns a record that aliases value. Its own writes are appended to writes.
+func decodeRecord(value []byte, writes []indexedWrite) (garbageRecord, error) {
 	if len(value) <= recordHeaderBytes {
 		return garbageRecord{}, fmt.Errorf("garbage index record has %d bytes, expected more than %d", len(value), recordHeaderBytes)
 	}
-	record := garbageRecord{highest: hlc.Timestamp(binary.BigEndian.Uint64(value)), seekKeys: seekKeys}
+	record := garbageRecord{highest: hlc.Timestamp(binary.BigEndian.Uint64(value)), writes: writes}
 	rest := value[recordHeaderBytes:]
 	if rest[0] == rescanMarker {
 		start, afterStart, _ := cutField(rest[1:])
@@ -137,16 +142,25 @@ func decodeRecord(value []byte, seekKeys [][]byte) (garbageRecord, error) {
 		return record, nil
 	}
 	for len(rest) > 0 {
-		key, remainder, isComplete := cutField(rest)
-		prefix := getPrefix(key)
-		// A timestamp above highest would let a sweep pass the watermark.
-		if !isComplete || len(key)-len(prefix) != seekSuffixBytes || !isValidPrefix(prefix) ||
-			hlc.Timestamp(^binary.BigEndian.Uint64(key[len(prefix):])) > record.highest {
+		key, afterKey, _ := cutField(rest)
+		encoded, remainder, isComplete := cutField(afterKey)
+		write := indexedWrite{key, decodePredecessor(encoded)}
+		if !isComplete || !write.isValid(record.highest) {
 			return garbageRecord{}, fmt.Errorf("garbage index record has a malformed entry at offset %d", len(value)-len(rest))
 		}
-		record.seekKeys, rest = append(record.seekKeys, key), remainder
+		record.writes, rest = append(record.writes, write), remainder
 	}
 	return record, nil
+}
+
+// isValid also checks the timestamps, which could otherwise make a sweep delete a version that a read needs.
+func (w indexedWrite) isValid(highest hlc.Timestamp) bool {
+	prefix := getPrefix(w.seekKey)
+	if len(w.seekKey)-len(prefix) != seekSuffixBytes || !isValidPrefix(prefix) {
+		return false
+	}
+	timestamp := hlc.Timestamp(^binary.BigEndian.Uint64(w.seekKey[len(prefix):]))
+	return timestamp <= highest && (w.previous.timestamp == 0 || w.previous.timestamp < timestamp)
 }
 
 // garbageBuilder collects the index records of one Batch.
@@ -166,7 +180,7 @@ type pendingRecord struct {
 	tail  uint64
 }
 
-func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hlc.Timestamp) {
+func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hlc.Timestamp, previous predecessor) {
 	last := len(g.records) - 1
 	if last < 0 || g.records[last].shard != shard || g.records[last].isRescan || len(g.values)-g.records[last].start >= maxRecordBytes {
 		g.records = append(g.records, pendingRecord{shard: shard, start: len(g.values)})
@@ -175,7 +189,7 @@ func (g *garbageBuilder) add(shard keyspace.ShardID, prefix []byte, timestamp hl
 	}
 	record := &g.records[last]
 	g.values = binary.AppendUvarint(g.values, uint64(len(prefix)+seekSuffixBytes))
-	g.values = appendSeekSuffix(append(g.values, prefix...), timestamp)
+	g.values = previous.appendField(appendSeekSuffix(append(g.values, prefix...), timestamp))
 	header := g.values[record.start:]
 	binary.BigEndian.PutUint64(header, max(binary.BigEndian.Uint64(header), uint64(timestamp)))
 	record.end = len(g.values)

@@ -195,6 +195,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 			return err
 		}
 		e.garbage.remove(i.shard.ID())
+		e.predecessors.epoch.Add(1)
 		if err := e.db.Ingest(context.Background(), i.tables.paths); err != nil {
 			return e.fail(err)
 		}

@@ -19,14 +19,14 @@ const DefaultMemoryBytes = 512 << 20
 type Options struct {
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
-	// MemoryBytes is shared by the memtables and the block cache.
+	// MemoryBytes is shared by the memtables, the block cache and the predecessor table.
 	MemoryBytes int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
 	// node (S6), and must neither block nor call the Engine.
 	OnFatal func(error)
-	// Pace, if set, is called often by sweeps, scans and exports. It may block to let requests run.
+	// Pace, if set, is called often by flushes, compactions, sweeps, scans and exports. It may block to let requests run.
 	Pace func()
 	// ManualFlush turns off background flushes and compactions, so that the durable state depends only
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
@@ -49,18 +49,20 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// makePebbleOptions returns the settings that journal/storage-tuning.md measures.
+func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 32 }
+
+// makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := min(max(e.options.MemoryBytes/8, 256<<10), 128<<20)
 	options := &pebble.Options{
-		FS:                          e.options.FS,
+		FS:                          &tableFS{e.options.FS, e.options.Pace},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   e.options.MemoryBytes,
+		CacheSize:                   e.options.MemoryBytes - e.options.getPredecessorBytes(),
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2,
+		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               8 * memtableBytes,
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                10_000,

@@ -14,7 +14,7 @@ import (
 
 const (
 	// The shares of the disk space that deleted data may hold on a busy and on an idle node.
-	busyGarbageRatio = 0.4
+	busyGarbageRatio = 0.25
 	idleGarbageRatio = 0.1
 	// idleWriteBytes is the most that an idle node writes between two calls of ReclaimSpace.
 	idleWriteBytes = 64 << 10
@@ -29,6 +29,8 @@ type spaceTracker struct {
 	isIdle       atomic.Bool
 	// unflushedBytes counts the garbage deleted since the last flush began.
 	unflushedBytes atomic.Uint64
+	// needsFlush is set by a range deletion that speeds up reads only once it is flushed.
+	needsFlush atomic.Bool
 	// hasRecovered is set once the garbage from before Open has been counted.
 	hasRecovered atomic.Bool
 
@@ -86,7 +88,7 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	e.space.isIdle.Store(isIdle)
 	metrics := e.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
-	if isReclaimable(e.space.unflushedBytes.Load(), diskBytes) {
+	if e.space.needsFlush.Swap(false) || isReclaimable(e.space.unflushedBytes.Load(), diskBytes) {
 		if err := e.Flush(); err != nil {
 			return err
 		}

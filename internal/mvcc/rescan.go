@@ -28,10 +28,7 @@ func (b *Batch) MergeShard(left keyspace.ShardID, right *wire.Descriptor, stamp 
 
 // addRescan queues records that stand for all writes in span at or below stamp.
 func (g *garbageBuilder) addRescan(shard keyspace.ShardID, span keyspace.Span, stamp hlc.Timestamp) {
-	retryKeys := makeSpanRange(tagRetry, span)
-	// decodeRecord requires a start with a valid prefix.
-	retryKeys.start = appendRetryPrefix(nil, span.Start.Tenant(), span.Start.UserKey(), keyspace.RequestID{})
-	for _, keys := range []keyRange{retryKeys, makeSpanRange(tagVersion, span)} {
+	for _, keys := range makeDataRanges(span) {
 		start := len(g.values)
 		g.values = appendRescanRecord(g.values, keys, stamp)
 		g.records = append(g.records, pendingRecord{shard: shard, start: start, end: len(g.values), writeCount: 1, isRescan: true})

@@ -18,12 +18,12 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 		return nil, nil
 	}
 	err = e.withIterator(makeSpanRange(tagVersion, span).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
-		totalBytes := visitBoundaries(iterator, func(_, _ []byte, _ int) {})
+		totalBytes := e.visitBoundaries(iterator, func(_, _ []byte, _ int) {})
 		if err := iterator.Error(); err != nil {
 			return err
 		}
 		lowestCost := 1.0
-		visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
+		e.visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
 			share := float64(precedingBytes) / float64(totalBytes)
 			cost := max(share-0.5, 0.5-share)
 			isTenantBoundary := !bytes.Equal(previous[:userKeyOffset], prefix[:userKeyOffset])
@@ -43,9 +43,10 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 }
 
 // visitBoundaries calls visit between each two adjacent prefixes, and returns the size of all entries.
-func visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
+func (e *Engine) visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
 	var previous []byte
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		e.options.Pace()
 		key, value := iterator.Key(), iterator.LazyValue()
 		if prefix := getPrefix(key); !bytes.Equal(prefix, previous) {
 			if previous != nil {

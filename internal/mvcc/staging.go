@@ -31,7 +31,7 @@ func (s *tableStager) startRange(keys keyRange) error {
 	}
 	e := s.engine
 	path := e.options.FS.PathJoin(e.stagingDirectory, fmt.Sprintf("%d.sst", e.stagedFileCount.Add(1)))
-	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := e.pebbleOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

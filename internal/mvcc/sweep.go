@@ -14,6 +14,9 @@ import (
 // maxSweepWrites ends a Sweep at the next record boundary. It bounds the time that Commit takes.
 const maxSweepWrites = 256
 
+// maxPointTombstones is the most Pebble entries of a removed key that reads are left to step over.
+const maxPointTombstones = 1000
+
 // Sweep is one atomic step of garbage collection. It ends with one call of Commit or Discard.
 //
 // Sweeps consume a shard's garbage index in order, which maintains this invariant: a key keeps at
@@ -21,6 +24,8 @@ const maxSweepWrites = 256
 // garbage is therefore the next n versions below the newest of them. Stopping there avoids the Pebble
 // tombstones of earlier sweeps, and bounds the step for a key with any number of versions. A rescan
 // record restores the invariant for a span that came from another shard, before its later writes are consumed.
+//
+// The seek is skipped if the index names the value that each of the n writes has overwritten.
 //
 // Safety does not depend on that invariant. A version is deleted only below one that is at or below
 // the watermark, and a tombstone only together with all older versions (G3).
@@ -34,6 +39,9 @@ type Sweep struct {
 	head, newHead uint64
 	versionCount  int
 	removedBytes  uint64
+	// needsFlush is set if deletions has a range deletion.
+	needsFlush bool
+	key        []byte
 }
 
 // PlanSweep reads the next bounded step of shard's sweep at watermark, and changes nothing. It
@@ -61,24 +69,24 @@ func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark
 
 // planRecords consumes the first records that are wholly at or below watermark. A rescan record has steps of its own.
 func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) error {
-	var seekKeys [][]byte
-	for isValid := iterator.First(); isValid && len(seekKeys) < maxSweepWrites; isValid = iterator.Next() {
+	var writes []indexedWrite
+	for isValid := iterator.First(); isValid && len(writes) < maxSweepWrites; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err
 		}
-		record, err := decodeRecord(bytes.Clone(value), seekKeys)
+		record, err := decodeRecord(bytes.Clone(value), writes)
 		if err != nil {
 			return err
 		}
-		if record.highest > watermark || (record.rescan != nil && len(seekKeys) > 0) {
+		if record.highest > watermark || (record.rescan != nil && len(writes) > 0) {
 			break
 		}
 		if record.rescan != nil {
 			return s.planRescan(iterator, record)
 		}
-		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(record.seekKeys)-len(seekKeys))
-		seekKeys = record.seekKeys
+		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(record.writes)-len(writes))
+		writes = record.writes
 		if err := s.deleteEntry(iterator); err != nil {
 			return err
 		}
@@ -87,24 +95,41 @@ func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) 
 		return err
 	}
 	iterator.SetBounds(nil, nil)
-	return s.planKeys(iterator, seekKeys)
+	return s.planKeys(iterator, writes)
 }
 
-func (s *Sweep) planKeys(iterator *pebble.Iterator, seekKeys [][]byte) error {
+func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) error {
 	// Sorting groups the writes of each key, newest first.
-	slices.SortFunc(seekKeys, bytes.Compare)
+	slices.SortFunc(writes, func(a, b indexedWrite) int { return bytes.Compare(a.seekKey, b.seekKey) })
 	ranges := makeDataRanges(s.span)
-	for len(seekKeys) > 0 {
+	for len(writes) > 0 {
 		s.engine.options.Pace()
-		newest, writeCount := seekKeys[0], 1
-		for writeCount < len(seekKeys) && bytes.Equal(getPrefix(seekKeys[writeCount]), getPrefix(newest)) {
+		newest, writeCount := writes[0].seekKey, 1
+		for writeCount < len(writes) && bytes.Equal(getPrefix(writes[writeCount].seekKey), getPrefix(newest)) {
 			writeCount++
 		}
-		seekKeys = seekKeys[writeCount:]
-		if !slices.ContainsFunc(ranges, func(keys keyRange) bool { return keys.contains(newest) }) {
-			continue
+		group := writes[:writeCount]
+		writes = writes[writeCount:]
+		var err error
+		switch {
+		case !slices.ContainsFunc(ranges, func(keys keyRange) bool { return keys.contains(newest) }):
+		case slices.ContainsFunc(group, func(write indexedWrite) bool { return write.previous.timestamp == 0 }):
+			err = s.planKey(iterator, newest, writeCount)
+		default:
+			err = s.deletePredecessors(group)
 		}
-		if err := s.planKey(iterator, newest, writeCount); err != nil {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Sweep) deletePredecessors(writes []indexedWrite) error {
+	for _, write := range writes {
+		entry := suffix{timestamp: write.previous.timestamp, kind: kindValue, request: write.previous.request}
+		s.key = entry.appendTo(append(s.key[:0], getPrefix(write.seekKey)...))
+		if err := s.deleteKey(s.key, int(write.previous.valueBytes)); err != nil {
 			return err
 		}
 	}
@@ -138,13 +163,22 @@ func (s *Sweep) planKey(iterator *pebble.Iterator, seekKey []byte, writeCount in
 }
 
 // deleteRemainingEntries deletes the current entry and all older ones of its key.
+//
+// Reads of the key would then step over all of its Pebble tombstones until a compaction drops them.
+// If there are many, a range deletion lets reads skip them from the next flush on.
 func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
+	s.key = append(s.key[:0], iterator.Key()...)
+	iterator.ResetStats()
 	for ; iterator.Valid(); iterator.Next() {
 		if err := s.deleteEntry(iterator); err != nil {
 			return err
 		}
 	}
-	return iterator.Error()
+	if err := iterator.Error(); err != nil || iterator.Stats().InternalStats.PointCount <= maxPointTombstones {
+		return err
+	}
+	s.needsFlush = true
+	return s.deletions.DeleteRange(s.key, appendPrefixEnd(nil, getPrefix(s.key)), nil)
 }
 
 // deleteEntry deletes the current entry without fetching its value.
@@ -177,6 +211,9 @@ func (s *Sweep) Commit() (versionsRemoved int, err error) {
 		return 0, err
 	}
 	s.engine.space.addGarbage(s.span, s.removedBytes)
+	if s.needsFlush {
+		s.engine.space.needsFlush.Store(true)
+	}
 	return s.versionCount, nil
 }
 

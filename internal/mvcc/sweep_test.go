@@ -210,3 +210,43 @@ func TestScanPageWorkIsBoundedAcrossTombstones(t *testing.T) {
 	require.NoError(t, f.Flush())
 	checkScan()
 }
+
+func TestGetOfRemovedHotKeyTakesFewSteps(t *testing.T) {
+	t.Parallel()
+	const versionCount = 5 * maxPointTombstones
+	f := newFixture(t, Options{ManualFlush: true})
+	f.write(func(batch *Batch) {
+		for timestamp := range hlc.Timestamp(versionCount) {
+			putVersion(batch, "hot", timestamp+1, testValue)
+		}
+		putVersion(batch, "hot", versionCount+1, nil)
+		putVersion(batch, "hot\x00", versionCount+1, testValue)
+	})
+	require.NoError(t, f.Flush())
+	f.sweepAll(testShard, keyspace.FullSpan(), versionCount+1)
+	require.NoError(t, f.ReclaimSpace(t.Context()))
+	f.read(func(reader *Reader) {
+		_, isFound, err := reader.Get(testTenant, []byte("hot"), hlc.Max)
+		require.NoError(t, err)
+		require.False(t, isFound)
+		require.Less(t, reader.iterator.Stats().InternalStats.PointCount, uint64(10))
+	})
+	require.Equal(t, testValue, f.get("hot\x00", hlc.Max))
+	f.put("hot", versionCount+2, testValue)
+	require.Equal(t, testValue, f.get("hot", hlc.Max))
+}
+
+func TestSweepAfterInstallRemovesTheInstalledPredecessor(t *testing.T) {
+	t.Parallel()
+	source, target := newFixture(t, Options{}), newFixture(t, Options{})
+	for _, f := range []*fixture{source, target} {
+		f.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+		f.put("key", 1, testValue)
+	}
+	source.put("key", 2, testValue)
+	require.NoError(t, target.stageShard(source.exportShard(testShard)).Install(keyspace.FullSpan()))
+	target.put("key", 3, testValue)
+	require.Equal(t, 1, target.sweepAll(testShard, keyspace.FullSpan(), 2))
+	require.Equal(t, 1, target.sweepAll(testShard, keyspace.FullSpan(), 3))
+	require.Equal(t, 1, target.countKeys(makeTagRange(tagVersion)))
+}

@@ -1,0 +1,52 @@
+package mvcc
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableBufferBytes replaces Pebble's system call for each 4 KiB block (journal/storage-write-cost.md).
+const tableBufferBytes = 256 << 10
+
+// tableFS buffers the writes of tables and blob files. It calls pace for each block, since
+// filling the buffer takes a compaction several milliseconds.
+type tableFS struct {
+	vfs.FS
+	pace func()
+}
+
+func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
+		return file, err
+	}
+	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: fs.pace}, nil
+}
+
+// tableFile is only appended to, by one goroutine at a time.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+	pace   func()
+}
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	f.pace()
+	return f.buffer.Write(data)
+}
+
+func (f *tableFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+
+func (f *tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
