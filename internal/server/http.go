@@ -81,7 +81,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 			header["WWW-Authenticate"] = authenticationChallenges
 		}
 	case route == nil && len(allowedMethods) == 0:
-		result = newErrorResponse(http.StatusNotFound, "not_found", fmt.Sprintf("no endpoint has the path %.256q; GET / lists them", path))
+		result = newErrorResponse(http.StatusNotFound, "not_found", fmt.Sprintf("no endpoint has the path %.256q; GET /endpoints lists them", path))
 	case route == nil:
 		allowed := strings.Join(allowedMethods, ", ")
 		header.Set("Allow", allowed)

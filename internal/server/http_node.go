@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"html"
 	"io"
@@ -12,7 +13,10 @@ import (
 
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/dashboard"
 	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // appendNodeRoutes adds the endpoints that are about this node, and work before it has joined a cluster.
@@ -31,7 +35,16 @@ func appendNodeRoutes(routes []route, config *Config) []route {
 			route{method: "GET", pattern: "/debug/pprof/" + idVariable, handler: http.HandlerFunc(pprof.Index)},
 		)
 	}
-	return append(routes, route{method: "GET", pattern: "/", access: auth.AccessMonitor, handler: newIndexPage(routes)})
+	page := dashboard.NewHandler(func(ctx context.Context) (*wire.ClusterStatus, error) {
+		return runSession(ctx, config, defaultTimeout, 0, func(ctx context.Context, session *kv.Session) (*wire.ClusterStatus, error) {
+			return session.GetStatusWithHistory(ctx)
+		})
+	})
+	routes = append(routes, route{method: "GET", pattern: "/", access: auth.AccessMonitor, handler: page})
+	return append(routes,
+		route{method: "GET", pattern: "/endpoints", access: auth.AccessMonitor, handler: newIndexPage(routes)},
+		route{method: "GET", pattern: dashboard.PathPrefix + idVariable, access: auth.AccessMonitor, handler: page},
+	)
 }
 
 func newProbe(check func() error) func(*input) (response, error) {

@@ -68,6 +68,7 @@ const ownPath = "/v1/tenants/own"
 var httpAudiences = map[string]audience{
 	"GET /healthz": everyone, "GET /readyz": everyone,
 	"GET /": monitors, "GET /metrics": monitors, "GET /v1/status": monitors,
+	"GET /endpoints": monitors, "GET /dashboard/status": monitors, "GET /dashboard/dashboard.js": monitors,
 	"GET /absent": authenticated, "PATCH /v1/status": authenticated,
 	"PUT /debug/faults {}": admins, "GET /debug/pprof/cmdline": admins, "GET /debug/pprof/threadcreate": admins, "GET /debug/pprof/": admins,
 	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": admins, "DELETE " + ownPath + "?id=999": admins,

@@ -1,0 +1,49 @@
+// Builds elements and formats values. A string child always becomes a text node.
+
+const SVG_TAGS = new Set(["svg", "line", "polyline", "circle", "text", "title"]);
+const LOGICAL_BITS = 18n;
+
+export function createElement(tag, attributes, ...children) {
+  const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export function createNote(text) {
+  return createElement("span", { class: "note" }, text);
+}
+
+export function replaceContent(id, children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+export const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
+}
+
+export function formatOffset(milliseconds) {
+  const magnitude = Math.abs(milliseconds), sign = ["−", "", "+"][Math.sign(milliseconds) + 1];
+  return sign + (magnitude < 10_000 ? `${formatCount(magnitude)} ms` : formatDuration(magnitude));
+}
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), 4);
+  return `${formatCount(byteCount / 1024 ** exponent)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+}
+
+// Returns the two largest units of a duration.
+export function formatDuration(milliseconds) {
+  const seconds = Math.max(Math.round(milliseconds / 1000), 0);
+  const parts = [[Math.floor(seconds / 86400), "d"], [Math.floor(seconds / 3600) % 24, "h"], [Math.floor(seconds / 60) % 60, "min"], [seconds % 60, "s"]];
+  const first = parts.findIndex(([count]) => count > 0);
+  return first < 0 ? "0 s" : parts.slice(first, first + 2).filter(([count]) => count > 0).map((part) => part.join(" ")).join(" ");
+}
+
+// timestamp is a decimal string, because it exceeds Number.MAX_SAFE_INTEGER.
+export function getUnixMilliseconds(timestamp) {
+  return Number(BigInt(timestamp) >> LOGICAL_BITS);
+}

@@ -1,0 +1,84 @@
+// Usage: node dashboard.js SCENARIO URL. dashboard_test.go starts the servers.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { chromium } from "playwright-core";
+
+const MARKUP = `<img src=x onerror="document.title='injected'">`;
+const [scenario, url] = process.argv.slice(2);
+const { CHROMIUM, DRIFTPROOF_TOKEN_FILE, SCREENSHOT_DIRECTORY } = process.env;
+
+const waitForText = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+const listNodeIDs = (page) => page.locator("#nodes tbody td:first-child").allTextContents();
+
+const scenarios = {
+  async real(page) {
+    await waitForText(page, "#verdict", "Healthy");
+    assert.deepEqual(await listNodeIDs(page), ["1", "2", "3"]);
+    assert.equal(await page.locator("#zones h3").count(), 3);
+    await waitForText(page, "#garbage", "15 min");
+    // The page's own fetch is allowed to write, because it has an administrator's token.
+    await page.evaluate(async () => {
+      await fetch("/v1/tenants", { method: "POST", body: '{"name": "acme"}' });
+      setInterval(() => fetch("/v1/tenants/acme/keys/k", { method: "PUT", body: "v" }), 50);
+    });
+    await waitForText(page, "#throughput .legend", /puts and deletes: [1-9]/);
+    await waitForText(page, "#figures", /Write latency, p99[\d.]+ ms/);
+    await waitForText(page, "#figures", /Least ceiling headroom[\d,]+ ms/);
+  },
+
+  async large(page, errors) {
+    await waitForText(page, "#problems", "1 shard unavailable, 58 shards under-replicated, 3 nodes down, 1 node beyond the clock bound");
+    assert.equal(await page.locator("#zones button").count(), 600);
+    assert.equal(await page.locator("#clocks circle").count(), 597);
+    assert.deepEqual((await listNodeIDs(page)).slice(0, 5), ["100", "101", "102", "7", "1"]);
+    assert.match(await page.locator("#shards tr").nth(1).innerText(), /^77\s+none\s+100, 101, 102/);
+    assert.match(await page.locator("#garbage").innerText(), /3 h ago[^]*shard 77/);
+    assert.ok(await page.locator("*").count() < 4000, "the document's size is bounded");
+
+    await page.getByRole("button", { name: "Operations/s" }).click();
+    assert.equal((await listNodeIDs(page))[0], "600");
+    await page.getByTitle("Node 555,").click();
+    assert.deepEqual(await listNodeIDs(page), ["555"]);
+    await page.getByLabel("Filter nodes").fill("<img");
+    assert.deepEqual(await listNodeIDs(page), ["2", "1"]);
+    for (const selector of ["#cluster", "#problems", "#zones", "#nodes"]) await waitForText(page, selector, MARKUP);
+
+    await page.request.post(`${url}/toggle-failure`);
+    await waitForText(page, "#problems", `HTTP 503: ${MARKUP}`);
+    assert.equal(await page.locator("main.stale").count(), 1);
+    await page.request.post(`${url}/toggle-failure`);
+    await waitForText(page, "#verdict", "Shards unavailable");
+    errors.splice(0, errors.length, ...errors.filter((error) => !error.includes("status of 503")));
+    assert.deepEqual(await listNodeIDs(page), ["2", "1"], "a refresh keeps the filter and the order");
+    assert.equal(await page.locator("img").count(), 1, "only the icon");
+    await page.getByLabel("Filter nodes").fill("");
+    await page.getByRole("button", { name: "State" }).click();
+  },
+};
+
+const browser = await chromium.launch({
+  executablePath: CHROMIUM, args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"],
+});
+try {
+  const page = await browser.newPage({
+    viewport: { width: 1360, height: 900 }, ignoreHTTPSErrors: true,
+    httpCredentials: DRIFTPROOF_TOKEN_FILE && { username: "operator", password: readFileSync(DRIFTPROOF_TOKEN_FILE, "utf8").trim() },
+  });
+  page.setDefaultTimeout(60_000);
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error.message));
+  page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
+  page.on("request", (request) => request.url().startsWith(url) || errors.push(`request to ${request.url()}`));
+  const response = await page.goto(url);
+  assert.match(response.headers()["content-security-policy"], /^default-src 'none'; script-src 'self';/);
+  await scenarios[scenario](page, errors);
+  assert.deepEqual(errors, []);
+  assert.equal(await page.title(), "Driftproof");
+  if (SCREENSHOT_DIRECTORY) await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${scenario}.png`, fullPage: true });
+
+  await assert.rejects(page.evaluate(() => { document.body.innerHTML = "<b>"; }), /TrustedHTML/);
+  await page.setViewportSize({ width: 400, height: 800 });
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "a narrow window needs no horizontal scrolling");
+} finally {
+  await browser.close();
+}

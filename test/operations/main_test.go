@@ -1,0 +1,72 @@
+// Package operations tests what an operator uses beside the data API: settings, the dashboard, the
+// alert rules, the examples and the commands in the docs.
+package operations
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+)
+
+const repositoryRoot = "../.."
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// requireInstalled skips the test if err is not nil. In CI it fails it.
+func requireInstalled(t *testing.T, description string, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skipf("this test needs %s: %v", description, err)
+	}
+	require.NoError(t, err, "this test needs %s", description)
+}
+
+func findProgram(t *testing.T, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	requireInstalled(t, name, err)
+	return path
+}
+
+// runNodeScript runs a script of an npm package, and returns its output.
+func runNodeScript(t *testing.T, script string, environment []string, arguments ...string) string {
+	t.Helper()
+	_, err := os.Stat(filepath.Join(filepath.Dir(script), "node_modules"))
+	requireInstalled(t, "'make install-npm-packages'", err)
+	_, _ = os.Stat(script) // go test reuses a cached result unless a file that the test examined has changed.
+	command := exec.CommandContext(t.Context(), findProgram(t, "node"), append([]string{script}, arguments...)...)
+	command.Env = append(os.Environ(), environment...)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+// runCLI returns the combined output of a command against an unsecured cluster.
+func runCLI(t *testing.T, cluster *localcluster.Cluster, line string) (string, error) {
+	arguments := append(strings.Fields(line), "--endpoints", strings.Join(cluster.Endpoints(), ","))
+	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...).CombinedOutput()
+	return string(output), err
+}
+
+func requireCLI(t *testing.T, cluster *localcluster.Cluster, line string) string {
+	t.Helper()
+	output, err := runCLI(t, cluster, line)
+	require.NoError(t, err, "%s", output)
+	return output
+}
+
+func connectClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
+	t.Helper()
+	connected, err := client.Connect(t.Context(), cluster.Endpoints())
+	require.NoError(t, err)
+	t.Cleanup(func() { connected.Close() })
+	return connected
+}

@@ -1,0 +1,100 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+func waitForStatusText(t *testing.T, cluster *localcluster.Cluster, expected string) {
+	t.Helper()
+	harness.WaitUntil(t, "the status shows "+expected, func() bool {
+		output, _ := runCLI(t, cluster, "cluster status")
+		return strings.Contains(output, expected)
+	})
+}
+
+func TestRetentionChangesOnlineAndOutlivesFlags(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{Retention: time.Hour, GCInterval: harness.ShortGCInterval})
+	ctx, db := t.Context(), connectClient(t, cluster)
+	tenant, err := db.CreateTenant(ctx, "acme")
+	require.NoError(t, err)
+	key := []byte("k")
+	first, err := tenant.Put(ctx, key, []byte("old"))
+	require.NoError(t, err)
+	_, err = tenant.Put(ctx, key, []byte("new"))
+	require.NoError(t, err)
+
+	output, err := runCLI(t, cluster, "cluster set-retention 1ms")
+	require.Error(t, err)
+	require.Contains(t, output, "retention 1ms is outside the range")
+	requireCLI(t, cluster, "cluster set-retention 1s")
+	harness.WaitUntil(t, "the first version is collected", func() bool {
+		_, err := tenant.Get(ctx, key, client.At(first))
+		return errors.Is(err, client.ErrBelowWatermark)
+	})
+	requireCLI(t, cluster, "snapshot create --tenant acme")
+	waitForStatusText(t, cluster, "held back by snapshot 1 of tenant 1")
+
+	requireCLI(t, cluster, "cluster set-retention 48h")
+	cluster.Nodes[2].Command = append(cluster.Nodes[2].Command, "--max-clock-skew", "500ms")
+	harness.RestartNodes(t, cluster, cluster.Nodes...)
+	require.Regexp(t, `Retention: +48h`, requireCLI(t, cluster, "cluster status"))
+	waitForStatusText(t, cluster, "--max-clock-skew differs between nodes: 500ms on node")
+	_, err = tenant.Get(ctx, key, client.At(first))
+	require.ErrorIs(t, err, client.ErrBelowWatermark)
+	watermark, err := tenant.Watermark(ctx)
+	require.NoError(t, err)
+	require.Greater(t, watermark.SafePoint, first)
+}
+
+func TestLimitedTenantIsRefusedWithoutEffect(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	ctx, db := t.Context(), connectClient(t, cluster)
+	limited, err := db.CreateTenant(ctx, "limited")
+	require.NoError(t, err)
+	other, err := db.CreateTenant(ctx, "other")
+	require.NoError(t, err)
+	requireCLI(t, cluster, "tenant set-limit limited 1")
+	require.Regexp(t, `\nlimited +1 +1\n$`, requireCLI(t, cluster, "tenant limits"))
+	harness.RestartNodes(t, cluster, cluster.Nodes...)
+
+	var refusedKey []byte
+	attemptCount := 0
+	harness.WaitUntil(t, "a put is refused", func() bool {
+		attemptCount++
+		refusedKey = fmt.Append(nil, "k", attemptCount)
+		_, err = limited.Put(ctx, refusedKey, nil)
+		return errors.Is(err, client.ErrOverloaded)
+	})
+	require.ErrorContains(t, err, "rate limit")
+	for range 20 {
+		_, err = other.Put(ctx, refusedKey, nil)
+		require.NoError(t, err)
+		_, err = db.CreateSnapshot(ctx, time.Minute)
+		require.NoError(t, err)
+	}
+
+	requireCLI(t, cluster, "tenant set-limit limited unlimited")
+	successCount := 0
+	harness.WaitUntil(t, "50 consecutive gets are admitted", func() bool {
+		if _, err = limited.Get(ctx, refusedKey); errors.Is(err, client.ErrOverloaded) {
+			successCount = 0
+			return false
+		}
+		require.ErrorIs(t, err, client.ErrKeyNotFound)
+		successCount++
+		return successCount == 50
+	})
+}
