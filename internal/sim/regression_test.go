@@ -26,6 +26,8 @@ var failedSeeds = []uint64{
 	1920, 14669,
 	// TestPauseDoesNotInflateTheCeiling
 	6760,
+	// TestRollbackIsDetectedAfterAnIsolatedRun
+	19490,
 }
 
 func TestSweepAfterSplit(t *testing.T) {
@@ -119,5 +121,25 @@ func TestPauseDoesNotInflateTheCeiling(t *testing.T) {
 		}
 		put := c.NewClient().MustPut(tenant, "key")
 		require.Less(c, put.Timestamp.Sub(put.Returned.Timestamp()), maxClockSkew+checker.DefaultOptions().CeilingWindow)
+	})
+}
+
+// An isolated node keeps syncing, so its sequence number passed the one that its peers remembered,
+// and its next start looked current. Recovery requires that it rejoins under a new ID.
+func TestRollbackIsDetectedAfterAnIsolatedRun(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, damaged := c.NewClient(), c.Nodes[2]
+		tenant := client.MustCreateTenant("a")
+		image := damaged.CopyDisk()
+		client.MustPut(tenant, "key")
+		c.Sleep(time.Second)
+		damaged.RestoreDisk(image, true)
+		c.Partition(damaged)
+		damaged.Start()
+		c.Sleep(10 * time.Second)
+		// A leader that remembered the node's acknowledgements would notice the short log.
+		for _, node := range c.Nodes {
+			node.Kill()
+		}
 	})
 }
