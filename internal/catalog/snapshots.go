@@ -125,8 +125,9 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 		switch {
 		case stored == nil || t.hasExpired(stored):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "no snapshot has ID %d", request.Id)
-		case stored.Snapshot.TenantId != request.TenantId:
-			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant or cluster in the request", request.Id)
+		// A request for the whole cluster releases any snapshot: a deleted tenant's has no other address.
+		case request.TenantId != 0 && stored.Snapshot.TenantId != request.TenantId:
+			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
 		}
 		t.deleteSnapshot(request.Id)
 		t.put(resultKey, &wire.ResultRecord{})

@@ -187,31 +187,31 @@ func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ReadOp
 		return Page{}, err
 	}
 	digest := digestQuery("history", t.name, query.Key)
-	var token pageToken
+	var before uint64
 	if query.PageToken != "" {
+		var token pageToken
 		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
 			return Page{}, err
 		}
 		if len(token.position) != 8 {
 			return Page{}, errTokenMismatch
 		}
-		options.At = Explicit(hlc.Timestamp(binary.BigEndian.Uint64(token.position)))
+		options.At, before = Explicit(token.timestamp), binary.BigEndian.Uint64(token.position)
 	}
 	response, tenant := t.read(ctx, query.Key, options, func(ctx context.Context, view readView) *wire.Response {
 		request := view.newRequest(wire.Operation_OPERATION_HISTORY, query.Key)
-		request.Limit = limit
+		request.Limit, request.HistoryBefore = limit, before
 		return t.session.db.sendRequest(ctx, request)
 	})
 	if err := response.Err(); err != nil {
 		return Page{}, err
 	}
 	page := decodePage(response)
-	page.Timestamp = max(page.Timestamp, token.timestamp)
 	for index := range page.Items {
 		page.Items[index].Key = query.Key
 	}
 	if count := len(page.Items); response.HasMore && count > 0 {
-		position := binary.BigEndian.AppendUint64(nil, uint64(page.Items[count-1].Timestamp-1))
+		position := binary.BigEndian.AppendUint64(nil, uint64(page.Items[count-1].Timestamp))
 		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: position}.encode(digest)
 	}
 	return page, nil

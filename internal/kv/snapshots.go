@@ -35,7 +35,7 @@ func (s *Session) CreateSnapshot(ctx context.Context, ttl time.Duration, at Opti
 	return s.createSnapshot(ctx, allTenants, ttl, at)
 }
 
-// DeleteSnapshot releases a snapshot of the whole cluster.
+// DeleteSnapshot releases a snapshot of the whole cluster or of any tenant, a deleted one too.
 func (s *Session) DeleteSnapshot(ctx context.Context, id uint64) error {
 	return s.deleteSnapshot(ctx, allTenants, id)
 }

@@ -69,8 +69,14 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	case wire.Operation_OPERATION_HISTORY:
 		// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
 		watermark := hlc.Timestamp(read.view.watermark.Load())
-		response.Items, response.HasMore, err = reader.History(tenant, request.Key, read.Timestamp, watermark, int(request.Limit))
-		response.Watermark = uint64(watermark)
+		newest, before := read.Timestamp, hlc.Timestamp(request.HistoryBefore)
+		if before != 0 {
+			newest = min(newest, before-1)
+		}
+		// A history ends with its first version at or below the watermark, which may have risen since the previous page.
+		if before == 0 || before > watermark {
+			response.Items, response.HasMore, err = reader.History(tenant, request.Key, newest, watermark, int(request.Limit))
+		}
 	case wire.Operation_OPERATION_CHECKSUM:
 		response.Checksum, response.ItemCount, err = reader.Checksum(read.view.Span, read.Timestamp)
 	default:

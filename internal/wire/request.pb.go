@@ -342,6 +342,8 @@ type Request struct {
 	// With at: a follower that has applied a stamp at or above at answers instead of redirecting (T10).
 	// A leader commits such a stamp if needed, so that followers can answer the next request.
 	AllowFollower bool `protobuf:"varint,25,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	// A later page of a history holds only versions below this timestamp.
+	HistoryBefore uint64 `protobuf:"fixed64,30,opt,name=history_before,json=historyBefore,proto3" json:"history_before,omitempty"`
 	// If not 0, a scan returns the net changes above this timestamp, tombstones included. The watermark must not be above it.
 	Since         uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -551,6 +553,13 @@ func (x *Request) GetAllowFollower() bool {
 		return x.AllowFollower
 	}
 	return false
+}
+
+func (x *Request) GetHistoryBefore() uint64 {
+	if x != nil {
+		return x.HistoryBefore
+	}
+	return 0
 }
 
 func (x *Request) GetSince() uint64 {
@@ -1152,7 +1161,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xf6\x06\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x9d\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1184,7 +1193,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vadd_node_id\x18\x16 \x01(\x04R\taddNodeId\x12$\n" +
 	"\x0eremove_node_id\x18\x17 \x01(\x04R\fremoveNodeId\x12$\n" +
 	"\x0eother_shard_id\x18\x18 \x01(\x04R\fotherShardId\x12%\n" +
-	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12\x14\n" +
+	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12%\n" +
+	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
 	"\x05since\x18\x1a \x01(\x06R\x05since\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
