@@ -133,10 +133,9 @@ func (c *replicaChecker) checkShard(ctx context.Context, position keyspace.Key) 
 		if !isStale && !check.HasMismatch() && check.IsComplete() {
 			return check, current.Route.Shard
 		}
-		// A replica that has applied a later watermark may have purged a deleted tenant that another still shows.
 		next := c.readTimestamp(ctx, position)
 		if next.Code == wire.Code_CODE_OK {
-			isStale = isStale || hasMoved(current.Route, next.Route) || (check.HasMismatch() && next.Watermark != current.Watermark)
+			isStale = isStale || hasMoved(current.Route, next.Route)
 		}
 		if !isStale && (check.HasMismatch() || c.hasUnreachableNode(check)) {
 			return check, current.Route.Shard

@@ -16,9 +16,9 @@ import (
 
 // fakeReplicas is a router.Caller with one shard: voters on nodes a, b (the leader) and c, and a learner on d.
 type fakeReplicas struct {
-	mutex            sync.Mutex
-	route            *wire.Route
-	clock, watermark uint64
+	mutex sync.Mutex
+	route *wire.Route
+	clock uint64
 	// hashedAddresses lists the receivers of OPERATION_CHECKSUM in order.
 	hashedAddresses []string
 	// alterResponse may change node c's answer to a checksum request.
@@ -39,7 +39,7 @@ func (f *fakeReplicas) Call(_ context.Context, address string, request *wire.Req
 		response.Value, err = (&wire.ControlResponse{Directory: directory}).MarshalVT()
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
 		f.clock += 10
-		response.Timestamp, response.Watermark = f.clock, f.watermark
+		response.Timestamp = f.clock
 	case wire.Operation_OPERATION_CHECKSUM:
 		f.hashedAddresses = append(f.hashedAddresses, address)
 		response.Checksum, response.ItemCount = request.At, 7
@@ -59,19 +59,17 @@ func TestCheckReplicas(t *testing.T) {
 			}
 		}
 	}
-	purgeData := func(f *fakeReplicas, response *wire.Response) { f.watermark, response.Checksum = f.watermark+1, 0 }
 	for name, test := range map[string]struct {
 		alterResponse           func(*fakeReplicas, *wire.Response)
 		isComplete, hasMismatch bool
 	}{
-		"equal replicas":        {func(*fakeReplicas, *wire.Response) {}, true, false},
-		"different checksum":    {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.Checksum++ }), true, true},
-		"different item count":  {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.ItemCount++ }), true, true},
-		"missing replica":       {func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_REDIRECT }, false, false},
-		"replica still opening": {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_REDIRECT }), true, false},
-		"below the watermark":   {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_BELOW_WATERMARK }), true, false},
-		"purge in one attempt":  {inFirstAttempt(purgeData), true, false},
-		"purge in all attempts": {purgeData, false, false},
+		"equal replicas":             {func(*fakeReplicas, *wire.Response) {}, true, false},
+		"different checksum":         {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.Checksum++ }), true, true},
+		"different item count":       {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.ItemCount++ }), true, true},
+		"missing replica":            {func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_REDIRECT }, false, false},
+		"replica still opening":      {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_REDIRECT }), true, false},
+		"below the watermark":        {inFirstAttempt(func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_BELOW_WATERMARK }), true, false},
+		"always below the watermark": {func(_ *fakeReplicas, r *wire.Response) { r.Code = wire.Code_CODE_BELOW_WATERMARK }, false, false},
 		"descriptor change": {inFirstAttempt(func(f *fakeReplicas, r *wire.Response) {
 			f.route = f.route.CloneVT()
 			f.route.Shard.Generation++

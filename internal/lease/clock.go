@@ -33,8 +33,12 @@ type clockEstimate struct {
 func (p *Peer) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
 	wall := time.Duration(heartbeat.Wall)
 	roundTrip := max(now.Monotonic-time.Duration(heartbeat.EchoMonotonic+heartbeat.EchoAge), 0)
-	// A moving average, so that the one slow sample after a pause hardly counts.
-	p.roundTrip += (min(roundTrip, maxRoundTrip) - p.roundTrip) / 4
+	// A moving average, so that the one slow sample after a pause hardly counts. All the heartbeats
+	// that queued up during the pause echo the same one, and are that one sample.
+	if heartbeat.EchoMonotonic != p.lastEcho || roundTrip < p.roundTrip {
+		p.roundTrip += (min(roundTrip, maxRoundTrip) - p.roundTrip) / 4
+	}
+	p.lastEcho = heartbeat.EchoMonotonic
 	sample := clockEstimate{isKnown: true, low: wall - now.Monotonic, high: wall - now.Monotonic + roundTrip}
 	contradicts := sample.low > p.clock.high || sample.high < p.clock.low
 	if !p.clock.isKnown || contradicts || roundTrip <= max(p.clock.high-p.clock.low, preciseEstimateWidth) {

@@ -35,7 +35,9 @@ type Peer struct {
 	hasHeartbeat bool
 	heartbeatAt  time.Duration
 	roundTrip    time.Duration
-	clock        clockEstimate
+	// lastEcho is the echo_monotonic of the newest sample of roundTrip.
+	lastEcho int64
+	clock    clockEstimate
 }
 
 // IsAlive reports whether the peer was heard within the last Period.

@@ -16,6 +16,8 @@ type Read struct {
 
 	view  *View
 	route *wire.Route
+	// fences are those of the span, for a checksum.
+	fences []*wire.Fence
 	// cacheEntry, if set, takes the result of a get.
 	cache      *Cache
 	cacheEntry *cacheEntry
@@ -78,7 +80,7 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 			response.Items, response.HasMore, err = reader.History(tenant, request.Key, newest, watermark, int(request.Limit))
 		}
 	case wire.Operation_OPERATION_CHECKSUM:
-		response.Checksum, response.ItemCount, err = reader.Checksum(read.view.Span, read.Timestamp)
+		response.Checksum, response.ItemCount, err = read.computeChecksum(reader)
 	default:
 		version, isFound, err := reader.Get(tenant, request.Key, read.Timestamp)
 		if !isFound {
@@ -101,6 +103,25 @@ func (read Read) describeVersion(version mvcc.Version) *wire.Response {
 		response.Value, response.VersionTimestamp = version.Value, uint64(version.Timestamp)
 	}
 	return response
+}
+
+// computeChecksum leaves out the tenants that are fenced at the read's timestamp. An entry
+// above that timestamp may purge them, so one replica can still hold what another has removed.
+func (read Read) computeChecksum(reader *mvcc.Reader) (checksum, itemCount uint64, err error) {
+	if checksum, itemCount, err = reader.Checksum(read.view.Span, read.Timestamp); err != nil {
+		return 0, 0, err
+	}
+	for _, fence := range read.fences {
+		if fence.Timestamp > uint64(read.Timestamp) {
+			continue
+		}
+		part, partCount, err := reader.Checksum(keyspace.TenantSpan(keyspace.TenantID(fence.TenantId)).Intersect(read.view.Span), read.Timestamp)
+		if err != nil {
+			return 0, 0, err
+		}
+		checksum, itemCount = checksum-part, itemCount-partCount
+	}
+	return checksum, itemCount, nil
 }
 
 func (read Read) describeWatermark() *wire.Response {

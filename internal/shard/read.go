@@ -177,7 +177,7 @@ func (r *Replica) startRead(read Read) {
 	case read.getOldestTimestamp() < r.state.Watermark:
 		call.Finish(read.describeWatermark())
 	case operation == wire.Operation_OPERATION_CHECKSUM:
-		read.route = r.currentRoute()
+		read.route, read.fences = r.currentRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved:
 		call.Finish(describeFence(fence))
