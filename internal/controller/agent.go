@@ -91,7 +91,7 @@ func (a *Agent) Run(ctx context.Context) {
 	defer cancel()
 	group.Go(func() { a.meter.run(ctx) })
 	for warnAt := runtime.Now().Add(unreachableDelay); ; {
-		interval := busyInterval
+		interval, askedAt := busyInterval, runtime.Now()
 		response, err := a.sendReport(ctx)
 		switch now := runtime.Now(); {
 		case response.GetDecommissioned():
@@ -103,6 +103,9 @@ func (a *Agent) Run(ctx context.Context) {
 			interval = minTickInterval
 		case err == nil:
 			a.applyResponse(response)
+			if response.SafePoint != nil && response.SafePoint.Version == a.safePointVersion {
+				a.config.Store.ConfirmSafePoint(askedAt)
+			}
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, minTickInterval), maxReportInterval)
 			warnAt = now.Add(unreachableDelay)
 		case wire.CodeOf(err) == wire.Code_CODE_PERMISSION_DENIED:

@@ -37,6 +37,7 @@ type Store interface {
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
 	ListReplicas() []store.ReplicaStatus
 	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
+	ConfirmSafePoint(askedAt time.Time)
 	ObserveDescriptor(*wire.Descriptor)
 	SampleKeys(keyspace.ShardID) []keyspace.Key
 	ClockStatus() (offset time.Duration, healthy bool)

@@ -62,6 +62,8 @@ func (n *testNode) GetReplica(id keyspace.ShardID) (store.ReplicaStatus, bool) {
 	return store.ReplicaStatus{}, false
 }
 
+func (n *testNode) ConfirmSafePoint(time.Time) {}
+
 func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {
 	n.safePoint.Store(uint64(safePoint))
 	n.holds.Store(&holds)

@@ -54,6 +54,8 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	response.Directory, response.DirectoryVersion = c.listDirectoryChanges(report.DirectoryVersion, now)
 	if c.safePoint.GetVersion() > report.SafePointVersion {
 		response.SafePoint = c.safePoint
+	} else if c.safePoint != nil {
+		response.SafePoint = &wire.SafePoint{Version: c.safePoint.Version} // Confirms the node's copy.
 	}
 	for _, descriptor := range report.Unconfirmed {
 		if newer := c.findSuccessorDescriptor(descriptor, now); newer != nil {

@@ -182,7 +182,7 @@ func (c *fakeCluster) executeRead(shard *fakeShard, request *wire.Request) *wire
 			response.Code = wire.Code_CODE_KEY_NOT_FOUND
 		}
 	case wire.Operation_OPERATION_HISTORY:
-		items := c.listVersions(key, at)
+		items := c.listVersions(key, min(at, request.HistoryBefore-1)) // 0 wraps around to no bound.
 		response.Items, response.HasMore = items[:min(limit, len(items))], len(items) > limit
 	default:
 		c.scanShard(shard, keyspace.UserSpan(tenant, request.Key, request.EndKey), limit, response)

@@ -89,4 +89,3 @@ func (p *Pacer) resumeWaiters() {
 		}
 	}
 }
-

@@ -48,4 +48,6 @@ type yieldingFile struct{ vfs.File }
 
 func (f yieldingFile) Sync() error { return syncDescriptor("fsync", unix.SYS_FSYNC, f.Fd()) }
 
-func (f yieldingFile) SyncData() error { return syncDescriptor("fdatasync", unix.SYS_FDATASYNC, f.Fd()) }
+func (f yieldingFile) SyncData() error {
+	return syncDescriptor("fdatasync", unix.SYS_FDATASYNC, f.Fd())
+}

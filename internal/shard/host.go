@@ -54,6 +54,8 @@ type Host interface {
 	DemandCeiling(timestamp hlc.Timestamp, isBlocked bool)
 	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
 	GetWatermarkLimit(span keyspace.Span) hlc.Timestamp
+	// GetWatermarkBound returns a timestamp that no replica's watermark for span is above. It may be hlc.Max.
+	GetWatermarkBound(span keyspace.Span) hlc.Timestamp
 	// Redirect answers a call whose key is not in the replica's span.
 	Redirect(call *Call)
 	// FindDescriptor returns the descriptor of this node's replica of a shard, or nil.

@@ -150,12 +150,17 @@ func isReplicaRead(request *wire.Request) bool {
 
 // submitReplicaRead serves a read that any replica can answer once it has applied a stamp at or above it (T10).
 func (r *Replica) submitReplicaRead(call *Call) {
+	read := r.newRead(call, hlc.Timestamp(call.Request.At))
+	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
+	// Only a leader with a lease knows the shard's watermark. A checksum is about this replica alone.
+	knowsWatermark := isChecksum || hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(r.view.Span) ||
+		(r.leader != nil && r.leader.phase == phaseServing && r.hasLease())
 	switch at := call.Request.At; {
-	case at <= r.state.Stamp && !r.view.IsFrozen:
-		r.startRead(r.newRead(call, hlc.Timestamp(at)))
+	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
+		r.startRead(read)
 	case r.leader != nil:
 		r.leader.writes = append(r.leader.writes, call)
-	case call.Request.Operation != wire.Operation_OPERATION_CHECKSUM:
+	case !isChecksum:
 		r.redirect(call)
 	case r.now() < call.Deadline:
 		r.parked = append(r.parked, call)

@@ -72,7 +72,11 @@ func (w *worker) Reader() *mvcc.Reader {
 func (w *worker) Cache() *shard.Cache { return w.cache }
 
 func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
-	return w.store.safePoint.Load().getLimit(span)
+	return w.store.safePoints.effective.Load().getLimit(span)
+}
+
+func (w *worker) GetWatermarkBound(span keyspace.Span) hlc.Timestamp {
+	return w.store.safePoints.getWatermarkBound(span, w.conditions.Now.Monotonic)
 }
 
 func (w *worker) DemandCeiling(timestamp hlc.Timestamp, isBlocked bool) {

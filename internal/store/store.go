@@ -95,7 +95,7 @@ type Store struct {
 	sendPool          *task.Pool
 	receiver          snapshotReceiver
 	admission         admission
-	safePoint         atomic.Pointer[safePoint]
+	safePoints        safePoints
 	counters          counters
 	// sweptWatermarks belongs to sweepReplicas.
 	sweptWatermarks map[*shard.View]hlc.Timestamp
@@ -138,7 +138,6 @@ func Open(config Config) (*Store, error) {
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
 	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
-	s.safePoint.Store(&safePoint{})
 	s.awaitsAllWitnesses.Store(config.IsDiskCopied)
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))

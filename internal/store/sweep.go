@@ -4,39 +4,10 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/shard"
 )
 
 const reclaimInterval = 3 * time.Second
-
-// Hold keeps one tenant's shards, and the catalog, readable at Timestamp.
-type Hold struct {
-	Tenant    keyspace.TenantID
-	Timestamp hlc.Timestamp
-}
-
-// safePoint is immutable. An outdated one is safe: a hold is never created below the safe point of its time (G1).
-type safePoint struct {
-	timestamp hlc.Timestamp
-	holds     []Hold
-}
-
-// SetSafePoint takes one consistent pair from the catalog. Leaders raise their watermarks toward it.
-func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold) {
-	s.safePoint.Store(&safePoint{timestamp: timestamp, holds: holds})
-}
-
-func (p *safePoint) getLimit(span keyspace.Span) hlc.Timestamp {
-	limit := p.timestamp
-	isCatalog := span.Contains(keyspace.CatalogTenant, nil)
-	for _, hold := range p.holds {
-		if hold.Timestamp < limit && (isCatalog || span.Overlaps(keyspace.TenantSpan(hold.Tenant))) {
-			limit = hold.Timestamp
-		}
-	}
-	return limit
-}
 
 // sweepReplicas sweeps each replica up to the watermark that it has applied (G3).
 // Replicas take turns, one bounded batch each, on a single task (G6).

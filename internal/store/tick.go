@@ -21,7 +21,9 @@ func (s *Store) tick() {
 	if s.awaitsAllWitnesses.Load() && s.IsAwake() {
 		s.awaitsAllWitnesses.Store(false)
 	}
-	s.peers.EndSilentEpochs(s.config.Clock.Read())
+	now := s.config.Clock.Read()
+	s.peers.EndSilentEpochs(now)
+	s.safePoints.advance(now.Monotonic)
 	s.tickWorkers()
 }
 
