@@ -87,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer pacer.Close()
-	p := newProcess(config, endpoints, pacer.NewFS())
+	p := newProcess(config, endpoints, pacing.NewFS())
 	if err := p.loadCertificates(); err != nil {
 		return err
 	}

@@ -1,21 +1,13 @@
 package pacing
 
-import (
-	"strings"
+import "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+// NewFS returns the operating system's file system, with syncs that let other goroutines run.
+func NewFS() vfs.FS { return yieldingFS{vfs.Default} }
 
-// NewFS returns the operating system's file system. Its syncs let other goroutines run, and it paces
-// the writers of the storage engine's tables and blob files: flushes, compactions and snapshot imports.
-func (p *Pacer) NewFS() vfs.FS { return pacedFS{FS: vfs.Default, pacer: p} }
+type yieldingFS struct{ vfs.FS }
 
-type pacedFS struct {
-	vfs.FS
-	pacer *Pacer
-}
-
-func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
+func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 
 func wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
@@ -24,26 +16,12 @@ func wrapFile(file vfs.File, err error) (vfs.File, error) {
 	return yieldingFile{file}, nil
 }
 
-func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := wrapFile(fs.FS.Create(name, category))
-	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
-		return file, err
-	}
-	return pacedFile{File: file, pacer: fs.pacer}, nil
+func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return wrapFile(fs.FS.Create(name, category))
 }
 
-func (fs pacedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs yieldingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return wrapFile(fs.FS.OpenReadWrite(name, category, options...))
 }
 
-func (fs pacedFS) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }
-
-type pacedFile struct {
-	vfs.File
-	pacer *Pacer
-}
-
-func (f pacedFile) Write(data []byte) (int, error) {
-	f.pacer.Pace()
-	return f.File.Write(data)
-}
+func (fs yieldingFS) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }

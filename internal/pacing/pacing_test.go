@@ -48,7 +48,7 @@ func TestPaceRunsAReadyReaderFirst(t *testing.T) {
 
 func TestFSWritesAndSyncsAndReportsErrors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "000001.sst")
-	file, err := startPacer(t).NewFS().Create(path, vfs.WriteCategoryUnspecified)
+	file, err := NewFS().Create(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.Write([]byte("table"))
 	require.NoError(t, err)
