@@ -26,11 +26,7 @@ func (r Read) getOptions() kv.ReadOptions {
 }
 
 // addRead leaves out a refused read by name, because it is unknown which tenant ID the refusal is about.
-func (c *Client) addRead(tenant kv.TenantInfo, read Read, r *history.Record) *history.Record {
-	if read.AllowFollower {
-		// A follower is exact, but may not know the newest watermark, so no earlier observation binds it.
-		r.Invoked = history.Time(startTime)
-	}
+func (c *Client) addRead(tenant kv.TenantInfo, r *history.Record) *history.Record {
 	if tenant.ID == 0 && !r.IsServed() {
 		return r
 	}
@@ -45,7 +41,7 @@ func (c *Client) Get(tenant kv.TenantInfo, key string, read Read) *history.Recor
 		r.Timestamp, r.Version, r.Digest = result.Timestamp, result.Version, xxhash.Sum64(result.Value)
 		return err
 	})
-	return c.addRead(tenant, read, r)
+	return c.addRead(tenant, r)
 }
 
 // GetFromNode reads key from node's own replica.
@@ -74,11 +70,11 @@ func (c *Client) GetFromNode(node *Node, tenant kv.TenantInfo, key string, read 
 	if r.Code == wire.Code_CODE_TENANT_NOT_FOUND { // A fence, which package kv would resolve in the catalog.
 		return r
 	}
-	return c.addRead(tenant, read, r)
+	return c.addRead(tenant, r)
 }
 
 // readPages calls readPage until the last page or an error, and returns one record for each page.
-func (c *Client) readPages(tenant kv.TenantInfo, read Read, first *history.Record, readPage func(context.Context, *kv.Tenant, string) (kv.Page, error)) (records []*history.Record) {
+func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage func(context.Context, *kv.Tenant, string) (kv.Page, error)) (records []*history.Record) {
 	for r, token := first, ""; ; {
 		c.execute(r, func(ctx context.Context) error {
 			page, err := readPage(ctx, c.openTenant(tenant), token)
@@ -88,7 +84,7 @@ func (c *Client) readPages(tenant kv.TenantInfo, read Read, first *history.Recor
 			}
 			return err
 		})
-		if records = append(records, c.addRead(tenant, read, r)); !r.HasMore {
+		if records = append(records, c.addRead(tenant, r)); !r.HasMore {
 			return records
 		}
 		next := &history.Record{
@@ -106,7 +102,7 @@ func (c *Client) readPages(tenant kv.TenantInfo, read Read, first *history.Recor
 // Scan reads the keys in [start, end). An empty end is the end of the tenant.
 func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*history.Record {
 	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end}}
-	return c.readPages(tenant, read, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
+	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
 		return handle.ScanPage(ctx, kv.ScanQuery{Start: []byte(start), End: []byte(end), Limit: read.PageSize, PageToken: token}, read.getOptions())
 	})
 }
@@ -114,7 +110,7 @@ func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*his
 // ReadHistory reads the retained versions of key.
 func (c *Client) ReadHistory(tenant kv.TenantInfo, key string, read Read) []*history.Record {
 	first := &history.Record{Kind: history.KindHistory, Tenant: tenant.ID, Key: key, At: read.At, Detail: &history.Detail{}}
-	return c.readPages(tenant, read, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
+	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
 		return handle.History(ctx, kv.HistoryQuery{Key: []byte(key), Limit: read.PageSize, PageToken: token}, read.getOptions())
 	})
 }

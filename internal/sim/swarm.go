@@ -17,6 +17,8 @@ const (
 	longRunPeriod    = 32
 	longRunDuration  = 40 * time.Second
 	shortRunDuration = 6 * time.Second
+	// warmUpDuration precedes the faults, so that watermarks, which trail the retention by seconds, move during them.
+	warmUpDuration = 3 * time.Second
 	// maxCommonClockStep bounds a step of all clocks together.
 	maxCommonClockStep = 5 * time.Second
 )
@@ -66,7 +68,7 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 		Seed: seed, Trace: trace,
 		NodeCount: drawElement(random, 3, 3, 3, 4, 4, 4, 5, 6), ZoneCount: drawElement(random, 1, 3, 3),
 		ShardCount: drawElement(random, 1, 1, 2, 4), WorkerCount: drawElement(random, 1, 2, 3),
-		Retention: drawDuration(time.Second, 2, 2, 3), GCInterval: drawDuration(time.Millisecond, 200, 500, 1000),
+		Retention: drawDuration(time.Millisecond, 500, 500, 1000, 2000), GCInterval: drawDuration(time.Millisecond, 200, 500, 1000),
 		RepairDelay: drawDuration(time.Second, 1, 4, 60), CacheBytes: drawElement[int64](random, 0, 2<<10, 1<<20),
 		SegmentBytes: drawElement[int64](random, 16, 32, 128) << 10, FlushInterval: drawDuration(time.Second, 1, 2, 6),
 		NetworkLatency:    drawDuration(time.Microsecond, 200, 2000, 2000, 20_000),
@@ -100,6 +102,9 @@ func runSwarm(c *Cluster, duration time.Duration) {
 	for index := range drawElement(c.random, 1, 2, 3) {
 		s.names = append(s.names, "tenant-"+strconv.Itoa(index))
 		s.tenants = append(s.tenants, client.MustCreateTenant(s.names[index]))
+	}
+	for end := c.now + warmUpDuration; c.now < end; c.Sleep(100 * time.Millisecond) {
+		client.Write(s.drawTenant(), s.drawKey(), Write{IsDelete: c.drawBool(0.25)})
 	}
 	s.end = c.now + duration
 	tasks := task.NewGroup(&c.driver)

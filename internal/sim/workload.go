@@ -12,7 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// An idempotency key lasts only for the retention, so a repeat starts within repeatWindow and ends within repeatTimeout.
+// An idempotency key lasts only until the watermark passes its write, so a repeat starts within repeatWindow and ends within repeatTimeout.
 const (
 	repeatWindow  = 300 * time.Millisecond
 	repeatTimeout = time.Second
@@ -74,7 +74,7 @@ func (w *worker) drawTimestamp() hlc.Timestamp {
 	case w.drawBool(0.4):
 		return w.Now().Add(w.drawDuration(0, maxClockSkew)).Timestamp()
 	}
-	return w.Now().Add(-w.drawDuration(0, w.config.Retention+2*time.Second)).Timestamp()
+	return w.Now().Add(-w.drawDuration(0, w.config.Retention+6*time.Second)).Timestamp()
 }
 
 func (w *worker) drawWrite() Write {
@@ -175,7 +175,7 @@ func (w *worker) scan() {
 // holdSnapshot reads at a snapshot until after the retention would have passed it.
 func (w *worker) holdSnapshot() {
 	tenant, at := drawElement(w.random, kv.TenantInfo{}, w.drawTenant()), drawElement(w.random, 0, 0, w.drawTimestamp())
-	snapshot := w.client.CreateSnapshot(tenant, w.drawDuration(time.Second, 8*time.Second), at)
+	snapshot := w.client.CreateSnapshot(tenant, w.drawDuration(time.Second, 10*time.Second), at)
 	if !snapshot.IsServed() {
 		return
 	}
