@@ -25,12 +25,16 @@ const (
 	minRefreshInterval = 100 * time.Millisecond
 	// lookupTimeout bounds the wait of a request with an unknown token, and the read of one page.
 	lookupTimeout = 2 * time.Second
+	// appliedPageTimeout is how long a read without a majority waits for unreachable replicas.
+	appliedPageTimeout = 500 * time.Millisecond
 )
 
 // Config holds an Authenticator's dependencies.
 type Config struct {
 	// Send delivers a request to its shard, as router.Router.Do does.
 	Send func(context.Context, *wire.Request) *wire.Response
+	// ScanApplied reads the catalog without a majority, as router.Router.ScanAppliedCatalog does. It may be nil.
+	ScanApplied func(ctx context.Context, start, end []byte) []*wire.Response
 	// ResolveTenant returns the tenant that has a name now.
 	ResolveTenant func(ctx context.Context, name string) (kv.TenantInfo, error)
 	// CheckReady returns why Send cannot be called yet, or nil.
@@ -48,6 +52,8 @@ type Authenticator struct {
 	refreshWake chan struct{}
 	// refreshedAt is the start of the last successful refresh, or nil.
 	refreshedAt atomic.Pointer[time.Time]
+	// hasAppliedLog is set once the table holds the whole log of one of the catalog's replicas.
+	hasAppliedLog atomic.Bool
 	// appendLock keeps this node's changes from competing for one sequence number.
 	appendLock *semaphore.Weighted
 }
@@ -70,10 +76,14 @@ func NewAuthenticator(config Config) *Authenticator {
 func (a *Authenticator) Run(ctx context.Context) {
 	for wasCurrent := false; ctx.Err() == nil; {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
+		wasReady := a.config.CheckReady() == nil
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
 		} else if wasCurrent && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot read the tokens; creations and revocations do not reach this node", "error", current.err)
+		}
+		if wasReady && !a.HasTokens() && a.config.ScanApplied != nil {
+			a.hasAppliedLog.Store(a.readAppliedLog(ctx))
 		}
 		close(current.finished)
 		sleep(ctx, minRefreshInterval, nil)
@@ -112,6 +122,34 @@ func (a *Authenticator) readLog(ctx context.Context) error {
 			return page.Err()
 		}
 	}
+}
+
+// readAppliedLog applies the longest log among the reachable replicas of the catalog, and reports whether it read one
+// to its end. Each is a prefix of the committed log, so the table is as if this node had lost the catalog at that entry.
+func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
+	for {
+		entryCount, _ := a.table.getCounts()
+		pageContext, cancel := context.WithTimeout(ctx, appliedPageTimeout)
+		pages := a.config.ScanApplied(pageContext, makeLogKey(entryCount+1), []byte(logEnd))
+		cancel()
+		hasMore := false
+		for _, page := range pages {
+			for _, item := range page.Items {
+				if a.table.applyItem(item) != nil {
+					return false
+				}
+			}
+			hasMore = hasMore || len(page.ResumeKey) > 0
+		}
+		if !hasMore {
+			return len(pages) > 0
+		}
+	}
+}
+
+// HasTokens reports whether the node has read the tokens since its start, from the catalog's leader or its replicas.
+func (a *Authenticator) HasTokens() bool {
+	return a.refreshedAt.Load() != nil || a.hasAppliedLog.Load()
 }
 
 // GetRefreshTime returns when the tokens were last known to be current, or the zero time.

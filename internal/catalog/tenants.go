@@ -64,6 +64,19 @@ func (c *Catalog) ResolveTenant(ctx context.Context, name string, at, after hlc.
 	return tenant, readAt, err
 }
 
+// ListAppliedTenants returns the tenant that has name in each replica that answers scan, which is
+// router.Router.ScanAppliedCatalog. Each had the name from its created_at on, and may have been deleted since.
+func ListAppliedTenants(name string, scan func(start, end []byte) []*wire.Response) (tenants []*wire.Tenant) {
+	for _, page := range scan([]byte(namePrefix+name), []byte(namePrefix+name+"\x00")) {
+		for _, item := range page.Items {
+			if tenant, err := decodeTenant(item); err == nil { // ResolveTenant reports the error.
+				tenants = append(tenants, tenant)
+			}
+		}
+	}
+	return tenants
+}
+
 // TenantPage is part of the tenants at one timestamp, in name order.
 type TenantPage struct {
 	Tenants   []*wire.Tenant

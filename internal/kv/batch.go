@@ -120,7 +120,7 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 	}
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
-	if t.findKnown().ID == 0 {
+	if t.awaitKnown(ctx).ID == 0 {
 		if _, err := t.resolveID(ctx); err != nil {
 			return nil, err
 		}

@@ -23,11 +23,21 @@ type DB struct {
 	runtime     task.Runtime
 	names       nameCache
 	resolutions resolutionTable
+	// listPastTenants is nil without a fallback for name resolution.
+	listPastTenants PastTenantsFunction
 }
 
 // New returns a DB that sends its requests through router.
 func New(router *router.Router, runtime task.Runtime) *DB {
 	return &DB{router: router, runtime: runtime}
+}
+
+// PastTenantsFunction returns tenants that have or had name, without a majority of the catalog.
+type PastTenantsFunction func(ctx context.Context, name string) []*wire.Tenant
+
+// NewWithFallback is New for a DB that fills its name cache from listPastTenants while the catalog does not answer.
+func NewWithFallback(router *router.Router, runtime task.Runtime, listPastTenants PastTenantsFunction) *DB {
+	return &DB{router: router, runtime: runtime, listPastTenants: listPastTenants}
 }
 
 // requestPool recycles requests, which are otherwise half of the bytes that a put allocates.

@@ -47,3 +47,26 @@ func TestConcurrentRequestsResolveANameOnce(t *testing.T) {
 		require.EqualValues(t, 1, cluster.requestCount.Load())
 	})
 }
+
+func TestFallbackResolvesANameWithoutTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster()
+		createTenant(t, cluster.newSession(), "acme")
+		tenant := cluster.tenants[0].Tenant
+		cluster.intercept = func(request *wire.Request) *wire.Response {
+			if request.Operation == wire.Operation_OPERATION_CONTROL {
+				return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the catalog has no majority")
+			}
+			return nil
+		}
+		writeWithEmptyCache := func() error {
+			db := NewWithFallback(router.New(router.Config{Caller: cluster, Runtime: task.System{}, Seeds: []string{"node"}}), task.System{},
+				func(context.Context, string) []*wire.Tenant { return []*wire.Tenant{tenant} })
+			_, err := db.NewSession(0).Tenant("acme", 0).Write(t.Context(), Write{Key: []byte("key")})
+			return err
+		}
+		require.NoError(t, writeWithEmptyCache())
+		cluster.fenceTenant(decodeTenant(tenant).ID)
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(writeWithEmptyCache()), "a stale binding reaches no deleted tenant")
+	})
+}

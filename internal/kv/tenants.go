@@ -145,7 +145,30 @@ func (t *Tenant) awaitKnown(ctx context.Context) TenantInfo {
 		defer cancel()
 		_ = finished.Wait(ctx) // Without a cache entry the caller resolves the name itself.
 	}
+	if db.listPastTenants != nil && t.findKnown().ID == 0 {
+		t.loadName(ctx)
+	}
 	return t.findKnown()
+}
+
+// loadName fills the name cache from the catalog or, if that does not answer in time, from the fallback.
+// A stale entry is as safe as any cached one: the fences of a deleted tenant are permanent (N2, N3).
+func (t *Tenant) loadName(ctx context.Context) {
+	db, timeout := t.session.db, maxResolutionWait
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, deadline.Sub(db.runtime.Now())/3)
+	}
+	catalogContext, cancel := db.runtime.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, _, err := t.resolveName(catalogContext, 0, 0)
+	if code := wire.CodeOf(err); code == wire.Code_CODE_TENANT_NOT_FOUND || code == wire.Code_CODE_INVALID_ARGUMENT || t.findKnown().ID != 0 {
+		return
+	}
+	fallbackContext, cancel := db.runtime.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, tenant := range db.listPastTenants(fallbackContext, t.name) {
+		db.names.insert(decodeTenant(tenant))
+	}
 }
 
 func (t *Tenant) matchesPin(id keyspace.TenantID) bool { return t.pinnedID == 0 || t.pinnedID == id }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/faults"
@@ -183,8 +184,14 @@ func (p *process) readSample() sample {
 	return current
 }
 
+func (p *process) listAppliedTenants(ctx context.Context, name string) []*wire.Tenant {
+	return catalog.ListAppliedTenants(name, func(start, end []byte) []*wire.Response {
+		return p.node.Router().ScanAppliedCatalog(ctx, start, end)
+	})
+}
+
 func (p *process) createServers() (*grpc.Server, *http.Server) {
-	db := kv.New(p.node.Router(), task.System{})
+	db := kv.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
 	registry := newRegistry(p.readSample)
 	api := server.Config{
 		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },

@@ -48,14 +48,14 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 		return nil
 	}
 	p.authenticator = auth.NewAuthenticator(auth.Config{
-		Send: p.node.Router().Do, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
+		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
 		ResolveTenant: func(ctx context.Context, name string) (kv.TenantInfo, error) {
 			return db.NewSession(0).GetTenant(ctx, name)
 		},
 	})
 	checkReady := api.CheckReady
 	api.Authenticator, api.CheckReady = p.authenticator, func() error {
-		if err := checkReady(); err != nil || !p.authenticator.GetRefreshTime().IsZero() {
+		if err := checkReady(); err != nil || p.authenticator.HasTokens() {
 			return err
 		}
 		return errors.New("the node has not read the tokens from the catalog yet")

@@ -72,6 +72,8 @@ const (
 	Operation_OPERATION_MERGE Operation = 16
 	// To any node of a secured cluster. value: TokenRequest -> value: TokenResponse.
 	Operation_OPERATION_TOKEN Operation = 32
+	// key, end_key -> items, resume_key: the catalog as the node's own replica has applied it. It needs no leader, and may be stale.
+	Operation_OPERATION_SCAN_APPLIED_CATALOG Operation = 33
 )
 
 // Enum value maps for Operation.
@@ -95,26 +97,28 @@ var (
 		15: "OPERATION_SPLIT",
 		16: "OPERATION_MERGE",
 		32: "OPERATION_TOKEN",
+		33: "OPERATION_SCAN_APPLIED_CATALOG",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":     0,
-		"OPERATION_PUT":             1,
-		"OPERATION_DELETE":          2,
-		"OPERATION_GET":             3,
-		"OPERATION_SCAN":            4,
-		"OPERATION_HISTORY":         5,
-		"OPERATION_READ_TIMESTAMP":  6,
-		"OPERATION_TRANSACTION":     7,
-		"OPERATION_FENCE":           8,
-		"OPERATION_CHANGE_REPLICAS": 9,
-		"OPERATION_TRANSFER_LEADER": 10,
-		"OPERATION_CHECKSUM":        11,
-		"OPERATION_CONTROL":         12,
-		"OPERATION_DIRECTORY":       13,
-		"OPERATION_PING":            14,
-		"OPERATION_SPLIT":           15,
-		"OPERATION_MERGE":           16,
-		"OPERATION_TOKEN":           32,
+		"OPERATION_UNSPECIFIED":          0,
+		"OPERATION_PUT":                  1,
+		"OPERATION_DELETE":               2,
+		"OPERATION_GET":                  3,
+		"OPERATION_SCAN":                 4,
+		"OPERATION_HISTORY":              5,
+		"OPERATION_READ_TIMESTAMP":       6,
+		"OPERATION_TRANSACTION":          7,
+		"OPERATION_FENCE":                8,
+		"OPERATION_CHANGE_REPLICAS":      9,
+		"OPERATION_TRANSFER_LEADER":      10,
+		"OPERATION_CHECKSUM":             11,
+		"OPERATION_CONTROL":              12,
+		"OPERATION_DIRECTORY":            13,
+		"OPERATION_PING":                 14,
+		"OPERATION_SPLIT":                15,
+		"OPERATION_MERGE":                16,
+		"OPERATION_TOKEN":                32,
+		"OPERATION_SCAN_APPLIED_CATALOG": 33,
 	}
 )
 
@@ -1245,7 +1249,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\xb4\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\xd8\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1265,7 +1269,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eOPERATION_PING\x10\x0e\x12\x13\n" +
 	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_MERGE\x10\x10\x12\x13\n" +
-	"\x0fOPERATION_TOKEN\x10 *J\n" +
+	"\x0fOPERATION_TOKEN\x10 \x12\"\n" +
+	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!*J\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +

@@ -53,10 +53,12 @@ func TestKnownTenantIsServedWithoutTheCatalog(t *testing.T) {
 		}
 	}
 	survivors := slices.DeleteFunc(slices.Clone(f.cluster.Nodes), func(node *localcluster.Node) bool { return slices.Contains(victims, node) })
-	for _, node := range survivors {
-		_, err := sendHTTP(t.Context(), node, http.MethodPut, "acme", "before")
-		require.NoError(t, err)
-	}
+	// Only this node has the name in its cache.
+	_, err = sendHTTP(t.Context(), survivors[0], http.MethodPut, "acme", "before")
+	require.NoError(t, err)
+	// The check waits until every replica has applied the tenant's creation.
+	_, err = f.client.CheckReplicas(t.Context(), waitTimeout)
+	require.NoError(t, err)
 	for _, node := range victims {
 		node.Kill()
 	}

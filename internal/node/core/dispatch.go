@@ -1,11 +1,14 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -54,7 +57,8 @@ func (n *Node) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 
 func isNodeRequest(request *wire.Request) bool {
 	switch request.Operation {
-	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_CONTROL:
+	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_CONTROL,
+		wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		return true
 	default:
 		return false
@@ -67,6 +71,8 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return n.encodeDirectory(current) })
 	case wire.Operation_OPERATION_CONTROL:
 		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return n.handleControl(current, request) })
+	case wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
+		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return current.scanAppliedCatalog(request) })
 	default:
 		respond(&wire.Response{Id: request.Id})
 	}
@@ -122,6 +128,22 @@ func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.
 	ctx, cancel := n.config.Runtime.WithTimeout(current.tasks.ctx, timeout)
 	defer cancel()
 	return current.controller.Handle(ctx, request)
+}
+
+func (c *incarnation) scanAppliedCatalog(request *wire.Request) *wire.Response {
+	if _, hasReplica := c.store.GetReplica(keyspace.CatalogShard); !hasReplica {
+		return wire.Refusef(wire.Code_CODE_REDIRECT, "node %d has no replica of the catalog", c.id)
+	}
+	span := keyspace.UserSpan(keyspace.CatalogTenant, request.Key, request.EndKey)
+	if span.IsEmpty() {
+		return &wire.Response{}
+	}
+	reader := c.engine.NewReader()
+	items, resumeKey, err := reader.Scan(span, hlc.Max, 0)
+	if err := errors.Join(err, reader.Close()); err != nil {
+		return wire.ErrorResponse(err)
+	}
+	return &wire.Response{Items: items, ResumeKey: resumeKey}
 }
 
 func setRequestID(response *wire.Response, request *wire.Request) *wire.Response {

@@ -1,0 +1,43 @@
+package security_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/localcluster"
+)
+
+func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	revoked, revokedID := f.createToken(client.RoleMonitor, "")
+	_, err := f.admin.RevokeToken(f.ctx, revokedID)
+	require.NoError(t, err)
+	valid, _ := f.createToken(client.RoleMonitor, "")
+	// The leader has applied every entry that it has acknowledged.
+	shards, err := f.admin.ListShards(f.ctx)
+	require.NoError(t, err)
+	status, err := f.admin.Status(f.ctx)
+	require.NoError(t, err)
+	index := slices.IndexFunc(status.Nodes, func(node client.NodeStatus) bool { return node.ID == shards[0].LeaderNodeID })
+	survivor := f.FindNode(status.Nodes[index].Address)
+	for _, node := range f.Nodes {
+		if node != survivor {
+			node.Kill()
+		}
+	}
+	require.NoError(t, survivor.Stop())
+	require.NoError(t, survivor.Restart())
+
+	require.Eventually(t, func() bool {
+		response, err := f.anonymous.SendHTTP(f.ctx, "GET", survivor.HTTPAddress, "/readyz", nil)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == 200
+	}, testTimeout, pollInterval)
+	code, body := f.sendHTTP(survivor, valid, "GET /metrics")
+	require.Equal(t, "ok", code, body)
+	code, body = f.sendHTTP(survivor, revoked, "GET /metrics")
+	require.Equal(t, "unauthenticated", code, body)
+}
