@@ -72,7 +72,10 @@ func (n *testNode) read() hlc.Reading {
 
 func (n *testNode) restart() {
 	n.network.bootCount++
-	n.origin = Origin{Boot: BootID(n.network.bootCount<<32 | 1), StartSequence: n.origin.Sequence, Sequence: n.origin.Sequence + 1}
+	boot := BootID(n.network.bootCount<<32 | 1)
+	n.record = n.record.CloneVT()
+	AppendRun(n.record, boot, n.origin.Sequence)
+	n.origin = Origin{Boot: boot, Sequence: n.origin.Sequence + 1, Lineage: n.record.Lineage}
 	n.Table = NewTable(n.origin.Boot, testMaxClockSkew, n.record)
 }
 
@@ -87,7 +90,9 @@ func (n *testNode) send(to *testNode) testFrame {
 }
 
 func (n *testNode) receive(frame testFrame) (reaction Reaction, isAdmitted bool) {
-	if _, isAdmitted = n.Admit(frame.from, frame.origin, n.read()); isAdmitted {
+	frame.origin.Lineage = frame.heartbeat.Lineage
+	_, verdict := n.Admit(frame.from, frame.origin, n.read())
+	if isAdmitted = verdict == Admitted; isAdmitted {
 		reaction = n.ReceiveHeartbeat(frame.from, frame.origin.Boot, frame.heartbeat, n.read())
 	}
 	return reaction, isAdmitted

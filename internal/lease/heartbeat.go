@@ -70,6 +70,9 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	if !heartbeat.ClockUnhealthy {
 		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now).Add(peer.roundTrip))
 	}
+	if !peer.isAdmitting || now.Monotonic-peer.heartbeatAt >= Period {
+		heartbeat.Lineage = t.lineage
+	}
 	if peer.hasHeartbeat {
 		heartbeat.EchoBootId = uint64(peer.Boot)
 		heartbeat.EchoMonotonic = int64(peer.heartbeatSentAt)
@@ -107,7 +110,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining = heartbeat.IsDraining
-	if BootID(heartbeat.EchoBootId) == t.boot {
+	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
 		peer.HasVouched = true
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)

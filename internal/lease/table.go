@@ -30,6 +30,8 @@ const (
 	Period = 400 * time.Millisecond
 	// heldPeriod is the part of Period that a holder relies on. It tolerates monotonic clocks whose rates differ by 5%.
 	heldPeriod = Period * 95 / 100
+	// maxLineageLength is how many restarts in isolation a rolled-back disk needs before a witness no longer notices it.
+	maxLineageLength = 1024
 )
 
 // BootID is a random, non-zero number that identifies one run of a node.
@@ -46,12 +48,15 @@ type peerState struct {
 	// requested is the highest ceiling that this node accepted in Epoch. granted <= min(requested, maxGranted).
 	requested, granted hlc.Timestamp
 	isReplyDue         bool
+	// isAdmitting is set if the peer's newest heartbeat echoed this run.
+	isAdmitting bool
 }
 
 // Table holds a node's peers. It is safe for concurrent use.
 type Table struct {
 	boot         BootID
 	maxClockSkew time.Duration
+	lineage      []*wire.Run
 
 	snapshot atomic.Pointer[Snapshot]
 	verdict  atomic.Pointer[clockVerdict]
@@ -73,7 +78,7 @@ type Table struct {
 func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) *Table {
 	maxGranted := hlc.Timestamp(record.MaxGranted)
 	t := &Table{
-		boot: boot, maxClockSkew: maxClockSkew,
+		boot: boot, maxClockSkew: maxClockSkew, lineage: record.Lineage,
 		// Epochs count up from a random number, so they do not repeat across runs.
 		lastEpoch:  Epoch(boot >> 1),
 		endedFloor: maxGranted, maxGranted: maxGranted,
@@ -96,32 +101,61 @@ func (t *Table) getPeer(node keyspace.NodeID) *peerState {
 	return t.peers[index]
 }
 
-// Origin is the part of every frame that identifies the state of the sender's disk.
-type Origin struct {
-	Boot BootID
-	// StartSequence is the log sequence number that this run found on disk.
-	StartSequence uint64
-	// Sequence is the sender's synced number. StartSequence < Sequence, because a run syncs before it sends.
-	Sequence uint64
+// AppendRun adds a run to record's lineage. The record must be durable before the run sends anything.
+func AppendRun(record *wire.PeerRecord, boot BootID, startSequence uint64) {
+	kept := record.Lineage[max(len(record.Lineage)-maxLineageLength+1, 0):]
+	record.Lineage = append(kept, &wire.Run{BootId: uint64(boot), StartSequence: startSequence})
 }
 
-// Admit records a frame from node. It returns false, with the remembered sequence number, if
-// the frame's run started below that number: either its disk was rolled back,
-// or the frame is a late one from a run that has ended.
-func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (remembered uint64, admitted bool) {
+// Origin identifies the state of the disk that a frame was sent from.
+type Origin struct {
+	Boot BootID
+	// Sequence is the sender's synced log sequence number. It is above the run's start, because a run syncs before it sends.
+	Sequence uint64
+	// Lineage is that of a heartbeat, or empty.
+	Lineage []*wire.Run
+}
+
+// Admission is the verdict on a frame.
+type Admission int
+
+const (
+	// Admitted frames come from a disk that holds everything that it has acknowledged to this node.
+	Admitted Admission = iota
+	// Unproven frames come from a run whose lineage has not arrived yet.
+	Unproven
+	// RolledBack frames come from a disk that went back in time, or are late ones from a run that has ended.
+	RolledBack
+)
+
+// Admit records a frame from node, and returns the sequence number remembered for it (S4).
+//
+// Comparing numbers alone is not enough. A rolled-back node that runs in isolation
+// syncs past the remembered number, and looks whole after its next restart. So the
+// remembered number must have been written by the remembered run in the sender's own history.
+func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (remembered uint64, verdict Admission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
 	if origin.Boot != peer.Boot {
-		if origin.StartSequence < peer.sequence {
-			return peer.sequence, false
+		if len(origin.Lineage) == 0 {
+			return peer.sequence, Unproven
+		}
+		author := peer.Boot
+		for _, run := range origin.Lineage {
+			if run.StartSequence < peer.sequence {
+				author = BootID(run.BootId)
+			}
+		}
+		if author != peer.Boot {
+			return peer.sequence, RolledBack
 		}
 		t.endEpoch(peer)
 		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, HasVouched: peer.HasVouched}}
 		t.publish()
 	}
 	peer.sequence, peer.heardAt = max(peer.sequence, origin.Sequence), max(peer.heardAt, now.Monotonic)
-	return peer.sequence, true
+	return peer.sequence, Admitted
 }
 
 // EndSilentEpochs ends the epoch of each peer that has sent nothing for Period (B4).
@@ -150,7 +184,7 @@ func (t *Table) endEpoch(peer *peerState) {
 func (t *Table) MakeRecord() *wire.PeerRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	record := &wire.PeerRecord{MaxGranted: uint64(max(t.maxGranted, t.nextMaxGranted.Add(grantSlack)))}
+	record := &wire.PeerRecord{Lineage: t.lineage, MaxGranted: uint64(max(t.maxGranted, t.nextMaxGranted.Add(grantSlack)))}
 	for _, peer := range t.peers {
 		record.Witnesses = append(record.Witnesses,
 			&wire.Witness{NodeId: uint64(peer.Node), BootId: uint64(peer.Boot), Sequence: peer.sequence})

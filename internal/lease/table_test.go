@@ -51,12 +51,14 @@ func TestRenewalsKeepTheVersion(t *testing.T) {
 	require.Equal(t, version, first.Snapshot().Version)
 }
 
-func TestAnyFrameOfANewBootEndsTheEpoch(t *testing.T) {
+func TestTheLineageOfANewBootEndsTheEpoch(t *testing.T) {
 	_, holder, grantor := startPair()
 	grant := holder.findPeer(grantor).Grant
 	holder.restart()
-	_, isAdmitted := grantor.Admit(holder.id, holder.origin, grantor.read())
-	require.True(t, isAdmitted)
+	_, verdict := grantor.Admit(holder.id, Origin{Boot: holder.origin.Boot, Sequence: holder.origin.Sequence}, grantor.read())
+	require.Equal(t, Unproven, verdict)
+	_, verdict = grantor.Admit(holder.id, holder.origin, grantor.read())
+	require.Equal(t, Admitted, verdict)
 	require.False(t, grantor.findPeer(holder).IsAlive())
 	require.Zero(t, grantor.findPeer(holder).Grant)
 	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
@@ -81,12 +83,13 @@ func TestRolledBackDiskIsRefusedAcrossTheWitnessRestart(t *testing.T) {
 	node.restart()
 	node.origin.Sequence += 100 // Syncs of the new run must not hide the rollback.
 	for range 2 {
-		remembered, isAdmitted := witness.Admit(node.id, node.origin, witness.read())
-		require.False(t, isAdmitted)
+		remembered, verdict := witness.Admit(node.id, node.origin, witness.read())
+		require.Equal(t, RolledBack, verdict)
 		require.Equal(t, advertised, remembered)
 		node.receive(witness.send(node))
 		require.False(t, node.findPeer(witness).HasVouched)
 		witness.restart()
+		node.restart() // Nor must a restart from above the remembered number.
 	}
 }
 

@@ -56,6 +56,9 @@ func (r *Replica) handleReady() {
 			if !r.isCommitNotice(message) {
 				r.send(message)
 			}
+		case raftpb.MsgPreVote:
+			r.sendCommitted(keyspace.ReplicaID(message.GetTo()), message.GetIndex())
+			r.send(message)
 		case raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
 		case raftpb.MsgSnap:

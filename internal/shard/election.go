@@ -79,6 +79,7 @@ func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) b
 		// Entries for a stalled disk would only pile up in memory.
 		return len(message.Entries) == 0 || !r.host.Conditions().IsDiskStalled
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r.sendCommitted(keyspace.ReplicaID(message.GetFrom()), message.GetIndex())
 		if r.isBound() {
 			r.election.deferredVote, r.election.deferredVoteUntil = message, r.now()+campaignTimeout
 			r.inquire()
@@ -103,6 +104,8 @@ func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) b
 		r.receiveBound(message)
 	case MsgRelease:
 		r.receiveRelease(from, message)
+	case MsgCommitted:
+		r.receiveCommitted(message)
 	case MsgStateless:
 		r.sendSnapshot(keyspace.ReplicaID(message.GetFrom()))
 	case MsgInquire:

@@ -146,6 +146,8 @@ const (
 	MsgRelease
 	// MsgInquire asks for the release of the message's term. Index is the sender's own term.
 	MsgInquire
+	// MsgCommitted says that the entry at Index, of term LogTerm, is committed.
+	MsgCommitted
 	// MsgStateless asks any replica for a snapshot, on behalf of a member that has no state.
 	MsgStateless
 )

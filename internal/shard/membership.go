@@ -195,3 +195,30 @@ func (r *Replica) applyMembershipChange(next *wire.Descriptor, change *raftpb.Co
 	r.ObserveDescriptor(next)
 	r.logger.Debug("replicas changed", "descriptor", next)
 }
+
+// sendCommitted shares the commit index, up to limit, during an election in the middle of a membership change.
+// The replica with the longest log may have applied that it no longer votes, or not yet that it
+// does, while the others wait for its vote under another configuration. No leader could then emerge to tell them.
+func (r *Replica) sendCommitted(to keyspace.ReplicaID, limit uint64) {
+	if isStable(r.state.Shard) {
+		return
+	}
+	index := min(r.state.AppliedIndex, limit)
+	if term, err := r.log.Term(index); err == nil {
+		message := NewMessage(MsgCommitted, r.id, to, r.term)
+		message.Index, message.LogTerm = &index, &term
+		r.send(message)
+	}
+}
+
+// receiveCommitted raises Raft's commit index in the only way that it offers, by a heartbeat. That also
+// raises the term to the sender's: Raft acknowledges its commit index to any leader that it has not outlived.
+// It skips a log with writes in flight, whose entry at that index Raft may be about to replace.
+func (r *Replica) receiveCommitted(message *raftpb.Message) {
+	status := r.raft.BasicStatus()
+	if r.leader == nil && !r.raft.HasReady() && message.GetIndex() > status.GetCommit() && r.hasEntry(message.GetIndex(), message.GetLogTerm()) {
+		heartbeat := NewMessage(raftpb.MsgHeartbeat, keyspace.ReplicaID(message.GetFrom()), r.id, max(status.GetTerm(), message.GetTerm()))
+		heartbeat.Commit = message.Index
+		r.stepRaft(heartbeat)
+	}
+}

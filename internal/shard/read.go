@@ -152,8 +152,10 @@ func isReplicaRead(request *wire.Request) bool {
 func (r *Replica) submitReplicaRead(call *Call) {
 	read := r.newRead(call, hlc.Timestamp(call.Request.At))
 	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
-	// Only a leader with a lease knows the shard's watermark. A checksum is about this replica alone.
-	knowsWatermark := isChecksum || hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(r.view.Span) ||
+	// Only a leader with a lease knows the shard's watermark; others need a bound on it, above or below.
+	// A checksum is about this replica alone.
+	knowsWatermark := isChecksum || read.getOldestTimestamp() < r.state.Watermark ||
+		hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(r.view.Span) ||
 		(r.leader != nil && r.leader.phase == phaseServing && r.hasLease())
 	switch at := call.Request.At; {
 	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:

@@ -33,6 +33,9 @@ func (s *Status) Route() *wire.Route {
 // Status returns the state as of the last Finish. Any task may call it.
 func (r *Replica) Status() *Status { return r.status.Load() }
 
+// GetLoggedTerm returns a term at or above that of every leader whose commits the engine holds. Any task may call it.
+func (r *Replica) GetLoggedTerm() uint64 { return r.log.HardState().Term }
+
 // RetainIndex returns the highest log index that live followers no longer need. Any task may call it.
 func (r *Replica) RetainIndex() uint64 { return r.retainIndex.Load() }
 

@@ -27,12 +27,15 @@ func NewState(descriptor *wire.Descriptor) *wire.ShardState {
 // alignLog makes the log continue the engine's state. They differ in a new
 // shard and after a snapshot: the engine changes first, and a crash may come between.
 func (r *Replica) alignLog() {
-	if r.hasEntry(r.state.AppliedIndex, r.state.AppliedTerm) {
-		return
-	}
 	hardState := r.log.HardState()
-	if hardState.Term < r.state.AppliedTerm {
-		hardState = raftlog.HardState{Term: r.state.AppliedTerm}
+	if term := max(r.state.AppliedTerm, r.state.MinTerm); hardState.Term < term {
+		hardState.Term, hardState.Vote = term, 0
+	}
+	if r.hasEntry(r.state.AppliedIndex, r.state.AppliedTerm) {
+		if hardState != r.log.HardState() {
+			r.log.Append(&hardState, nil)
+		}
+		return
 	}
 	hardState.Commit = r.state.AppliedIndex
 	r.log.Reset(r.state.AppliedIndex, r.state.AppliedTerm, hardState)

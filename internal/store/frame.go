@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/lease"
 )
 
-// A frame is a kind, the sender's lease.Origin, and a body. Numbers are unsigned
+// A frame is a kind, the sender's boot ID and log sequence number, and a body. Numbers are unsigned
 // varints and byte strings have a length prefix. The transport carries the version.
 type frameKind uint64
 
@@ -46,8 +46,8 @@ func appendBytes(buffer, data []byte) []byte {
 
 // newFrame returns a header with room for bodyBytes. The sequence number covers every sync that the body acknowledges.
 func (s *Store) newFrame(kind frameKind, bodyBytes int) []byte {
-	return appendNumbers(make([]byte, 0, 4*binary.MaxVarintLen64+bodyBytes),
-		uint64(kind), uint64(s.boot), uint64(s.startSequence), uint64(s.config.Log.SyncedSequence()))
+	return appendNumbers(make([]byte, 0, 3*binary.MaxVarintLen64+bodyBytes),
+		uint64(kind), uint64(s.boot), uint64(s.config.Log.SyncedSequence()))
 }
 
 // estimateMessageBytes is exact enough to size a buffer.
@@ -114,7 +114,7 @@ func (r *frameReader) readBytes() []byte {
 
 func (r *frameReader) readHeader() (frameKind, lease.Origin) {
 	kind := frameKind(r.readNumber())
-	return kind, lease.Origin{Boot: lease.BootID(r.readNumber()), StartSequence: r.readNumber(), Sequence: r.readNumber()}
+	return kind, lease.Origin{Boot: lease.BootID(r.readNumber()), Sequence: r.readNumber()}
 }
 
 // decodedMessage and decodedEntry hold the targets of the pointer fields, so that each takes one allocation.

@@ -44,16 +44,16 @@ func requireNextMessage(t require.TestingT, reader *frameReader, expected envelo
 
 func TestFrameRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		numbers := rapid.SliceOfN(rapid.Uint64(), 3, 3).Draw(t, "origin")
+		numbers := rapid.SliceOfN(rapid.Uint64(), 2, 2).Draw(t, "origin")
 		envelopes := rapid.SliceOfN(rapid.Custom(drawEnvelope), 0, 4).Draw(t, "envelopes")
-		frame := appendNumbers(nil, uint64(frameMessages), numbers[0], numbers[1], numbers[2])
+		frame := appendNumbers(nil, uint64(frameMessages), numbers[0], numbers[1])
 		for _, sent := range envelopes {
 			frame = appendMessage(frame, sent.shard, sent.message)
 		}
 		reader := &frameReader{remaining: frame}
 		kind, origin := reader.readHeader()
 		require.Equal(t, frameMessages, kind)
-		require.Equal(t, lease.Origin{Boot: lease.BootID(numbers[0]), StartSequence: numbers[1], Sequence: numbers[2]}, origin)
+		require.Equal(t, lease.Origin{Boot: lease.BootID(numbers[0]), Sequence: numbers[1]}, origin)
 		for _, sent := range envelopes {
 			requireNextMessage(t, reader, sent)
 		}
@@ -80,7 +80,7 @@ func TestShortMessageContextIsRefused(t *testing.T) {
 }
 
 func FuzzFrameReader(f *testing.F) {
-	header := appendNumbers(nil, uint64(frameMessages), 1, 2, 3)
+	header := appendNumbers(nil, uint64(frameMessages), 1, 2)
 	for seed := range 8 {
 		sent := rapid.Custom(drawEnvelope).Example(seed)
 		f.Add(appendMessage(header[:len(header):len(header)], sent.shard, sent.message))

@@ -19,19 +19,22 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 	reader := frameReader{remaining: frame}
 	kind, origin := reader.readHeader()
 	now := s.config.Clock.Read()
-	if reader.err == nil && s.admitFrame(from, origin, now) {
-		switch kind {
-		case frameMessages:
+	switch {
+	case reader.err != nil:
+	case kind == frameMessages:
+		if s.admitFrame(from, origin, now) {
 			s.receiveMessages(from, &reader)
-		case frameHeartbeat:
-			reader.err = s.receiveHeartbeat(from, origin.Boot, reader.remaining, now)
-		case frameRolledBack:
-			if boot, remembered := lease.BootID(reader.readNumber()), reader.readNumber(); reader.err == nil && boot == s.boot {
-				s.fail(fmt.Errorf("%w: it started at log sequence number %d, and node %d has seen %d", ErrRolledBack, s.startSequence, from, remembered))
-			}
-		default:
-			reader.err = fmt.Errorf("frame kind %d is unknown", kind)
 		}
+	case kind == frameHeartbeat:
+		reader.err = s.receiveHeartbeat(from, origin, reader.remaining, now)
+	case kind == frameRolledBack:
+		// A witness's memory is evidence whatever the state of its own disk.
+		if boot, remembered := lease.BootID(reader.readNumber()), reader.readNumber(); reader.err == nil && boot == s.boot {
+			s.fail(fmt.Errorf("%w: node %d has seen log sequence number %d, which is not in its history; this run started at %d",
+				ErrRolledBack, from, remembered, s.startSequence))
+		}
+	default:
+		reader.err = fmt.Errorf("frame kind %d is unknown", kind)
 	}
 	if reader.err != nil {
 		s.config.Logger.Error("dropped a malformed frame", "from_node", from, "error", reader.err)
@@ -43,11 +46,11 @@ func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Re
 	if s.ctx.Err() != nil {
 		return false
 	}
-	remembered, isAdmitted := s.peers.Admit(from, origin, now)
-	if !isAdmitted {
+	remembered, verdict := s.peers.Admit(from, origin, now)
+	if verdict == lease.RolledBack {
 		s.config.Network.SendUrgent(from, appendNumbers(s.newFrame(frameRolledBack, 0), uint64(origin.Boot), remembered))
 	}
-	return isAdmitted
+	return verdict == lease.Admitted
 }
 
 func (s *Store) receiveMessages(from keyspace.NodeID, reader *frameReader) {
@@ -67,12 +70,15 @@ func (s *Store) receiveMessages(from keyspace.NodeID, reader *frameReader) {
 	}
 }
 
-func (s *Store) receiveHeartbeat(from keyspace.NodeID, boot lease.BootID, body []byte, now hlc.Reading) error {
+func (s *Store) receiveHeartbeat(from keyspace.NodeID, origin lease.Origin, body []byte, now hlc.Reading) error {
 	var heartbeat wire.Heartbeat
 	if err := heartbeat.UnmarshalVT(body); err != nil {
 		return err
 	}
-	reaction := s.peers.ReceiveHeartbeat(from, boot, &heartbeat, now)
+	if origin.Lineage = heartbeat.Lineage; !s.admitFrame(from, origin, now) {
+		return nil
+	}
+	reaction := s.peers.ReceiveHeartbeat(from, origin.Boot, &heartbeat, now)
 	if reaction.NeedsSync {
 		s.syncer.requestRecord()
 	}

@@ -52,6 +52,8 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	if state.Shard.FindByID(to.ID()) == nil {
 		return errSnapshotObsolete
 	}
+	// The replica learned of every exported commit in its present term or an earlier one.
+	state.MinTerm = max(state.MinTerm, from.GetLoggedTerm())
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
 		State: state, Fences: export.Shard.Fences, FromReplicaId: uint64(from.ID()), ToReplicaId: to.ReplicaId,
 	}}

@@ -128,6 +128,7 @@ func Open(config Config) (*Store, error) {
 		startedAt:     config.Clock.Read().Monotonic,
 		tasks:         task.NewGroup(config.Runtime),
 	}
+	lease.AppendRun(&record, s.boot, uint64(s.startSequence))
 	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
 	s.replicaConfig = shard.Config{
 		Node: config.Node, MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
@@ -146,7 +147,11 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	// Peers tell this run from the previous one by a sequence number that has risen.
-	config.Log.SetMetadata(config.Log.Metadata())
+	data, err := record.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	config.Log.SetMetadata(data)
 	if _, err := config.Log.Sync(); err != nil {
 		return nil, err
 	}

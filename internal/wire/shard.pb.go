@@ -353,7 +353,9 @@ type ShardState struct {
 	// watermark <= stamp. Reads below it are refused.
 	Watermark uint64 `protobuf:"fixed64,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Set while the shard takes part in a merge.
-	Merge         *Merge `protobuf:"bytes,7,opt,name=merge,proto3" json:"merge,omitempty"`
+	Merge *Merge `protobuf:"bytes,7,opt,name=merge,proto3" json:"merge,omitempty"`
+	// Set by a snapshot: every leader of this term or a later one has the applied entries. No earlier one may be acknowledged.
+	MinTerm       uint64 `protobuf:"varint,8,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *ShardState) GetMerge() *Merge {
 		return x.Merge
 	}
 	return nil
+}
+
+func (x *ShardState) GetMinTerm() uint64 {
+	if x != nil {
+		return x.MinTerm
+	}
+	return 0
 }
 
 // Merge is immutable once shared.
@@ -863,7 +872,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xfd\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x98\x02\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -871,7 +880,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1c\n" +
 	"\twatermark\x18\x06 \x01(\x06R\twatermark\x123\n" +
-	"\x05merge\x18\a \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05mergeJ\x04\b\x05\x10\x06\"\x7f\n" +
+	"\x05merge\x18\a \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12\x19\n" +
+	"\bmin_term\x18\b \x01(\x04R\aminTermJ\x04\b\x05\x10\x06\"\x7f\n" +
 	"\x05Merge\x128\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\".driftproof.internal.v1.MergePhaseR\x05phase\x12<\n" +
 	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\xbe\x02\n" +

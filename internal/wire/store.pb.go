@@ -46,8 +46,10 @@ type Heartbeat struct {
 	// The highest ceiling that the sender has granted to the receiver in epoch.
 	GrantedCeiling uint64 `protobuf:"fixed64,13,opt,name=granted_ceiling,json=grantedCeiling,proto3" json:"granted_ceiling,omitempty"`
 	IsDraining     bool   `protobuf:"varint,14,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's runs, oldest first and ending with this one. Omitted while the receiver is known to have admitted this run.
+	Lineage       []*Run `protobuf:"bytes,15,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -178,6 +180,67 @@ func (x *Heartbeat) GetIsDraining() bool {
 	return false
 }
 
+func (x *Heartbeat) GetLineage() []*Run {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Run is one start of a node on its data directory.
+type Run struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The log sequence number that the run found on disk.
+	StartSequence uint64 `protobuf:"varint,2,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_internal_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Run) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *Run) GetStartSequence() uint64 {
+	if x != nil {
+		return x.StartSequence
+	}
+	return 0
+}
+
 // Witness is the highest log sequence number that one peer has advertised.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +253,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_wire_store_proto_msgTypes[1]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +265,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[1]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +278,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Witness) GetNodeId() uint64 {
@@ -244,14 +307,16 @@ type PeerRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Witnesses []*Witness             `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// At or above every ceiling that this node has granted, to itself too.
-	MaxGranted    uint64 `protobuf:"fixed64,2,opt,name=max_granted,json=maxGranted,proto3" json:"max_granted,omitempty"`
+	MaxGranted uint64 `protobuf:"fixed64,2,opt,name=max_granted,json=maxGranted,proto3" json:"max_granted,omitempty"`
+	// This node's runs, oldest first.
+	Lineage       []*Run `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_internal_wire_store_proto_msgTypes[2]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +328,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[2]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +341,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerRecord) GetWitnesses() []*Witness {
@@ -291,6 +356,13 @@ func (x *PeerRecord) GetMaxGranted() uint64 {
 		return x.MaxGranted
 	}
 	return 0
+}
+
+func (x *PeerRecord) GetLineage() []*Run {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 // SnapshotHeader starts the transfer of a Raft snapshot.
@@ -308,7 +380,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_wire_store_proto_msgTypes[3]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +392,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[3]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +405,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotHeader) GetState() *ShardState {
@@ -385,7 +457,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +469,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +482,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotPart) GetTransferId() uint64 {
@@ -452,7 +524,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xcd\x03\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x84\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -471,16 +543,21 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05epoch\x18\f \x01(\x06R\x05epoch\x12'\n" +
 	"\x0fgranted_ceiling\x18\r \x01(\x06R\x0egrantedCeiling\x12\x1f\n" +
 	"\vis_draining\x18\x0e \x01(\bR\n" +
-	"isDraining\"W\n" +
+	"isDraining\x125\n" +
+	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\"E\n" +
+	"\x03Run\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
+	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"W\n" +
 	"\aWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"l\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa3\x01\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
 	"\vmax_granted\x18\x02 \x01(\x06R\n" +
-	"maxGranted\"\xe1\x01\n" +
+	"maxGranted\x125\n" +
+	"\alineage\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
@@ -508,26 +585,29 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),      // 0: driftproof.internal.v1.Heartbeat
-	(*Witness)(nil),        // 1: driftproof.internal.v1.Witness
-	(*PeerRecord)(nil),     // 2: driftproof.internal.v1.PeerRecord
-	(*SnapshotHeader)(nil), // 3: driftproof.internal.v1.SnapshotHeader
-	(*SnapshotPart)(nil),   // 4: driftproof.internal.v1.SnapshotPart
-	(*ShardState)(nil),     // 5: driftproof.internal.v1.ShardState
-	(*Fence)(nil),          // 6: driftproof.internal.v1.Fence
+	(*Run)(nil),            // 1: driftproof.internal.v1.Run
+	(*Witness)(nil),        // 2: driftproof.internal.v1.Witness
+	(*PeerRecord)(nil),     // 3: driftproof.internal.v1.PeerRecord
+	(*SnapshotHeader)(nil), // 4: driftproof.internal.v1.SnapshotHeader
+	(*SnapshotPart)(nil),   // 5: driftproof.internal.v1.SnapshotPart
+	(*ShardState)(nil),     // 6: driftproof.internal.v1.ShardState
+	(*Fence)(nil),          // 7: driftproof.internal.v1.Fence
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	1, // 0: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
-	5, // 1: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
-	6, // 2: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	3, // 3: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: driftproof.internal.v1.Heartbeat.lineage:type_name -> driftproof.internal.v1.Run
+	2, // 1: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
+	1, // 2: driftproof.internal.v1.PeerRecord.lineage:type_name -> driftproof.internal.v1.Run
+	6, // 3: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
+	7, // 4: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
+	4, // 5: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }
@@ -542,7 +622,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
