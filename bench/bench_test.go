@@ -57,3 +57,14 @@ func TestLoadSharesAddUp(t *testing.T) {
 	require.Equal(t, 100, concurrency)
 	require.Equal(t, 1000.0, math.Round(rate))
 }
+
+func TestComputeSpreadUsesTheLargerDeviation(t *testing.T) {
+	require.InDelta(t, 0.4, computeSpread([]float64{60, 120, 120}), 1e-9)
+	require.InDelta(t, 0.2, computeSpread([]float64{90, 90, 120}), 1e-9)
+}
+
+func TestCheckDatasetItemRejectsAnotherKeyOrValue(t *testing.T) {
+	require.NoError(t, checkDatasetItem(7, 20, formatDatasetKey(7), makeDatasetValue(7, 20)))
+	require.Error(t, checkDatasetItem(7, 20, formatDatasetKey(8), makeDatasetValue(7, 20)))
+	require.Error(t, checkDatasetItem(7, 20, formatDatasetKey(7), makeDatasetValue(8, 20)))
+}

@@ -44,9 +44,7 @@ func (b *failoverBenchmark) runHandoffs(ctx context.Context, name string) error 
 		if err != nil {
 			return err
 		}
-		for _, count := range result.errorCounts {
-			failureCount += count
-		}
+		failureCount += result.countFailures()
 		slices.Sort(outages)
 		fmt.Printf("%s: outage of each shard %.1f ms; load %s\n", name, outages, result)
 		printLatencies(name+"_outage", outages)

@@ -51,12 +51,11 @@ func (b *idleBenchmark) run(ctx context.Context) (err error) {
 	if err := checkPositive("duration", b.duration); err != nil {
 		return err
 	}
-	start := time.Now()
 	if b.target, err = b.startServers(ctx, storeDriftproof); err != nil {
 		return err
 	}
 	defer b.target.discard()
-	fmt.Printf("cold_start_seconds=%.2f\n", time.Since(start).Seconds())
+	fmt.Printf("cold_start_seconds=%.2f\n", b.target.startupTime.Seconds())
 	return b.runWithProbes(ctx, b.target, func(probes []*probe) error {
 		b.probes = probes
 		for _, phase := range []func(context.Context) error{b.measureIdle, b.measureColdRequests, b.measureReadOnly, b.measureStall, b.measureRestart} {
@@ -175,25 +174,6 @@ func (b *idleBenchmark) measureStall(ctx context.Context) error {
 	return err
 }
 
-// measureRestart kills all nodes, and times from their start until every shard has taken a write.
 func (b *idleBenchmark) measureRestart(ctx context.Context) error {
-	for _, node := range b.target.cluster.Nodes {
-		node.Kill()
-	}
-	start := time.Now()
-	for _, node := range b.target.cluster.Nodes {
-		if err := node.Restart(); err != nil {
-			return err
-		}
-	}
-	waiting, cancel := context.WithTimeout(ctx, serviceTimeout)
-	defer cancel()
-	if err := b.target.cluster.WaitUntilServing(waiting); err != nil {
-		return err
-	}
-	if err := writeAll(ctx, b.probes); err != nil {
-		return err
-	}
-	fmt.Printf("restart_seconds=%.2f\n", time.Since(start).Seconds())
-	return nil
+	return b.target.measureRestart(ctx, func() error { return writeAll(ctx, b.probes) })
 }

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// Later rounds probe only around the best concurrency of the round before.
-	firstRoundProbeCount, firstRoundStep = 5, 2
-	laterRoundProbeCount, laterRoundStep = 2, 1.25
-	// extraProbeCount more probes are allowed while none has met the limit.
-	extraProbeCount = 2
+	probeCount, probeStep      = 5, 2
+	probeWarmup, probeDuration = time.Second, 3 * time.Second
+	// cleanupLeadTime is how long cleanup has been active when a measurement starts.
+	cleanupLeadTime = 5 * time.Second
+	// extraRoundCount more rounds are allowed to replace runs that missed the limit.
+	extraRoundCount          = 2
+	concurrencyBackoffFactor = 0.6
 )
 
 // newKVSpec returns the standard kv workload.
@@ -49,9 +51,8 @@ type kvBenchmark struct {
 // contender is one store's state across the rounds.
 type contender struct {
 	store       storeName
-	search      search
 	concurrency float64
-	// throughputs holds each round's best within the limit, or 0.
+	// throughputs holds the full-length runs within the limit.
 	throughputs []float64
 }
 
@@ -59,9 +60,11 @@ func newKVCommand() *cobra.Command {
 	b := &kvBenchmark{rig: newDenseRig(), spec: newKVSpec()}
 	command := b.newCommand("kv", "Best throughput with write p99 at most 20 ms, alternately with etcd", b.run)
 	command.Example = "  bench/run.sh kv --only-driftproof --rounds 1 --concurrency 1024 --profile cpu.pprof"
+	b.spec.Warmup = 0
 	addLoadFlags(command, &b.spec)
+	command.Flags().Lookup("warmup").Usage = "unmeasured time before a run (default: --retention plus 5 s)"
 	command.Flags().IntVar(&b.spec.Concurrency, "concurrency", 0, "number of clients (default: a sweep)")
-	command.Flags().IntVar(&b.roundCount, "rounds", 3, "rounds; the result is the median of each round's best run")
+	command.Flags().IntVar(&b.roundCount, "rounds", 3, "full-length runs of each store; the result is their median")
 	command.Flags().BoolVar(&b.isOnlyDriftproof, "only-driftproof", false, "skip etcd and the ratio")
 	command.Flags().BoolVar(&b.isSecure, "secure", false, "use TLS and a token; requires --only-driftproof")
 	return command
@@ -82,13 +85,28 @@ func (b *kvBenchmark) run(ctx context.Context) error {
 	if b.isOnlyDriftproof {
 		contenders = contenders[1:]
 	}
-	for round := range b.roundCount {
+	if b.spec.Warmup == 0 {
+		b.spec.Warmup = b.retention + cleanupLeadTime
+	}
+	for _, c := range contenders {
+		if err := b.chooseConcurrency(ctx, c); err != nil {
+			return fmt.Errorf("probe %s: %w", c.store, err)
+		}
+	}
+	roundCount := b.roundCount
+	if b.spec.Concurrency == 0 {
+		roundCount += extraRoundCount
+	}
+	for round := range roundCount {
 		if err := b.runRound(ctx, round, contenders); err != nil {
 			return err
 		}
 	}
 	for _, c := range contenders {
-		fmt.Printf("%s, best run of each round within the limit (0: none): %.0f\n", c.store, c.throughputs)
+		fmt.Printf("%s, runs within the limit: %.0f\n", c.store, c.throughputs)
+		if len(c.throughputs) == 0 {
+			c.throughputs = []float64{0}
+		}
 		fmt.Printf("%s_ops_per_second=%.0f\n", c.store, computeMedian(c.throughputs))
 	}
 	if b.isOnlyDriftproof {
@@ -96,43 +114,66 @@ func (b *kvBenchmark) run(ctx context.Context) error {
 	}
 	etcdThroughput := computeMedian(contenders[0].throughputs)
 	if etcdThroughput == 0 {
-		return errors.New("the ratio is undefined, because etcd missed the limit in most rounds")
+		return errors.New("the ratio is undefined, because etcd missed the limit in every round")
 	}
 	fmt.Printf("ratio=%.2f\n", computeMedian(contenders[1].throughputs)/etcdThroughput)
 	return nil
 }
 
-// runRound alternates between the stores after every run.
-func (b *kvBenchmark) runRound(ctx context.Context, round int, contenders []*contender) error {
-	probeCount, maxProbeCount, step := firstRoundProbeCount, firstRoundProbeCount+extraProbeCount, float64(firstRoundStep)
-	if round > 0 {
-		probeCount, maxProbeCount, step = laterRoundProbeCount, laterRoundProbeCount+extraProbeCount, laterRoundStep
+// chooseConcurrency selects the client count with the best throughput within the limit, in short runs on one cluster.
+func (b *kvBenchmark) chooseConcurrency(ctx context.Context, c *contender) error {
+	if b.spec.Concurrency > 0 {
+		c.concurrency = float64(b.spec.Concurrency)
+		return nil
 	}
-	for _, c := range contenders {
-		if b.spec.Concurrency > 0 {
-			c.concurrency, maxProbeCount = float64(b.spec.Concurrency), 1
+	target, err := b.startServers(ctx, c.store)
+	if err != nil {
+		return err
+	}
+	defer target.discard()
+	spec := b.spec
+	spec.Concurrency, spec.Warmup, spec.Duration = int(c.concurrency), probeWarmup, probeDuration
+	session, err := b.startLoad(ctx, target, spec)
+	if err != nil {
+		return err
+	}
+	defer session.close()
+	counts, bestThroughput := search{next: c.concurrency, step: probeStep}, 0.0
+	for range probeCount {
+		spec.Concurrency = int(math.Ceil(counts.next))
+		result, err := session.measure(ctx, spec)
+		if err != nil {
+			return err
 		}
-		c.search, c.throughputs = search{next: c.concurrency, step: step}, append(c.throughputs, 0)
+		fmt.Printf("probe, %s, %d clients: %s\n", c.store, spec.Concurrency, result)
+		areLimitsMet := len(result.missedLimits) == 0
+		if areLimitsMet && result.throughput > bestThroughput {
+			bestThroughput, c.concurrency = result.throughput, counts.next
+		}
+		if counts.record(areLimitsMet); counts.highestMet == 0 {
+			c.concurrency = counts.next
+		}
 	}
-	for probe := range maxProbeCount {
-		for _, c := range contenders {
-			if probe >= probeCount && c.search.highestMet > 0 {
-				continue
-			}
-			spec := b.spec
-			spec.Concurrency = int(math.Ceil(c.search.next))
-			result, err := b.runOnNewServers(ctx, c.store, spec)
-			if err != nil {
-				return fmt.Errorf("%s with %d clients: %w", c.store, spec.Concurrency, err)
-			}
-			fmt.Printf("round %d, %s, %d clients: %s\n", round+1, c.store, spec.Concurrency, result)
-			areLimitsMet := len(result.missedLimits) == 0
-			if areLimitsMet && result.throughput > c.throughputs[round] {
-				c.throughputs[round], c.concurrency = result.throughput, c.search.next
-			}
-			if c.search.record(areLimitsMet); c.search.highestMet == 0 {
-				c.concurrency = c.search.next
-			}
+	return nil
+}
+
+// runRound makes one full-length run of each store that needs one. After a miss, a searched client count drops.
+func (b *kvBenchmark) runRound(ctx context.Context, round int, contenders []*contender) error {
+	for _, c := range contenders {
+		if len(c.throughputs) == b.roundCount {
+			continue
+		}
+		spec := b.spec
+		spec.Concurrency = int(math.Ceil(c.concurrency))
+		result, err := b.runOnNewServers(ctx, c.store, spec)
+		if err != nil {
+			return fmt.Errorf("%s with %d clients: %w", c.store, spec.Concurrency, err)
+		}
+		fmt.Printf("round %d, %s, %d clients: %s\n", round+1, c.store, spec.Concurrency, result)
+		if len(result.missedLimits) == 0 {
+			c.throughputs = append(c.throughputs, result.throughput)
+		} else if b.spec.Concurrency == 0 {
+			c.concurrency *= concurrencyBackoffFactor
 		}
 	}
 	return nil

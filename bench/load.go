@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"io"
 	"os"
 	"runtime/debug"
 	"time"
@@ -37,8 +35,10 @@ type loadSpec struct {
 	// WriteFraction applies to the kv workload.
 	WriteFraction float64
 	ClockOffset   time.Duration
+	// IsBillingOff applies to the parcel workload.
+	IsBillingOff bool
 
-	// The remaining fields are set by rig.runLoad.
+	// The remaining fields are set by rig.startLoad.
 	Store                      storeName
 	Endpoints                  []string
 	Credentials                auth.CredentialSource
@@ -48,11 +48,10 @@ type loadSpec struct {
 	ProcessIndex, ProcessCount int
 }
 
-// loadEvent is one line of a load process's output. The first has no Summary and marks the start of the warm-up.
+// loadEvent is one line of a load process's output. The first has no Summary and marks the end of the loading.
 type loadEvent struct{ Summary *workload.Summary }
 
-// newLoadCommand returns the entry point of a load process. It stays alive until its standard input
-// ends, so that its CPU time can be read after the run.
+// newLoadCommand returns the entry point of a load process. It measures one run for each loadSpec on its standard input.
 func newLoadCommand() *cobra.Command {
 	return &cobra.Command{Use: "load SPEC", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
 		var spec loadSpec
@@ -60,20 +59,23 @@ func newLoadCommand() *cobra.Command {
 			return err
 		}
 		debug.SetGCPercent(loadGCPercent)
-		events := json.NewEncoder(os.Stdout)
-		summary, err := spec.runWorkload(command.Context(), func() { _ = events.Encode(loadEvent{}) })
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(summary.Err(), events.Encode(loadEvent{summary})); err != nil {
-			return err
-		}
-		_, err = io.Copy(io.Discard, os.Stdin)
+		events, runs := json.NewEncoder(os.Stdout), json.NewDecoder(os.Stdin)
+		_, err := spec.runWorkload(command.Context(), func(previous *workload.Summary, next *workload.Config) bool {
+			var run loadSpec
+			if events.Encode(loadEvent{previous}) != nil || runs.Decode(&run) != nil {
+				return false
+			}
+			spec.Rate, spec.Concurrency, spec.Warmup, spec.Duration = run.Rate, run.Concurrency, run.Warmup, run.Duration
+			spec.configure(next, next.PlanRun)
+			return true
+		})
 		return err
 	}}
 }
 
-func (s *loadSpec) runWorkload(ctx context.Context, onStart func()) (*workload.Summary, error) {
+type runPlanner = func(previous *workload.Summary, next *workload.Config) bool
+
+func (s *loadSpec) runWorkload(ctx context.Context, planRun runPlanner) (*workload.Summary, error) {
 	target := workload.DefaultTarget()
 	target.Endpoints, target.RunID, target.Retention, target.ClockOffset = s.Endpoints, s.RunID, s.Retention, s.ClockOffset
 	credentials, err := s.Credentials.Load()
@@ -83,12 +85,15 @@ func (s *loadSpec) runWorkload(ctx context.Context, onStart func()) (*workload.S
 	target.Credentials = credentials
 	if s.IsParcel {
 		config := workload.DefaultParcelConfig()
-		s.configure(&config.Config, onStart)
+		s.configure(&config.Config, planRun)
 		config.KeyCount, config.TenantCount, config.MeanValueBytes = s.KeyCount, s.TenantCount, s.ValueBytes
+		if s.IsBillingOff {
+			config.BillingBytes = 0
+		}
 		return workload.RunParcel(ctx, target, config)
 	}
 	config := workload.DefaultKVConfig()
-	s.configure(&config.Config, onStart)
+	s.configure(&config.Config, planRun)
 	config.KeyCount, config.ValueBytes, config.WriteFraction = s.KeyCount, s.ValueBytes, s.WriteFraction
 	if s.Store == storeDriftproof {
 		return workload.RunKVOnCluster(ctx, target, config, s.TenantCount)
@@ -102,8 +107,8 @@ func (s *loadSpec) runWorkload(ctx context.Context, onStart func()) (*workload.S
 }
 
 // configure gives config this process's share of the load.
-func (s *loadSpec) configure(config *workload.Config, onStart func()) {
-	config.Seed, config.Duration, config.Warmup, config.OnStart = s.Seed, s.Duration, s.Warmup, onStart
+func (s *loadSpec) configure(config *workload.Config, planRun runPlanner) {
+	config.Seed, config.Duration, config.Warmup, config.PlanRun = s.Seed, s.Duration, s.Warmup, planRun
 	config.ProcessIndex, config.ProcessCount = s.ProcessIndex, s.ProcessCount
 	config.Concurrency = (s.Concurrency + s.ProcessIndex) / s.ProcessCount
 	config.Rate = s.Rate / float64(s.ProcessCount)

@@ -20,7 +20,8 @@ func main() {
 	root := &cobra.Command{Use: "bench", Short: "Measure Driftproof on this machine", SilenceUsage: true, SilenceErrors: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newKVCommand(), newParcelCommand(), newIdleCommand(), newFailoverCommand(),
-		newElectionsCommand(), newLatencyCommand(), newHotCommand(), newLoadCommand())
+		newElectionsCommand(), newLatencyCommand(), newHotCommand(), newOverloadCommand(), newFloodCommand(), newNodeFailureCommand(),
+		newRollingRestartCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(), newLoadCommand())
 	err := root.ExecuteContext(ctx)
 	if ctx.Err() != nil {
 		err = errors.New("interrupted by a signal")

@@ -20,6 +20,7 @@ const (
 	// storage engine's half of the default memory budget, of which the cache is a part.
 	dataBytesPerNode = 160 << 20
 	screeningStep    = 2
+	laterProbeWarmup = 6 * time.Second
 	// A full-length run that misses a limit is repeated at backoffFactor times its rate.
 	backoffFactor = 0.8
 	maxRunCount   = 3
@@ -37,14 +38,20 @@ type parcelBenchmark struct {
 	probeCount            int
 	probeDuration         time.Duration
 	peerDelayMilliseconds int64
+	session               *loadSession
+}
+
+// newParcelSpec returns the standard parcel workload, without a rate and a key count.
+func newParcelSpec() loadSpec {
+	config := workload.DefaultParcelConfig()
+	return loadSpec{
+		IsParcel: true, Duration: minRetentionPeriods * defaultRetention, Warmup: 25 * time.Second,
+		Concurrency: 2 * config.Concurrency, TenantCount: config.TenantCount, ValueBytes: config.MeanValueBytes,
+	}
 }
 
 func newParcelCommand() *cobra.Command {
-	config := workload.DefaultParcelConfig()
-	b := &parcelBenchmark{rig: newDenseRig(), spec: loadSpec{
-		IsParcel: true, Duration: minRetentionPeriods * defaultRetention, Warmup: 3 * time.Second,
-		Concurrency: 2 * config.Concurrency, TenantCount: config.TenantCount, ValueBytes: config.MeanValueBytes,
-	}}
+	b := &parcelBenchmark{rig: newDenseRig(), spec: newParcelSpec()}
 	b.nodeCount, b.coresPerNode, b.shardCount, b.memory, b.needsFaults = 18, 1, 120, "256MiB", true
 	command := b.newCommand("parcel", "Highest open-loop rate within the latency limits on the fleet-density rig", b.run)
 	command.Example = "  bench/run.sh parcel --rate 50000 --duration 8s --keys 100000 --profile cpu.pprof"
@@ -75,6 +82,18 @@ func (b *parcelBenchmark) run(ctx context.Context) error {
 		fmt.Printf("WARNING: --duration %s is below %d retention periods. The backlog is not judged, and the figure is not comparable.\n",
 			b.spec.Duration, minRetentionPeriods)
 	}
+	target, err := b.startServers(ctx, storeDriftproof)
+	if err != nil {
+		return err
+	}
+	defer target.discard()
+	if err := b.delayZones(ctx, target); err != nil {
+		return err
+	}
+	if b.session, err = b.startLoad(ctx, target, b.spec); err != nil {
+		return err
+	}
+	defer b.session.close()
 	rate, runCount := b.spec.Rate, 1
 	if rate == 0 {
 		if rate, err = b.screenRates(ctx); err != nil {
@@ -84,7 +103,7 @@ func (b *parcelBenchmark) run(ctx context.Context) error {
 	}
 	throughput := 0.0
 	for run := 0; run < runCount && throughput == 0; run, rate = run+1, rate*backoffFactor {
-		result, err := b.runAtRate(ctx, rate, b.spec.Duration)
+		result, err := b.runAtRate(ctx, rate, b.spec.Warmup, b.spec.Duration)
 		if err != nil {
 			return err
 		}
@@ -106,12 +125,14 @@ func (b *parcelBenchmark) isFullLength(duration time.Duration) bool {
 // screenRates returns the highest rate that met the limits in a short run or, if none did, a lower one.
 func (b *parcelBenchmark) screenRates(ctx context.Context) (float64, error) {
 	rates := search{next: b.startRatePerCore * float64(b.cores.serverCoreCount), step: screeningStep}
+	warmup := b.spec.Warmup // Later probes find the shards split and the leaders balanced.
 	for range b.probeCount {
-		result, err := b.runAtRate(ctx, rates.next, b.probeDuration)
+		result, err := b.runAtRate(ctx, rates.next, warmup, b.probeDuration)
 		if err != nil {
 			return 0, err
 		}
 		rates.record(len(result.missedLimits) == 0)
+		warmup = min(warmup, laterProbeWarmup)
 	}
 	if rates.highestMet == 0 {
 		return rates.next, nil
@@ -119,27 +140,19 @@ func (b *parcelBenchmark) screenRates(ctx context.Context) (float64, error) {
 	return rates.highestMet, nil
 }
 
-// runAtRate runs on a new cluster and prints the result.
-func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, duration time.Duration) (*runResult, error) {
-	target, err := b.startServers(ctx, storeDriftproof)
-	if err != nil {
-		return nil, err
-	}
-	defer target.discard()
-	if err := b.delayZones(ctx, target); err != nil {
-		return nil, err
-	}
+// runAtRate prints the result that it returns.
+func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, duration time.Duration) (*runResult, error) {
 	spec := b.spec
-	spec.Rate, spec.Duration = math.Ceil(rate), duration
+	spec.Rate, spec.Warmup, spec.Duration = math.Ceil(rate), warmup, duration
 	var backlogs []float64
 	var observers []observer
 	if b.isFullLength(duration) {
 		observers = append(observers, func(ctx context.Context) (err error) {
-			backlogs, err = sampleBacklog(ctx, target, duration)
+			backlogs, err = sampleBacklog(ctx, b.session.target, duration)
 			return err
 		})
 	}
-	result, err := b.runLoad(ctx, target, spec, observers...)
+	result, err := b.session.measure(ctx, spec, observers...)
 	if err != nil {
 		return nil, fmt.Errorf("rate %.0f: %w", spec.Rate, err)
 	}

@@ -29,6 +29,8 @@ type runResult struct {
 	missedLimits    []string
 	serverBusyCores []float64
 	loadUtilization float64
+	// end is when the arrivals stopped.
+	end time.Time
 }
 
 func mergeSummaries(summaries []*workload.Summary) *runResult {
@@ -54,8 +56,11 @@ func mergeSummaries(summaries []*workload.Summary) *runResult {
 
 func (r *runResult) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%.0f operations/s, %.1f µs server CPU each, busiest node %.2f cores, load cores %.0f%% busy, seed %d\n",
-		r.throughput, 1e6*sum(r.serverBusyCores)/r.throughput, slices.Max(r.serverBusyCores), 100*r.loadUtilization, r.seed)
+	fmt.Fprintf(&text, "%.0f operations/s, ", r.throughput)
+	if len(r.serverBusyCores) > 0 {
+		fmt.Fprintf(&text, "%.1f µs server CPU each, busiest node %.2f cores, ", 1e6*sum(r.serverBusyCores)/r.throughput, slices.Max(r.serverBusyCores))
+	}
+	fmt.Fprintf(&text, "load cores %.0f%% busy, seed %d\n", 100*r.loadUtilization, r.seed)
 	for _, name := range slices.Sorted(maps.Keys(r.classes)) {
 		class := r.classes[name]
 		fmt.Fprintf(&text, "    %-17s p50 %6.2f  p99 %6.2f  p99.9 %7.2f ms", name, class.P50, class.P99, class.P999)
@@ -74,6 +79,19 @@ func (r *runResult) String() string {
 		return text.String() + "    limits missed: " + strings.Join(r.missedLimits, "; ")
 	}
 	return text.String() + "    limits met"
+}
+
+func (r *runResult) countFailures() (count uint64) {
+	for _, errorCount := range r.errorCounts {
+		count += errorCount
+	}
+	return count
+}
+
+// formatFigures returns the run's name=value lines, each name with prefix.
+func (r *runResult) formatFigures(prefix string) string {
+	return fmt.Sprintf("%[1]s_write_p99_ms=%.2[2]f\n%[1]s_read_p99_ms=%.2[3]f\n%[1]s_failed_requests=%[4]d\n%[1]s_limits_met=%[5]t\n",
+		prefix, r.classes[writeClass].P99, r.classes[currentReadClass].P99, r.countFailures(), len(r.missedLimits) == 0)
 }
 
 func sum(values []float64) (total float64) {

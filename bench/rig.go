@@ -7,7 +7,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +24,8 @@ const (
 	replicaCount      = 3
 	defaultRetention  = 20 * time.Second
 	defaultGCInterval = 2 * time.Second
+	// largeValueBytes is the mean value size of the fleet, 6.5 KiB.
+	largeValueBytes = 6656
 )
 
 // rig describes the machines that a benchmark emulates. Each command sets its own defaults.
@@ -35,6 +40,12 @@ type rig struct {
 	binary          string
 	parentDirectory string
 	needsFaults     bool
+	// stopsNodes is set if node processes end during a run, whose server CPU time is then not measured.
+	stopsNodes bool
+	// isUnpinned lets the nodes outnumber the cores. Each then has coresPerNode as its GOMAXPROCS.
+	isUnpinned bool
+	// nodeFlags are appended to each Driftproof node's command.
+	nodeFlags []string
 	// isSecure gives Driftproof TLS, and its load an administrator's token.
 	isSecure bool
 
@@ -95,9 +106,23 @@ func (r *rig) open() (ports io.Closer, err error) {
 	if r.binary == "" {
 		r.binary = r.findSibling("driftproof")
 	}
-	available, err := listAvailableCores()
+	if r.isUnpinned {
+		fmt.Printf("rig: %d nodes that share all cores, %d shards\n", r.nodeCount, r.shardCount)
+		err = os.Setenv("GOMAXPROCS", strconv.Itoa(r.coresPerNode)) // Only child processes read it.
+	} else {
+		err = r.assignCores()
+	}
 	if err != nil {
 		return nil, err
+	}
+	r.basePort, ports, err = localcluster.ReservePorts()
+	return ports, err
+}
+
+func (r *rig) assignCores() error {
+	available, err := listAvailableCores()
+	if err != nil {
+		return err
 	}
 	r.cores = planCores(available, r.nodeCount, r.coresPerNode, r.loadProcessCount)
 	if r.cores.isScaledDown {
@@ -106,8 +131,8 @@ func (r *rig) open() (ports io.Closer, err error) {
 	}
 	r.nodeCount = len(r.cores.nodes)
 	fmt.Printf("rig: %d nodes on cores %v, %d shards, load on cores %v\n", r.nodeCount, r.cores.nodes, r.shardCount, r.cores.load)
-	r.basePort, ports, err = localcluster.ReservePorts()
-	return ports, err
+	// This process generates load too, so it must stay off the nodes' cores.
+	return exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(r.cores.load, ","), strconv.Itoa(os.Getpid())).Run()
 }
 
 func (r *rig) findSibling(name string) string { return filepath.Join(filepath.Dir(r.executable), name) }
@@ -135,8 +160,10 @@ type servers struct {
 	store     storeName
 	endpoints []string
 	// cluster is nil for etcd.
-	cluster  *localcluster.Cluster
-	listPIDs func() []int
+	cluster *localcluster.Cluster
+	// startupTime runs from starting the processes until every shard serves. It is 0 for etcd.
+	startupTime time.Duration
+	listPIDs    func() []int
 	// discard kills the processes and removes their data.
 	discard func()
 }
@@ -150,16 +177,17 @@ func (r *rig) startServers(ctx context.Context, store storeName) (*servers, erro
 	if store == storeEtcd {
 		return r.startEtcd(ctx, directory)
 	}
+	start := time.Now()
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: r.binary, Directory: directory, NodeCount: r.nodeCount, ShardCount: r.shardCount, BasePort: r.basePort,
-		Retention: r.retention, GCInterval: r.gcInterval, Memory: r.memory, CPULists: r.cores.nodes,
+		Retention: r.retention, GCInterval: r.gcInterval, Memory: r.memory, CPULists: r.cores.nodes, ExtraFlags: r.nodeFlags,
 		FaultInjection: r.needsFaults || r.profilePath != "", IsSecure: r.isSecure, Logger: slog.Default(),
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &servers{
-		store: store, endpoints: cluster.Endpoints(), cluster: cluster,
+		store: store, endpoints: cluster.Endpoints(), cluster: cluster, startupTime: time.Since(start),
 		listPIDs: func() (pids []int) {
 			for _, node := range cluster.Nodes {
 				pids = append(pids, node.PID())
@@ -191,4 +219,16 @@ func (s *servers) sumMetric(ctx context.Context, name string) (sum float64, err 
 		sum += value
 	}
 	return sum, nil
+}
+
+// newClusterCommand is newCommand for a benchmark that uses one Driftproof cluster.
+func (r *rig) newClusterCommand(name, summary string, run func(context.Context, *servers) error) *cobra.Command {
+	return r.newCommand(name, summary, func(ctx context.Context) error {
+		target, err := r.startServers(ctx, storeDriftproof)
+		if err != nil {
+			return err
+		}
+		defer target.discard()
+		return run(ctx, target)
+	})
 }

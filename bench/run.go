@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +22,22 @@ import (
 // observer runs beside the load, from the end of the warm-up.
 type observer func(context.Context) error
 
-// runLoad runs spec in the rig's load processes. A wrong answer is an error; a missed limit is not.
-func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, observers ...observer) (*runResult, error) {
+// loadSession is a set of load processes that have loaded their keys, and can measure them repeatedly.
+type loadSession struct {
+	*rig
+	target    *servers
+	processes []*loadProcess
+	kill      context.CancelFunc
+}
+
+type loadProcess struct {
+	command *exec.Cmd
+	input   io.Writer
+	events  *json.Decoder
+}
+
+// startLoad returns once the rig's load processes have loaded the keys of spec. The caller closes the session.
+func (r *rig) startLoad(ctx context.Context, target *servers, spec loadSpec) (_ *loadSession, err error) {
 	if err := checkPositive("concurrency", spec.Concurrency); err != nil {
 		return nil, err
 	}
@@ -32,34 +47,90 @@ func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, obser
 		spec.Credentials = auth.CredentialSource{CAFile: target.cluster.Security.CAFile, TokenFile: target.cluster.Security.AdminTokenFile}
 	}
 	spec.RunID = strconv.FormatUint(spec.Seed, 36)
+	session := &loadSession{rig: r, target: target}
+	ctx, session.kill = context.WithCancel(ctx)
+	for ; spec.ProcessIndex < spec.ProcessCount && err == nil; spec.ProcessIndex++ {
+		err = session.startProcess(ctx, spec)
+	}
+	if err == nil {
+		_, err = session.receiveSummaries()
+	}
+	if err != nil {
+		session.close()
+		return nil, fmt.Errorf("load with seed %d: %w", spec.Seed, err)
+	}
+	return session, nil
+}
 
-	// A failure of any process or observer cancels ctx, which kills the other processes.
-	group, ctx := errgroup.WithContext(ctx)
-	summaries := make([]*workload.Summary, spec.ProcessCount)
-	startedPIDs, isObserved := make(chan int, spec.ProcessCount), make(chan struct{})
-	for index := range spec.ProcessCount {
-		processSpec := spec
-		processSpec.ProcessIndex = index
-		group.Go(func() (err error) {
-			if summaries[index], err = r.runLoadProcess(ctx, processSpec, startedPIDs, isObserved); err != nil {
-				return fmt.Errorf("load process %d with seed %d: %w", index, spec.Seed, err)
+func (s *loadSession) startProcess(ctx context.Context, spec loadSpec) error {
+	argument, err := json.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	command := newPinnedCommand(ctx, s.cores.load[spec.ProcessIndex], s.executable, "load", string(argument))
+	command.Stderr = os.Stderr
+	input, output, err := startWithPipes(command)
+	if err == nil {
+		s.processes = append(s.processes, &loadProcess{command, input, json.NewDecoder(output)})
+	}
+	return err
+}
+
+func (s *loadSession) close() {
+	s.kill()
+	for _, process := range s.processes {
+		_ = process.command.Wait() // The status is that of the kill.
+	}
+}
+
+// receiveSummaries reads one event from each process. A failure or a wrong answer kills all of them.
+func (s *loadSession) receiveSummaries() ([]*workload.Summary, error) {
+	summaries := make([]*workload.Summary, len(s.processes))
+	group, failed := errgroup.WithContext(context.Background())
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(len(s.processes)))
+	context.AfterFunc(failed, func() {
+		if remainingCount.Load() > 0 {
+			s.kill()
+		}
+	})
+	for index, process := range s.processes {
+		group.Go(func() error {
+			var event loadEvent
+			err := process.events.Decode(&event)
+			if summaries[index] = event.Summary; event.Summary != nil {
+				err = event.Summary.Err()
 			}
+			if err != nil {
+				return fmt.Errorf("load process %d: %w", index, err)
+			}
+			remainingCount.Add(-1)
 			return nil
 		})
 	}
-	var busyCores []float64
-	serverPIDs := target.listPIDs()
-	group.Go(func() error {
-		defer close(isObserved)
-		pids := serverPIDs
-		for range spec.ProcessCount {
-			select {
-			case pid := <-startedPIDs:
-				pids = append(pids, pid)
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
+	return summaries, group.Wait()
+}
+
+// measure runs with the Rate, Concurrency, Warmup and Duration of spec. A wrong answer is an error; a missed limit is not.
+func (s *loadSession) measure(ctx context.Context, spec loadSpec, observers ...observer) (*runResult, error) {
+	pids := s.target.listPIDs()
+	serverCount := len(pids)
+	for _, process := range s.processes {
+		pids = append(pids, process.command.Process.Pid)
+		if err := json.NewEncoder(process.input).Encode(spec); err != nil {
+			return nil, err
 		}
+	}
+	var summaries []*workload.Summary
+	var busyCores []float64
+	end := time.Now().Add(spec.Warmup + spec.Duration)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		defer context.AfterFunc(ctx, s.kill)()
+		summaries, err = s.receiveSummaries()
+		return err
+	})
+	group.Go(func() error {
 		err := sleep(ctx, spec.Warmup)
 		if err != nil {
 			return err
@@ -67,10 +138,13 @@ func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, obser
 		for _, observe := range observers {
 			group.Go(func() error { return observe(ctx) })
 		}
-		if r.profilePath != "" && target.cluster != nil {
+		if cluster := s.target.cluster; s.profilePath != "" && cluster != nil {
 			group.Go(func() error {
-				return saveProfile(ctx, target.cluster.GetNodeCredentials(), target.cluster.Nodes[0].HTTPAddress, spec.Duration, r.profilePath)
+				return saveProfile(ctx, cluster.GetNodeCredentials(), cluster.Nodes[0].HTTPAddress, spec.Duration, s.profilePath)
 			})
+		}
+		if s.stopsNodes {
+			pids, serverCount = pids[serverCount:], 0
 		}
 		busyCores, err = measureBusyCores(ctx, pids, spec.Duration)
 		return err
@@ -79,9 +153,19 @@ func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, obser
 		return nil, err
 	}
 	result := mergeSummaries(summaries)
-	result.serverBusyCores = busyCores[:len(serverPIDs)]
-	result.loadUtilization = sum(busyCores[len(serverPIDs):]) / float64(r.cores.loadCoreCount)
+	result.serverBusyCores, result.end = busyCores[:serverCount], end
+	result.loadUtilization = sum(busyCores[serverCount:]) / float64(s.cores.loadCoreCount)
 	return result, nil
+}
+
+// runLoad loads the keys of spec and measures them once.
+func (r *rig) runLoad(ctx context.Context, target *servers, spec loadSpec, observers ...observer) (*runResult, error) {
+	session, err := r.startLoad(ctx, target, spec)
+	if err != nil {
+		return nil, err
+	}
+	defer session.close()
+	return session.measure(ctx, spec, observers...)
 }
 
 // runOnNewServers is runLoad on a cluster that exists for this run alone.
@@ -94,34 +178,7 @@ func (r *rig) runOnNewServers(ctx context.Context, store storeName, spec loadSpe
 	return r.runLoad(ctx, target, spec)
 }
 
-// runLoadProcess sends the process ID when the warm-up starts, and lets the process exit once isObserved is closed.
-func (r *rig) runLoadProcess(ctx context.Context, spec loadSpec, startedPIDs chan<- int, isObserved <-chan struct{}) (*workload.Summary, error) {
-	argument, err := json.Marshal(spec)
-	if err != nil {
-		return nil, err
-	}
-	command := newPinnedCommand(ctx, r.cores.load[spec.ProcessIndex], r.executable, "load", string(argument))
-	command.Stderr = os.Stderr
-	input, output, err := startWithPipes(command)
-	if err != nil {
-		return nil, err
-	}
-	var event loadEvent
-	events := json.NewDecoder(output)
-	if err = events.Decode(&event); err == nil {
-		startedPIDs <- command.Process.Pid
-		if err = events.Decode(&event); err == nil && event.Summary.Err() == nil {
-			<-isObserved
-		}
-	}
-	_ = input.Close()
-	if exitError := command.Wait(); exitError != nil {
-		return nil, exitError
-	}
-	return event.Summary, err
-}
-
-func startWithPipes(command *exec.Cmd) (input io.Closer, output io.Reader, err error) {
+func startWithPipes(command *exec.Cmd) (input io.Writer, output io.Reader, err error) {
 	if input, err = command.StdinPipe(); err != nil {
 		return nil, nil, err
 	}

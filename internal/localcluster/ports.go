@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxReservedNodes is how many nodes fit into the ports that ReservePorts returns.
-	MaxReservedNodes = 24
+	MaxReservedNodes = 74
 
 	// Blocks lie below Linux's ephemeral range, so no outgoing connection takes the port of a killed node.
 	firstBlockPort = 20000

@@ -33,6 +33,9 @@ type Config struct {
 	OnStart func()
 	// OnStop, if not nil, is called between the last write and the read-back of a run on a cluster.
 	OnStop func()
+	// PlanRun, if not nil, repeats the measurement on the same loaded keys until it returns false. It precedes each run,
+	// and may change Rate, Concurrency, Warmup and Duration in next. previous is nil before the first run.
+	PlanRun func(previous *Summary, next *Config) bool
 }
 
 func newDefaultConfig() Config {

@@ -99,8 +99,10 @@ func (w *kvWorkload) run(ctx context.Context) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	elapsed := w.runner.measure(ctx, w.execute)
-	return w.runner.stats.summarize("kv", w.runner.Config, elapsed), ctx.Err()
+	return w.runner.repeatRuns(func() (*Summary, error) {
+		elapsed := w.runner.measure(ctx, w.execute)
+		return w.runner.stats.summarize("kv", w.runner.Config, elapsed), ctx.Err()
+	})
 }
 
 func (w *kvWorkload) execute(ctx context.Context, random *rand.Rand) outcome {

@@ -46,6 +46,23 @@ func (p *parcelWorkload) run(ctx context.Context) (*Summary, error) {
 		return nil, err
 	}
 
+	summary, churnError := p.repeatRuns(func() (*Summary, error) { return p.measureWithBackground(ctx) })
+	if ctx.Err() != nil {
+		return summary, ctx.Err()
+	}
+	var private []*tenant
+	for i := range p.churned {
+		if s := p.churned[i].Load(); !s.isDeleting.Load() {
+			private = append(private, s.tenant)
+		}
+	}
+	return summary, errors.Join(churnError, p.finishTenants(ctx, tenants, private))
+}
+
+// measureWithBackground measures one run beside churn, billing and audits. The error is that of the churn.
+func (p *parcelWorkload) measureWithBackground(ctx context.Context) (*Summary, error) {
+	p.billedBytes.Store(0)
+	p.recreationCount.Store(0)
 	// Background calls use ctx, so that the end of the run does not abandon one halfway.
 	running, stop := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -63,16 +80,7 @@ func (p *parcelWorkload) run(ctx context.Context) (*Summary, error) {
 	summary := p.stats.summarize("parcel", p.Config, elapsed)
 	summary.BillingBytesPerOperation = float64(p.billedBytes.Load()) / float64(max(p.stats.completedCount.Load(), 1))
 	summary.TenantRecreationCount = p.recreationCount.Load()
-	if ctx.Err() != nil {
-		return summary, ctx.Err()
-	}
-	var private []*tenant
-	for i := range p.churned {
-		if s := p.churned[i].Load(); !s.isDeleting.Load() {
-			private = append(private, s.tenant)
-		}
-	}
-	return summary, errors.Join(churnError, p.finishTenants(ctx, tenants, private))
+	return summary, churnError
 }
 
 func (p *parcelWorkload) newShipper(t *tenant, keyCount float64, processCount int) *shipper {

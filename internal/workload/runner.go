@@ -234,3 +234,15 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 		return ctx.Err() == nil
 	}
 }
+
+// repeatRuns calls run once, or as often as PlanRun requests with new statistics each time. It returns the last summary.
+func (r *runner) repeatRuns(run func() (*Summary, error)) (summary *Summary, err error) {
+	if r.PlanRun == nil {
+		return run()
+	}
+	for err == nil && r.PlanRun(summary, r.Config) {
+		r.stats = newStats()
+		summary, err = run()
+	}
+	return summary, err
+}

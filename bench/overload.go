@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+const (
+	recoveryWindow = 5 * time.Second
+	// Latency is normal in a group of recoveryGroupSize samples if at most maxSlowSampleCount miss their limit.
+	recoveryGroupSize, maxSlowSampleCount = 200, 10
+)
+
+type overloadBenchmark struct {
+	*rig
+	spec         loadSpec
+	factor       float64
+	maxCallCount int
+}
+
+func newOverloadCommand() *cobra.Command {
+	b := &overloadBenchmark{rig: newDenseRig(), spec: newKVSpec()}
+	b.coresPerNode, b.loadProcessCount, b.memory = 1, 6, "1GiB"
+	command := b.newClusterCommand("overload", "A multiple of the peak throughput offered, and the recovery", func(ctx context.Context, target *servers) error {
+		return b.runWithProbes(ctx, target, func(probes []*probe) error { return b.run(ctx, target, probes) })
+	})
+	addLoadFlags(command, &b.spec)
+	command.Flags().IntVar(&b.spec.Concurrency, "concurrency", 2048, "clients of the closed loop that finds the peak")
+	command.Flags().Float64Var(&b.factor, "factor", 3, "offered rate divided by the peak")
+	command.Flags().IntVar(&b.maxCallCount, "max-calls", 120_000, "most calls in flight during the overload")
+	return command
+}
+
+func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*probe) error {
+	if err := errors.Join(checkPositive("factor", b.factor), checkPositive("max-calls", b.maxCallCount)); err != nil {
+		return err
+	}
+	session, err := b.startLoad(ctx, target, b.spec)
+	if err != nil {
+		return err
+	}
+	defer session.close()
+	peak, err := session.measure(ctx, b.spec)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("peak: %s\n", peak)
+
+	spec := b.spec
+	spec.Rate, spec.Concurrency = b.factor*peak.throughput, b.maxCallCount
+	var result *runResult
+	var overloadSamples, recoverySamples []*sample
+	electionCount, err := target.countElections(ctx, func() (err error) {
+		result, err = session.measure(ctx, spec, func(ctx context.Context) (err error) {
+			overloadSamples, err = sampleProbes(ctx, probes, spec.Duration)
+			return err
+		})
+		if err == nil {
+			recoverySamples, err = sampleProbes(ctx, probes, recoveryWindow)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%.0f offered: %s\n", spec.Rate, result)
+	peakMiB, err := target.readPeakResidentMiB()
+	if err != nil {
+		return err
+	}
+	refusals := selectLatencies(overloadSamples, func(s *sample) bool { return errors.Is(s.err, client.ErrOverloaded) })
+	refusalCount := result.errorCounts[client.ErrorCode(client.ErrOverloaded)]
+	fmt.Printf("peak_ops_per_second=%.0f\nsuccess_percent_of_peak=%.0f\nrefused_requests=%d\nother_failed_requests=%d\n",
+		peak.throughput, 100*result.throughput/peak.throughput, refusalCount, result.countFailures()-refusalCount)
+	fmt.Printf("refusal_samples=%d\nrefusal_p50_ms=%.2f\nrefusal_p99_ms=%.2f\n",
+		len(refusals), toMilliseconds(getQuantile(refusals, 0.5)), toMilliseconds(getQuantile(refusals, 0.99)))
+	fmt.Printf("peak_memory_mib=%d\nelections=%.0f\nrecovery_seconds=%.2f\n", peakMiB, electionCount, computeRecovery(recoverySamples, result.end).Seconds())
+	return nil
+}
+
+// computeRecovery returns the time from loadEnd until the first sample after which latency stays normal.
+func computeRecovery(samples []*sample, loadEnd time.Time) time.Duration {
+	recoveredAt := samples[0].start
+	for group := range slices.Chunk(samples, recoveryGroupSize) {
+		if len(selectLatencies(group, func(s *sample) bool { return !s.isWithinLimit() })) > maxSlowSampleCount {
+			recoveredAt = group[len(group)-1].start
+		}
+	}
+	return recoveredAt.Sub(loadEnd)
+}
