@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -45,6 +46,7 @@ func newStatusDocument(status client.Status) apijson.Status {
 			ID: node.ID, Address: node.Address, HTTPAddress: node.HTTPAddress, Zone: node.Zone,
 			IsLive: node.IsLive, ClockOffsetMS: node.ClockOffset.Milliseconds(), IsClockHealthy: node.IsClockHealthy,
 			ReplicaCount: uint64(node.ReplicaCount), LeaderCount: uint64(node.LeaderCount), IsRetired: node.IsRetired,
+			Mode: apijson.FormatNodeMode(wire.NodeMode(node.Mode)),
 		}
 	}
 	return document

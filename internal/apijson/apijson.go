@@ -190,6 +190,19 @@ type Node struct {
 	ReplicaCount   uint64 `json:"replica_count"`
 	LeaderCount    uint64 `json:"leader_count"`
 	IsRetired      bool   `json:"retired"`
+	Mode           string `json:"mode"`
+}
+
+// FormatNodeMode returns the name of mode in the APIs.
+func FormatNodeMode(mode wire.NodeMode) string {
+	switch mode {
+	case wire.NodeMode_NODE_MODE_DRAINED:
+		return "drained"
+	case wire.NodeMode_NODE_MODE_DECOMMISSIONED:
+		return "decommissioning"
+	default:
+		return "active"
+	}
 }
 
 func newNode(status *wire.NodeStatus) Node {
@@ -197,7 +210,7 @@ func newNode(status *wire.NodeStatus) Node {
 	return Node{
 		ID: node.GetId(), Address: node.GetAddress(), HTTPAddress: node.GetHttpAddress(), Zone: node.GetZone(),
 		IsLive: status.Live, ClockOffsetMS: status.ClockOffsetMs, IsClockHealthy: status.ClockHealthy,
-		ReplicaCount: status.ReplicaCount, LeaderCount: status.LeaderCount, IsRetired: status.Retired,
+		ReplicaCount: status.ReplicaCount, LeaderCount: status.LeaderCount, IsRetired: status.Retired, Mode: FormatNodeMode(status.Mode),
 	}
 }
 

@@ -168,6 +168,7 @@ func (c *cluster) retireNode(entry *nodeEntry) {
 	if entry != nil && !entry.isRetired {
 		entry.isRetired = true
 		c.nodeCount--
+		c.nodeChanges.record(keyspace.NodeID(entry.node.Id))
 	}
 }
 

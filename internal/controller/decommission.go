@@ -59,6 +59,8 @@ func (p *planner) findBlocker(shard *shardView, node *nodeLoad) string {
 		}
 	case !shard.descriptor.HasQuorum(isUp):
 		return fmt.Sprintf("shard %d has no live majority, so its replicas cannot be changed or confirmed", id)
+	case shard.stalledNode != 0 && shard.descriptor.FindByNode(node.id) != nil && findChangingReplica(shard.descriptor) != nil:
+		return describeStalledLearner(shard.descriptor, shard.stalledNode)
 	case slices.Contains(shard.members, node) && !p.hasSurplusVoter(shard) && p.selectTarget(shard, node, p.makeSpreadFilter(shard, node)) == nil:
 		return fmt.Sprintf("no node can take the replica of shard %d: that needs another live node, with free disk space and a healthy clock, "+
 			"in zone %q or in a zone that the shard does not use", id, node.zone)

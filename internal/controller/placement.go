@@ -86,6 +86,7 @@ func (s *session) splitShard(ctx context.Context, request *wire.SplitShardReques
 			return nil, err
 		}
 		if s.cluster.learnRoute(route, s.config.Runtime.Now()); route.Shard.Span().Start.Compare(tenant, request.Key) == 0 {
+			s.awaitServing(ctx, route.Shard.ID())
 			return route, nil
 		}
 		err = s.executeAction(ctx, action{operation: wire.Operation_OPERATION_SPLIT, descriptor: route.Shard, splitKey: key})
@@ -93,6 +94,25 @@ func (s *session) splitShard(ctx context.Context, request *wire.SplitShardReques
 			return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "splitting shard %d: %v", route.Shard.ShardId, err)
 		}
 	}
+}
+
+// awaitServing waits up to nodeTimeout for the first report of a new shard, so that a later status does not count it as unavailable.
+func (s *session) awaitServing(ctx context.Context, id keyspace.ShardID) {
+	runtime := s.config.Runtime
+	ctx, cancel := runtime.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	for s.cluster.isUnreported(id, runtime.Now()) {
+		if runtime.Sleep(ctx, statusPollInterval) != nil {
+			return
+		}
+	}
+}
+
+func (c *cluster) isUnreported(id keyspace.ShardID, now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	shard := c.shardsByID[id]
+	return shard != nil && !c.isServing(shard, now)
 }
 
 func (c *cluster) getPlanInterval(now time.Time) time.Duration {

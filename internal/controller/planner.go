@@ -66,6 +66,9 @@ type shardView struct {
 	wasMoved, wasTransferred bool
 	// isCold is set once the shard has had little load and the same span for Policy.MergeDelay.
 	isCold bool
+	// hasLearnerTimedOut is set if the learner has taken too long. stalledNode has or had such a learner, or is 0.
+	hasLearnerTimedOut bool
+	stalledNode        keyspace.NodeID
 	// members are the shard's nodes once its changes in progress are done. The planner sets them.
 	members []*nodeLoad
 }

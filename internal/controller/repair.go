@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -39,7 +40,7 @@ func (p *planner) removeLostLearner(shard *shardView) {
 	node := p.getNode(changing.Node())
 	// A learner that only balances is not worth waiting for: the shard cannot be repaired meanwhile.
 	isAbandoned := node.state == nodeSilent && changing.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(changing.ReplacesNodeId)).state == nodeLive
-	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned) {
+	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned || shard.hasLearnerTimedOut) {
 		shard.destination = nil
 		p.emitChange(shard, 0, node.id)
 	}
@@ -141,7 +142,11 @@ func (p *planner) selectTarget(shard *shardView, source *nodeLoad, accepts zoneF
 }
 
 // computeCost is target's replica count, plus a penalty if the replica would give it a new peer.
+// A node on which the shard's last learner timed out costs more than any other.
 func (p *planner) computeCost(shard *shardView, source, target *nodeLoad) int {
+	if target.id == shard.stalledNode {
+		return math.MaxInt
+	}
 	for _, node := range shard.members {
 		if node != source && !p.arePeers(node, target) {
 			return target.replicaCount + max(minPeerSlack, p.replicaCount/p.nodeCount/peerSlackDivisor)

@@ -170,6 +170,8 @@ func (c *cluster) listDirectoryChanges(version *wire.DirectoryVersion, now time.
 	for _, id := range nodeIDs {
 		if entry := c.nodesByID[id]; c.isListed(entry) {
 			directory.Nodes = append(directory.Nodes, entry.node)
+		} else {
+			directory.RemovedNodeIds = append(directory.RemovedNodeIds, uint64(id))
 		}
 	}
 	for _, id := range shardIDs {

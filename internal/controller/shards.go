@@ -22,8 +22,9 @@ type shardEntry struct {
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
 	// sibling is the other half of the shard's last split, at splitAt, or nil.
-	sibling *shardEntry
-	splitAt time.Time
+	sibling  *shardEntry
+	splitAt  time.Time
+	learners learnerProgress
 }
 
 func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }
@@ -120,6 +121,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 		entry.load, entry.activeAt = shardLoad{rate: entry.load.rate, sizeBytes: entry.load.sizeBytes}, now
 	}
 	entry.route = &wire.Route{Shard: descriptor, LeaderNodeId: entry.route.LeaderNodeId, Term: entry.route.Term}
+	entry.learners.observeDescriptor(descriptor, now)
 	c.shards = slices.Replace(c.shards, start, end, entry)
 	c.countReplicas(descriptor, 1)
 	c.descriptorChanges.record(id)
@@ -131,6 +133,9 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 func (c *cluster) countReplicas(descriptor *wire.Descriptor, change int) {
 	for _, replica := range descriptor.Replicas {
 		c.replicaCounts[replica.Node()] += change
+		if entry := c.nodesByID[replica.Node()]; entry != nil && !c.isListed(entry) {
+			c.nodeChanges.record(replica.Node())
+		}
 	}
 }
 

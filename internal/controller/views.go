@@ -121,6 +121,7 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 		descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
 		destination: entry.destination, load: entry.load, isCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
 		wasMoved: now.Sub(entry.movedAt) < c.policy.Cooldown, wasTransferred: now.Sub(entry.transferredAt) < c.policy.Cooldown,
+		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
 	if sibling := entry.sibling; sibling != nil && sibling.sibling == entry &&
 		now.Sub(entry.splitAt) < futileSplitDelay && futileSplitRatio*sibling.load.rate < entry.load.rate {

@@ -48,10 +48,12 @@ type cache struct {
 	mutex     sync.Mutex
 	writable  *routeTree
 	clusterID string
+	// removedNodes keeps a peer with an older address book from adding these nodes again.
+	removedNodes map[keyspace.NodeID]bool
 }
 
 func newCache() *cache {
-	c := &cache{writable: btree.NewG(routeTreeDegree, isItemLess)}
+	c := &cache{writable: btree.NewG(routeTreeDegree, isItemLess), removedNodes: map[keyspace.NodeID]bool{}}
 	c.routes.Store(c.writable.Clone())
 	c.nodes.Store(&map[keyspace.NodeID]*wire.Node{})
 	return c
@@ -122,6 +124,7 @@ func (c *cache) mergeDirectory(directory *wire.Directory) error {
 	} else if id != "" && id != c.clusterID {
 		return fmt.Errorf("cluster ID is %.64q, expected %.64q", id, c.clusterID)
 	}
+	c.removeNodes(directory.GetRemovedNodeIds())
 	c.mergeNodes(directory.GetNodes())
 	for _, route := range directory.GetRoutes() {
 		if isRouteValid(route) {
@@ -132,11 +135,23 @@ func (c *cache) mergeDirectory(directory *wire.Directory) error {
 	return nil
 }
 
+func (c *cache) removeNodes(ids []uint64) {
+	if len(ids) == 0 {
+		return
+	}
+	remaining := maps.Clone(*c.nodes.Load())
+	for _, id := range ids {
+		c.removedNodes[keyspace.NodeID(id)] = true
+		delete(remaining, keyspace.NodeID(id))
+	}
+	c.nodes.Store(&remaining)
+}
+
 func (c *cache) mergeNodes(nodes []*wire.Node) {
 	merged, isCopy := *c.nodes.Load(), false
 	for _, node := range nodes {
 		id := keyspace.NodeID(node.GetId())
-		if known := merged[id]; id == 0 || (known != nil && known.StartCount >= node.StartCount) {
+		if known := merged[id]; id == 0 || c.removedNodes[id] || (known != nil && known.StartCount >= node.StartCount) {
 			continue
 		}
 		if !isCopy {

@@ -93,3 +93,11 @@ func BenchmarkMergeRoute(b *testing.B) {
 		c.mergeRoute(makeNumberedRoute(index%benchmarkShardCount, uint64(index+2)))
 	}
 }
+
+func TestRemovedNodeIsNotLearnedAgain(t *testing.T) {
+	c, book := newCache(), &wire.Directory{Nodes: []*wire.Node{{Id: 1, Address: "first"}, {Id: 2, Address: "second"}}}
+	for _, directory := range []*wire.Directory{book, {RemovedNodeIds: []uint64{1}}, book} {
+		require.NoError(t, c.mergeDirectory(directory))
+	}
+	require.Equal(t, book.Nodes[1:], c.exportDirectory().Nodes)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 )
@@ -108,6 +109,7 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 				Id: node.GetId(), Address: node.GetAddress(), HttpAddress: node.GetHttpAddress(), Zone: node.GetZone(),
 				Live: report.Live, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy,
 				ReplicaCount: uint32(report.ReplicaCount), LeaderCount: uint32(report.LeaderCount), Retired: report.Retired,
+				Mode: apijson.FormatNodeMode(report.Mode),
 			})
 		}
 		return response, err

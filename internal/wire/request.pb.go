@@ -1102,12 +1102,14 @@ func (x *Node) GetStartCount() uint64 {
 
 // Directory is a node's knowledge of the cluster. It may be stale or incomplete.
 type Directory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Routes    []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Nodes     []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Only in a ReportResponse: retired nodes that hold no replica.
+	RemovedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -1157,6 +1159,13 @@ func (x *Directory) GetRoutes() []*Route {
 func (x *Directory) GetNodes() []*Node {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Directory) GetRemovedNodeIds() []uint64 {
+	if x != nil {
+		return x.RemovedNodeIds
 	}
 	return nil
 }
@@ -1244,12 +1253,13 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"disk_token\x18\x05 \x01(\tR\tdiskToken\x12\x1f\n" +
 	"\vstart_count\x18\x06 \x01(\x04R\n" +
-	"startCount\"\x95\x01\n" +
+	"startCount\"\xbf\x01\n" +
 	"\tDirectory\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes*\xd8\x03\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xd8\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +

@@ -48,6 +48,7 @@ func TestDecommissionSaysWhyItCannotFinish(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, fmt.Sprintf("in zone %q", node.Zone))
 	require.Contains(t, f.requireCommand("cluster", "status"), "decommissioning")
+	require.Contains(t, f.requireCommand("cluster", "status", "-o", "json"), `"mode":"decommissioning"`)
 	f.requireCommand("cluster", "undrain", node.Address)
 	require.Equal(t, client.NodeActive, f.getNode(node).Mode)
 	require.Equal(t, 5, f.getNode(node).ReplicaCount)

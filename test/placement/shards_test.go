@@ -31,6 +31,15 @@ func TestLargeShardSplits(t *testing.T) {
 	f.requireCommand("cluster", "check")
 }
 
+func TestStatusAfterASplitShowsNoUnavailableShard(t *testing.T) {
+	f := startFixture(t, 3, 1)
+	f.createTenant("acme")
+	for _, key := range []string{"a", "b", "c"} {
+		f.requireCommand("cluster", "split", "--tenant", "acme", key)
+		require.Zero(t, f.getStatus().UnavailableShardCount)
+	}
+}
+
 func TestHotShardSplitsAndItsLeadersSpread(t *testing.T) {
 	f := startFixture(t, 3, 1)
 	stopAndCheck := f.startWriters(32, f.createTenant("acme"))

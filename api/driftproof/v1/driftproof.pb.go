@@ -2485,7 +2485,9 @@ type Node struct {
 	ReplicaCount uint32 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount  uint32 `protobuf:"varint,9,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// Another data directory has taken over its address. It is listed until it holds no replica.
-	Retired       bool `protobuf:"varint,10,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,10,opt,name=retired,proto3" json:"retired,omitempty"`
+	// "active", "drained" or "decommissioning".
+	Mode          string `protobuf:"bytes,11,opt,name=mode,proto3" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2588,6 +2590,13 @@ func (x *Node) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Node) GetMode() string {
+	if x != nil {
+		return x.Mode
+	}
+	return ""
 }
 
 type GetStatusResponse struct {
@@ -2863,7 +2872,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\"\x12\n" +
-	"\x10GetStatusRequest\"\xaa\x02\n" +
+	"\x10GetStatusRequest\"\xbe\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2875,7 +2884,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\t \x01(\rR\vleaderCount\x12\x18\n" +
 	"\aretired\x18\n" +
-	" \x01(\bR\aretired\"\x96\x02\n" +
+	" \x01(\bR\aretired\x12\x12\n" +
+	"\x04mode\x18\v \x01(\tR\x04mode\"\x96\x02\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
