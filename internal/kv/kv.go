@@ -8,6 +8,7 @@ package kv
 
 import (
 	"context"
+	"regexp"
 	"sync"
 	"sync/atomic"
 
@@ -48,7 +49,7 @@ func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Resp
 	response := db.router.Do(ctx, request)
 	*request = wire.Request{}
 	requestPool.Put(request)
-	return response
+	return reserveResult(ctx, response)
 }
 
 // Session orders operations: each write and current read gets a timestamp above
@@ -121,6 +122,17 @@ func (o OptionalTimestamp) Encode() hlc.Timestamp {
 		return 0
 	}
 	return max(o.Value, 1)
+}
+
+// encodedZeroPattern matches the encoding of an explicit 0 in a message. No real timestamp or version is 1.
+var encodedZeroPattern = regexp.MustCompile(`\b(timestamp|version) 1\b`)
+
+// correctMessage makes a refusal of a request that carried o name an explicit 0 as the caller gave it.
+func (o OptionalTimestamp) correctMessage(response *wire.Response) *wire.Response {
+	if o.IsSet && o.Value == 0 && response.Message != "" {
+		response.Message = encodedZeroPattern.ReplaceAllString(response.Message, "$1 0")
+	}
+	return response
 }
 
 func invalidArgumentf(format string, arguments ...any) error {

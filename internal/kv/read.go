@@ -67,7 +67,7 @@ func (t *Tenant) read(ctx context.Context, key []byte, options ReadOptions, exec
 	if isReadComplete(response) {
 		t.session.Observe(hlc.Timestamp(response.Timestamp))
 	}
-	return response, tenant
+	return options.At.correctMessage(response), tenant
 }
 
 func isReadComplete(response *wire.Response) bool {

@@ -79,7 +79,10 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{
 		CreateSnapshot: &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())},
 	}})
-	return decodeSnapshot(response.GetSnapshot()), err
+	if err != nil {
+		return Snapshot{}, at.correctMessage(wire.ErrorResponse(err)).Err()
+	}
+	return decodeSnapshot(response.GetSnapshot()), nil
 }
 
 func (s *Session) deleteSnapshot(ctx context.Context, tenant keyspace.TenantID, id uint64) error {

@@ -61,7 +61,7 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 	if info.ID != 0 {
 		response := db.sendRequest(ctx, write.newRequest(info, after))
 		if !isFenced(response) || t.pinnedID != 0 {
-			return t.finishWrite(response)
+			return t.finishWrite(write.IfMatch.correctMessage(response))
 		}
 	}
 	ctx, cancel := db.router.WithDefaultTimeout(ctx)
@@ -77,7 +77,7 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 		}
 		info = current
 		if response := db.sendRequest(ctx, write.newRequest(info, after)); !isFenced(response) || t.pinnedID != 0 {
-			return t.finishWrite(response)
+			return t.finishWrite(write.IfMatch.correctMessage(response))
 		}
 	}
 }

@@ -196,6 +196,7 @@ func (p *process) createServers() (*grpc.Server, *http.Server) {
 	api := server.Config{
 		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
 		CheckReady: p.node.CheckReady,
+		Budget:     &server.MemoryBudget{},
 		Metrics:    registry,
 		SetFaults:  p.setFaults,
 		Logger:     p.config.Logger,

@@ -27,7 +27,7 @@ func RegisterGRPC(server *grpc.Server, config Config) {
 	description := pb.Driftproof_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	for index := range description.Methods {
-		description.Methods[index].Handler = validateBeforeDecoding(description.Methods[index].Handler)
+		description.Methods[index].Handler = admitBeforeDecoding(description.Methods[index].Handler, config.Budget)
 	}
 	server.RegisterService(&description, &grpcService{config: &config})
 	healthpb.RegisterHealthServer(server, &healthService{checkReady: config.CheckReady})
@@ -63,6 +63,7 @@ type generatedMessage interface {
 // 2 bytes on the wire and over 100 in memory, so the message size limit does not bound memory.
 type validatedRequest struct {
 	generatedMessage
+	memory *reservation
 	// err is kept here because gRPC would report an error from UnmarshalVTUnsafe as internal.
 	err error
 }
@@ -71,16 +72,21 @@ func (r *validatedRequest) UnmarshalVTUnsafe(data []byte) error {
 	if wire.CountFields(data) > maxRequestFields {
 		r.err = wire.Errorf(wire.Code_CODE_TOO_LARGE,
 			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kv.MaxBatchLength)
+	} else if err := r.memory.Reserve(callOverheadBytes + int64(len(data))); err != nil {
+		r.err = err
 	} else if err := r.generatedMessage.UnmarshalVTUnsafe(data); err != nil {
 		r.err = invalidArgumentf("the request is not a valid protobuf message: %v", err)
 	}
 	return nil
 }
 
-func validateBeforeDecoding(handler grpc.MethodHandler) grpc.MethodHandler {
+// admitBeforeDecoding also counts the request and its results against budget, until gRPC takes over the response.
+func admitBeforeDecoding(handler grpc.MethodHandler, budget *MemoryBudget) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		return handler(service, ctx, func(message any) error {
-			request := validatedRequest{generatedMessage: message.(generatedMessage)}
+		memory := &reservation{budget: budget}
+		defer memory.release()
+		return handler(service, kv.WithReservation(ctx, memory), func(message any) error {
+			request := validatedRequest{generatedMessage: message.(generatedMessage), memory: memory}
 			if err := decode(&request); err != nil || request.err == nil {
 				return err
 			}

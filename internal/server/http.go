@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
 )
 
 const (
@@ -91,7 +92,10 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		route.handler.ServeHTTP(writer, request)
 		return
 	default:
-		if result, err = h.serveRoute(request, route, variables); err != nil {
+		// The results stay in memory until the client has read them.
+		memory := &reservation{budget: h.config.Budget}
+		defer memory.release()
+		if result, err = h.serveRoute(request, route, variables, memory); err != nil {
 			result = convertToHTTPError(err)
 		}
 	}
@@ -102,7 +106,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	writeResponse(writer, result)
 }
 
-func (h *httpHandler) serveRoute(request *http.Request, route *route, variables pathVariables) (response, error) {
+func (h *httpHandler) serveRoute(request *http.Request, route *route, variables pathVariables, memory *reservation) (response, error) {
 	in := parseInput(request, route, variables)
 	timeout, after := in.getTimeout(), in.getAfter()
 	if in.err != nil {
@@ -125,7 +129,10 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 	if in.err != nil {
 		return response{}, in.err
 	}
-	return runSession(request.Context(), h.config, timeout, after, run)
+	if err := memory.Reserve(callOverheadBytes); err != nil {
+		return response{}, err
+	}
+	return runSession(kv.WithReservation(request.Context(), memory), h.config, timeout, after, run)
 }
 
 func newErrorResponse(status int, code, message string) response {

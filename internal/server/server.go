@@ -33,6 +33,8 @@ type Config struct {
 	GetDB func() (*kv.DB, error)
 	// CheckReady returns why the node should get no traffic, or nil. It answers /readyz and the gRPC health service.
 	CheckReady func() error
+	// Budget is required. The HTTP and gRPC servers of a node share one.
+	Budget *MemoryBudget
 	// Metrics is served at /metrics.
 	Metrics prometheus.Gatherer
 	// SetFaults is nil without fault injection. /debug/faults and /debug/pprof then do not exist.

@@ -34,6 +34,7 @@ func newUninitializedConfig() Config {
 	return Config{
 		GetDB:      func() (*kv.DB, error) { return nil, errNotInitialized },
 		CheckReady: func() error { return errNotInitialized },
+		Budget:     &MemoryBudget{},
 		Metrics:    prometheus.NewRegistry(),
 	}
 }

@@ -29,6 +29,7 @@ func TestHTTP(t *testing.T) {
 		{"tenant re-creation", testHTTPTenantRecreation},
 		{"versions", testHTTPVersions},
 		{"conditions and idempotency", testHTTPConditions},
+		{"explicit zero and reused idempotency key", testHTTPExplicitZeroAndReusedIdempotencyKey},
 		{"keys", testHTTPKeys},
 		{"values", testHTTPValues},
 		{"scan", testHTTPScan},
@@ -151,6 +152,17 @@ func testHTTPConditions(t *testing.T, api *httpClient) {
 	api.send(t, "DELETE", key, "", "If-Match", fmt.Sprintf(`"%d"`, second)).requireWrite(t)
 	api.send(t, "PUT", key, "x", "If-None-Match", "*", "Idempotency-Key", "b").requireError(t, 412, "condition_failed", "")
 	require.Len(t, api.readPages(t, path+"/history/k?limit=10"), 3)
+}
+
+func testHTTPExplicitZeroAndReusedIdempotencyKey(t *testing.T, api *httpClient) {
+	path, _ := api.createTenant(t, "zero")
+	key := path + "/keys/k"
+	written := api.send(t, "PUT", key, "value", "Idempotency-Key", "reused").requireWrite(t)
+	require.Equal(t, written, api.send(t, "DELETE", key, "", "Idempotency-Key", "reused").requireWrite(t))
+	api.send(t, "GET", key, "").requireValue(t, "value")
+
+	api.send(t, "PUT", key, "other", "If-Match", `"0"`).requireError(t, 412, "condition_failed", "expected version 0,")
+	require.Regexp(t, `timestamp 0\b`, string(api.send(t, "GET", key+"?at=0", "").body))
 }
 
 func testHTTPKeys(t *testing.T, api *httpClient) {
@@ -288,6 +300,7 @@ func testHTTPCluster(t *testing.T, api *httpClient) {
 		require.Positive(t, parseDecimal(t, node["id"]))
 		require.Equal(t, api.cluster.FindNode(node["address"].(string)).Zone, node["zone"])
 		require.Equal(t, true, node["live"])
+		require.Equal(t, "active", node["mode"])
 		require.IsType(t, 0.0, node["clock_offset_ms"])
 	}
 

@@ -1,0 +1,37 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Reservation accounts for the data that one call reads. It is safe for concurrent use.
+type Reservation interface {
+	// Reserve returns an error if the call may not hold byteCount more bytes. The read then fails with that error.
+	Reserve(byteCount int64) error
+}
+
+type reservationKey struct{}
+
+// WithReservation returns a context whose reads reserve the size of each result as it arrives.
+func WithReservation(ctx context.Context, reservation Reservation) context.Context {
+	return context.WithValue(ctx, reservationKey{}, reservation)
+}
+
+// reserveResult returns response, or a refusal in its place. The response to a write has no data, and is never replaced.
+func reserveResult(ctx context.Context, response *wire.Response) *wire.Response {
+	byteCount := len(response.Value)
+	for _, item := range response.Items {
+		byteCount += len(item.Key) + len(item.Value)
+	}
+	if byteCount == 0 {
+		return response
+	}
+	if reservation, hasReservation := ctx.Value(reservationKey{}).(Reservation); hasReservation {
+		if err := reservation.Reserve(int64(byteCount)); err != nil {
+			return wire.ErrorResponse(err)
+		}
+	}
+	return response
+}
