@@ -40,7 +40,8 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 				Id: t.root.LastSnapshotId + 1, TenantId: request.TenantId,
 				// readAt is above lowerBound and above the safe point, however long the preparation took.
 				Timestamp: cmp.Or(request.At, uint64(t.readAt)),
-				ExpiresAt: uint64(t.clock.Timestamp().Add(ttl)),
+				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).
+				ExpiresAt: uint64(min(t.clock.Timestamp(), t.readAt.Add(c.config.MaxClockSkew)).Add(ttl)),
 			},
 			HeldTenantId: heldTenant, ExpiresRunningNs: t.root.RunningNs + int64(ttl),
 		}

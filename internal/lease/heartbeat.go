@@ -19,10 +19,15 @@ const (
 )
 
 // Demand records a timestamp that a local leader has used or waits for. It
-// reports whether no heartbeat has asked for that much yet.
-func (t *Table) Demand(timestamp hlc.Timestamp) (isUnrequested bool) {
-	for demand := t.demand.Load(); uint64(timestamp) > demand && !t.demand.CompareAndSwap(demand, uint64(timestamp)); {
-		demand = t.demand.Load()
+// reports whether no heartbeat has asked for that much yet. now is the leader's reading.
+//
+// A demand never falls, so one that the clock covers is not kept: requests follow
+// the clock anyway, and must return with it if it turns out to be wrong (T6).
+func (t *Table) Demand(timestamp hlc.Timestamp, now hlc.Reading) (isUnrequested bool) {
+	if timestamp > now.Timestamp() {
+		for demand := t.demand.Load(); uint64(timestamp) > demand && !t.demand.CompareAndSwap(demand, uint64(timestamp)); {
+			demand = t.demand.Load()
+		}
 	}
 	return uint64(timestamp) > t.lastRequested.Load()
 }

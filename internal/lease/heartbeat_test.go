@@ -57,13 +57,13 @@ func TestLateHeartbeatsGrantNothing(t *testing.T) {
 func TestRequestFollowsDemandWithABoundedLead(t *testing.T) {
 	_, holder, grantor := startPair()
 	clock := holder.read().Timestamp()
-	require.False(t, holder.Demand(clock.Add(ceilingWindow)))
-	require.True(t, holder.Demand(clock.Add(ceilingWindow)+1))
+	require.False(t, holder.Demand(clock.Add(ceilingWindow), holder.read()))
+	require.True(t, holder.Demand(clock.Add(ceilingWindow)+1, holder.read()))
 	for _, testCase := range []struct{ demand, expected time.Duration }{
 		{demand: testMaxClockSkew, expected: testMaxClockSkew + ceilingWindow/2},
 		{demand: time.Minute, expected: time.Minute + time.Millisecond},
 	} {
-		holder.Demand(clock.Add(testCase.demand))
+		holder.Demand(clock.Add(testCase.demand), holder.read())
 		require.Equal(t, testCase.expected, hlc.Timestamp(holder.send(grantor).heartbeat.RequestedCeiling).Sub(clock))
 	}
 }

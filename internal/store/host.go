@@ -88,7 +88,7 @@ func (w *worker) publishDemand() {
 	if w.isBlocked {
 		w.store.awaitsCeiling.Store(true)
 	}
-	if w.store.peers.Demand(w.demand) && w.isBlocked {
+	if w.store.peers.Demand(w.demand, w.conditions.Now) && w.isBlocked {
 		w.store.renewal.Fire()
 	}
 	w.demand, w.isBlocked = 0, false
