@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/checker"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -27,7 +30,13 @@ var failedSeeds = []uint64{
 	// TestPauseDoesNotInflateTheCeiling
 	6760,
 	// TestRollbackIsDetectedAfterAnIsolatedRun
-	19490,
+	19490, 81641,
+	// TestElectionAfterTheLeaderOfAReplacementIsLost
+	53487,
+	// TestSuccessiveClockStepsLeaveNoDemand
+	13633,
+	// TestSnapshotExpiresAfterAClockStepOfTheController
+	94021,
 }
 
 func TestSweepAfterSplit(t *testing.T) {
@@ -140,6 +149,78 @@ func TestRollbackIsDetectedAfterAnIsolatedRun(t *testing.T) {
 		// A leader that remembered the node's acknowledgements would notice the short log.
 		for _, node := range c.Nodes {
 			node.Kill()
+		}
+	})
+}
+
+// Only the departing replica knows that the replacement is committed, and it has the longest log.
+// It cannot campaign, and it refused the vote that the others still needed under the older configuration.
+func TestElectionAfterTheLeaderOfAReplacementIsLost(t *testing.T) {
+	runScenario(t, Config{NodeCount: 5, ZoneCount: 1, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		descriptor, leader := c.Locate(tenant.ID, "key")
+		var members, spares []*Node
+		for _, node := range listOthers(c, leader) {
+			if descriptor.FindByNode(node.ID()) != nil {
+				members = append(members, node)
+			} else {
+				spares = append(spares, node)
+			}
+		}
+		departing, lagging, incoming := members[0], members[1], spares[0]
+		c.GetLink(leader, lagging).IsCut = true
+		require.NoError(c, client.ChangeReplicas(descriptor, incoming.ID(), departing.ID()))
+		// The incoming replica has the entry that ends the joint configuration, and must not learn that it is committed.
+		for !slices.ContainsFunc(leader.ListReplicas(), hasDepartingMember) {
+			c.Sleep(100 * time.Microsecond)
+		}
+		incoming.CutPower(1)
+		c.Go(func() { client.Write(tenant, "key", Write{}) })
+		c.WaitUntil("the departing replica applies its role", func() bool { return slices.ContainsFunc(departing.ListReplicas(), hasDepartingMember) })
+		leader.WipeDisk()
+	})
+}
+
+func hasDepartingMember(replica store.ReplicaStatus) bool {
+	return slices.ContainsFunc(replica.Route.Shard.Replicas, func(member *wire.Replica) bool { return member.Role == wire.Role_ROLE_DEPARTING })
+}
+
+// The leader's clock jumps to where its last measurement puts a peer's, so for a moment a majority seems
+// to agree. A read that was blocked in that moment left its timestamp in every later ceiling request.
+func TestSuccessiveClockStepsLeaveNoDemand(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		_, leader := c.Locate(tenant.ID, "key")
+		peer := listOthers(c, leader)[0]
+		peer.SetClockOffset(time.Hour)
+		c.Sleep(time.Second)
+		peer.SetClockOffset(0)
+		leader.SetClockOffset(time.Hour)
+		client.Timeout = 300 * time.Millisecond
+		require.False(c, client.GetFromNode(leader, tenant, "key", Read{}).IsServed())
+		leader.SetClockOffset(0)
+		c.Sleep(time.Second)
+		for _, node := range c.Nodes {
+			node.Kill()
+		}
+	})
+}
+
+// A controller finishes its requests through the next leader. It took a snapshot's expiry from its own
+// clock, which held back cleanup for as long as that clock was ahead.
+func TestSnapshotExpiresAfterAClockStepOfTheController(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		for range 8 {
+			client.MustPut(tenant, "key")
+			_, leader := c.Locate(keyspace.CatalogTenant, "")
+			leader.SetClockOffset(time.Hour)
+			client.CreateSnapshot(kv.TenantInfo{}, time.Second, 0)
+			leader.SetClockOffset(0)
+			c.Sleep(time.Second)
 		}
 	})
 }

@@ -6,7 +6,7 @@
 //
 //	go test ./internal/sim                                             the default seeds and the scenarios
 //	go test ./internal/sim -run TestSeeds -seeds 100000 -timeout 0 -v  a long run, with its totals
-//	go test ./internal/sim -run TestSeeds -seed 7 -seeds 1 -trace -v   one seed, with its logs, faults and operations
+//	go test ./internal/sim -run TestSeeds -seed 7 -seeds 1 -events -v  one seed, with its logs, faults and operations
 package sim
 
 import (

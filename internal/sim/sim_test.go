@@ -22,7 +22,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Uint64("seeds", 0, "the number of seeds; 0 is the default set and its coverage check")
-	isTraced  = flag.Bool("trace", false, "print the logs, faults and operations of each run")
+	isTraced  = flag.Bool("events", false, "print the logs, faults and operations of each run")
 )
 
 const (
@@ -96,7 +96,7 @@ func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 	}
 	t.Logf("totals of %d seeds:%s", len(seeds), table.String())
 	if slices.Sort(failed); len(failed) > 0 {
-		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -trace -v", len(failed), failed, failed[0])
+		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -events -v", len(failed), failed, failed[0])
 	}
 	return totals
 }
