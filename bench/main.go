@@ -21,7 +21,8 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newKVCommand(), newParcelCommand(), newIdleCommand(), newFailoverCommand(),
 		newElectionsCommand(), newLatencyCommand(), newHotCommand(), newOverloadCommand(), newFloodCommand(), newNodeFailureCommand(),
-		newRollingRestartCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(), newLoadCommand())
+		newRollingRestartCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(),
+		newYCSBCommand(), newLoadCommand())
 	err := root.ExecuteContext(ctx)
 	if ctx.Err() != nil {
 		err = errors.New("interrupted by a signal")
