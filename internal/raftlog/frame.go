@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 )
 
 // A frame is what one Sync writes: a whole number of blocks, so that no write
@@ -81,6 +82,10 @@ type frame struct {
 
 func (f *frame) appendBytes(payload []byte) {
 	f.end += position(len(payload))
+	if len(payload) > blockBytes {
+		// Growing sector by sector would allocate and copy a large entry about five times. The last block is for pad.
+		f.data = slices.Grow(f.data, (len(payload)/sectorPayloadBytes+2)*sectorBytes+blockBytes)
+	}
 	for len(payload) > 0 {
 		if len(f.data)%sectorBytes == 0 {
 			f.data = append(f.data, zeroBlock[:sectorHeaderBytes]...)
