@@ -20,12 +20,14 @@ const (
 	historyLength = 300
 	// maxListedShards bounds the lists of unavailable and of hot shards.
 	maxListedShards = 10
-	// watermarkLagTimeout is how long the lowest watermark stays unchanged below its permitted value before its shard is named as the cause.
+	// watermarkLagTimeout is how much longer than the GC interval the lowest watermark stays below its permitted value before its shard is named as the cause.
 	watermarkLagTimeout = 10 * time.Second
 )
 
 // monitor holds what a status needs beyond the last reports, so that a status reads nothing from the catalog.
 type monitor struct {
+	gcInterval time.Duration
+
 	mutex   sync.Mutex
 	history []*wire.Traffic
 	// oldestSnapshot is nil if there is no snapshot.
@@ -61,6 +63,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 	traffic := &wire.Traffic{}
 	result := summary{ClusterHealth: &wire.ClusterHealth{Traffic: traffic}, safePoint: c.safePoint.GetTimestamp()}
 	var reads, writes bucketRates
+	var stalledNodes []uint64
 	nodesBySkew := map[int64][]uint64{}
 	for _, entry := range c.nodes {
 		metrics := entry.report.GetMetrics()
@@ -74,38 +77,51 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		if metrics.WatermarkShardId != 0 && (result.watermarkShard == 0 || metrics.Watermark < result.Watermark) {
 			result.Watermark, result.watermarkShard = metrics.Watermark, metrics.WatermarkShardId
 		}
+		if metrics.LogStalled && entry.report.ClockHealthy {
+			stalledNodes = append(stalledNodes, entry.node.Id)
+		}
 		nodesBySkew[metrics.MaxClockSkewMs] = append(nodesBySkew[metrics.MaxClockSkewMs], entry.node.Id)
 	}
 	traffic.ReadRate, traffic.ReadP50Ms, traffic.ReadP99Ms = sumRates(reads[:]), reads.estimateQuantile(0.5), reads.estimateQuantile(0.99)
 	traffic.WriteRate, traffic.WriteP50Ms, traffic.WriteP99Ms = sumRates(writes[:]), writes.estimateQuantile(0.5), writes.estimateQuantile(0.99)
+	if len(stalledNodes) > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
+	}
 	if len(nodesBySkew) > 1 {
 		result.Warnings = append(result.Warnings, describeSkewBounds(nodesBySkew))
 	}
 	return result
 }
 
+func describeNodes(ids []uint64) string {
+	if len(ids) == 1 {
+		return fmt.Sprint("node ", ids[0])
+	}
+	return fmt.Sprintf("node %d and %d more", ids[0], len(ids)-1)
+}
+
 func describeSkewBounds(nodesBySkew map[int64][]uint64) string {
 	var parts []string
 	for _, skew := range slices.Sorted(maps.Keys(nodesBySkew)) {
-		nodes := nodesBySkew[skew]
-		part := fmt.Sprintf("%v on node %d", time.Duration(skew)*time.Millisecond, nodes[0])
-		if len(nodes) > 1 {
-			part += fmt.Sprintf(" and %d more", len(nodes)-1)
-		}
-		parts = append(parts, part)
+		parts = append(parts, fmt.Sprintf("%v on %s", time.Duration(skew)*time.Millisecond, describeNodes(nodesBySkew[skew])))
 	}
 	return "--max-clock-skew differs between nodes: " + strings.Join(parts, "; ")
 }
 
 // listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
-func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.ShardSummary) {
+func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.ShardSummary, handoverCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var active []*shardEntry
 	for _, shard := range c.shards {
-		if isServing := c.isServing(shard, now); isServing && shard.load.rate > 0 {
-			active = append(active, shard)
-		} else if !isServing && len(unavailable) < maxListedShards {
+		switch {
+		case c.isServing(shard, now):
+			if shard.load.rate > 0 {
+				active = append(active, shard)
+			}
+		case min(now.Sub(shard.splitAt), now.Sub(shard.transferredAt)) < firstReportsTimeout:
+			handoverCount++
+		case len(unavailable) < maxListedShards:
 			unavailable = append(unavailable, shard.summarize())
 		}
 	}
@@ -113,7 +129,7 @@ func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.Sha
 	for _, shard := range active[:min(len(active), maxListedShards)] {
 		hot = append(hot, shard.summarize())
 	}
-	return unavailable, hot
+	return unavailable, hot, handoverCount
 }
 
 func (s *shardEntry) summarize() *wire.ShardSummary {
@@ -153,7 +169,7 @@ func (m *monitor) completeHealth(current summary, includesHistory bool, now time
 	switch snapshot := m.oldestSnapshot; {
 	case len(current.UnavailableShards) > 0:
 		current.WatermarkCause = fmt.Sprintf("shard %d, which is unavailable", current.UnavailableShards[0].ShardId)
-	case !m.laggingSince.IsZero() && now.Sub(m.laggingSince) >= watermarkLagTimeout:
+	case !m.laggingSince.IsZero() && now.Sub(m.laggingSince) >= m.gcInterval+watermarkLagTimeout:
 		current.WatermarkCause = fmt.Sprintf("shard %d, which lags behind the safe point", current.watermarkShard)
 	case snapshot == nil || snapshot.Timestamp > current.safePoint:
 		current.WatermarkCause = "the retention"
@@ -173,7 +189,7 @@ func (s *session) summarizeNodes(now time.Time) summary {
 func (s *session) getStatus(includesHistory bool) *wire.ClusterStatus {
 	now := s.config.Runtime.Now()
 	status, current := s.cluster.getStatus(now), s.summarizeNodes(now)
-	current.UnavailableShards, current.HotShards = s.cluster.listNotableShards(now)
+	current.UnavailableShards, current.HotShards, current.HandoverShardCount = s.cluster.listNotableShards(now)
 	current.RetentionMs = time.Duration(s.limits.getSettings().GetRetentionNs()).Milliseconds()
 	s.monitor.completeHealth(current, includesHistory, now)
 	status.Health = current.ClusterHealth
@@ -186,7 +202,7 @@ func (s *session) sampleHealth(context.Context) error {
 		return nil
 	}
 	for _, warning := range s.monitor.recordSample(s.summarizeNodes(now), now) {
-		s.config.Logger.Warn("the nodes' flags are inconsistent", "warning", warning)
+		s.config.Logger.Warn("the cluster status has a new warning", "warning", warning)
 	}
 	return nil
 }

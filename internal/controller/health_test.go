@@ -43,13 +43,15 @@ func TestHealthOfLargeClusterIsBounded(t *testing.T) {
 	}
 	reports[599].Metrics.MaxClockSkewMs = 500
 	sendReports(t, c, startTime, reports...)
-	_, hot := c.listNotableShards(startTime)
+	_, hot, _ := c.listNotableShards(startTime)
 	require.Len(t, hot, maxListedShards)
 	require.EqualValues(t, 4001, hot[0].ShardId)
 
 	later := startTime.Add(nodeTimeout)
 	sendReports(t, c, later, reports[100:]...)
-	unavailable, _ := c.listNotableShards(later)
+	c.shardsByID[reports[0].Serving[0].Route.Shard.ID()].transferredAt = later
+	unavailable, _, handoverCount := c.listNotableShards(later)
+	require.EqualValues(t, 1, handoverCount)
 	require.Len(t, unavailable, maxListedShards)
 	current := c.summarizeNodes(later)
 	require.EqualValues(t, 5000, current.Traffic.ReadRate)

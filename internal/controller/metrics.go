@@ -7,14 +7,20 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// minMetricsInterval is the shortest time over which a node measures its rates.
-const minMetricsInterval = maxReportInterval * 3 / 4
+const (
+	// minMetricsInterval is the shortest time over which a node measures its rates.
+	minMetricsInterval = maxReportInterval * 3 / 4
+	// logStallTimeout is far above the interval between syncs of an idle node, which records the ceilings that it grants.
+	logStallTimeout = 3 * time.Second
+)
 
 // metricsSampler turns a store's counters into rates. It is used only by the agent's task.
 type metricsSampler struct {
 	stats     store.Stats
 	sampledAt time.Time
-	metrics   *wire.NodeMetrics
+	// syncedAt is the last sample that found no replica or a new sync.
+	syncedAt time.Time
+	metrics  *wire.NodeMetrics
 }
 
 // getMetrics returns a new measurement if one is due, and otherwise the last.
@@ -25,17 +31,21 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		return m.metrics
 	}
 	stats := config.Store.Stats()
+	if stats.LogSyncs != m.stats.LogSyncs || len(replicas) == 0 || m.metrics == nil {
+		m.syncedAt = now
+	}
 	metrics := &wire.NodeMetrics{
 		MaxClockSkewMs: config.MaxClockSkew.Milliseconds(), CeilingHeadroomMs: stats.CeilingHeadroom.Milliseconds(), GarbageWriteCount: stats.GarbageBacklog,
 		ReadRates: computeBucketRates(m.stats.ReadLatency, stats.ReadLatency, elapsed), WriteRates: computeBucketRates(m.stats.WriteLatency, stats.WriteLatency, elapsed),
 		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
+		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout,
 	}
 	for _, replica := range replicas {
 		if replica.IsLeader && replica.IsServing && (metrics.WatermarkShardId == 0 || uint64(replica.Watermark) < metrics.Watermark) {
 			metrics.Watermark, metrics.WatermarkShardId = uint64(replica.Watermark), replica.Route.Shard.ShardId
 		}
 	}
-	*m = metricsSampler{stats: stats, sampledAt: now, metrics: metrics}
+	m.stats, m.sampledAt, m.metrics = stats, now, metrics
 	return metrics
 }
 

@@ -50,6 +50,7 @@ func startSession(ctx context.Context, config Config, term uint64) (*session, er
 		return nil, err
 	}
 	started := &session{config: config, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
+	started.monitor.gcInterval = config.GCInterval
 	settings, err := started.readSettings(ctx)
 	if err != nil {
 		return nil, err

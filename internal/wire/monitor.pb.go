@@ -271,8 +271,10 @@ type NodeMetrics struct {
 	ReadRates      []float32 `protobuf:"fixed32,6,rep,packed,name=read_rates,json=readRates,proto3" json:"read_rates,omitempty"`
 	WriteRates     []float32 `protobuf:"fixed32,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
 	OverloadedRate float32   `protobuf:"fixed32,8,opt,name=overloaded_rate,json=overloadedRate,proto3" json:"overloaded_rate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has replicas, and has not synced its log for several seconds.
+	LogStalled    bool `protobuf:"varint,9,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMetrics) Reset() {
@@ -359,6 +361,13 @@ func (x *NodeMetrics) GetOverloadedRate() float32 {
 		return x.OverloadedRate
 	}
 	return 0
+}
+
+func (x *NodeMetrics) GetLogStalled() bool {
+	if x != nil {
+		return x.LogStalled
+	}
+	return false
 }
 
 type NodeHealth struct {
@@ -629,13 +638,15 @@ type ClusterHealth struct {
 	WatermarkCause string `protobuf:"bytes,5,opt,name=watermark_cause,json=watermarkCause,proto3" json:"watermark_cause,omitempty"`
 	// The writes that no sweep has visited, summed over all replicas.
 	GarbageWriteCount uint64 `protobuf:"varint,6,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
-	// The first few in key order.
+	// The first few in key order, without those in handover_shard_count.
 	UnavailableShards []*ShardSummary `protobuf:"bytes,7,rep,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
 	// The few with the highest request rates, highest first.
-	HotShards     []*ShardSummary `protobuf:"bytes,8,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
-	Warnings      []string        `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HotShards []*ShardSummary `protobuf:"bytes,8,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	Warnings  []string        `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The shards that count as unavailable only because the report after a planned split or transfer is still due.
+	HandoverShardCount uint64 `protobuf:"varint,10,opt,name=handover_shard_count,json=handoverShardCount,proto3" json:"handover_shard_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterHealth) Reset() {
@@ -731,6 +742,13 @@ func (x *ClusterHealth) GetWarnings() []string {
 	return nil
 }
 
+func (x *ClusterHealth) GetHandoverShardCount() uint64 {
+	if x != nil {
+		return x.HandoverShardCount
+	}
+	return 0
+}
+
 var File_internal_wire_monitor_proto protoreflect.FileDescriptor
 
 const file_internal_wire_monitor_proto_rawDesc = "" +
@@ -748,7 +766,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xcd\x02\n" +
+	"\x06change\"\xee\x02\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -759,7 +777,9 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"read_rates\x18\x06 \x03(\x02R\treadRates\x12\x1f\n" +
 	"\vwrite_rates\x18\a \x03(\x02R\n" +
 	"writeRates\x12'\n" +
-	"\x0foverloaded_rate\x18\b \x01(\x02R\x0eoverloadedRate\"\xd7\x01\n" +
+	"\x0foverloaded_rate\x18\b \x01(\x02R\x0eoverloadedRate\x12\x1f\n" +
+	"\vlog_stalled\x18\t \x01(\bR\n" +
+	"logStalled\"\xd7\x01\n" +
 	"\n" +
 	"NodeHealth\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
@@ -785,7 +805,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\fwrite_p50_ms\x18\a \x01(\x02R\n" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\b \x01(\x02R\n" +
-	"writeP99Ms\"\xd5\x03\n" +
+	"writeP99Ms\"\x87\x04\n" +
 	"\rClusterHealth\x129\n" +
 	"\atraffic\x18\x01 \x01(\v2\x1f.driftproof.internal.v1.TrafficR\atraffic\x129\n" +
 	"\ahistory\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.TrafficR\ahistory\x12!\n" +
@@ -796,7 +816,9 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x12unavailable_shards\x18\a \x03(\v2$.driftproof.internal.v1.ShardSummaryR\x11unavailableShards\x12C\n" +
 	"\n" +
 	"hot_shards\x18\b \x03(\v2$.driftproof.internal.v1.ShardSummaryR\thotShards\x12\x1a\n" +
-	"\bwarnings\x18\t \x03(\tR\bwarningsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\bwarnings\x18\t \x03(\tR\bwarnings\x120\n" +
+	"\x14handover_shard_count\x18\n" +
+	" \x01(\x04R\x12handoverShardCountB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_monitor_proto_rawDescOnce sync.Once

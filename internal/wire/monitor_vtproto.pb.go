@@ -131,6 +131,7 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.Watermark = m.Watermark
 	r.WatermarkShardId = m.WatermarkShardId
 	r.OverloadedRate = m.OverloadedRate
+	r.LogStalled = m.LogStalled
 	if rhs := m.ReadRates; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -232,6 +233,7 @@ func (m *ClusterHealth) CloneVT() *ClusterHealth {
 	r.Watermark = m.Watermark
 	r.WatermarkCause = m.WatermarkCause
 	r.GarbageWriteCount = m.GarbageWriteCount
+	r.HandoverShardCount = m.HandoverShardCount
 	if rhs := m.History; rhs != nil {
 		tmpContainer := make([]*Traffic, len(rhs))
 		for k, v := range rhs {
@@ -503,6 +505,16 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogStalled {
+		i--
+		if m.LogStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.OverloadedRate != 0 {
 		i -= 4
@@ -807,6 +819,11 @@ func (m *ClusterHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandoverShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverShardCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Warnings) > 0 {
 		for iNdEx := len(m.Warnings) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Warnings[iNdEx])
@@ -1000,6 +1017,9 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	if m.OverloadedRate != 0 {
 		n += 5
 	}
+	if m.LogStalled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1138,6 +1158,9 @@ func (m *ClusterHealth) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HandoverShardCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1744,6 +1767,26 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.OverloadedRate = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LogStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2526,6 +2569,25 @@ func (m *ClusterHealth) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Warnings = append(m.Warnings, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverShardCount", wireType)
+			}
+			m.HandoverShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverShardCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3149,6 +3211,26 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.OverloadedRate = float32(math.Float32frombits(v))
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LogStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3939,6 +4021,25 @@ func (m *ClusterHealth) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Warnings = append(m.Warnings, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverShardCount", wireType)
+			}
+			m.HandoverShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverShardCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

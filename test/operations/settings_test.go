@@ -98,3 +98,15 @@ func TestLimitedTenantIsRefusedWithoutEffect(t *testing.T) {
 		return successCount == 50
 	})
 }
+
+func TestStatusNamesNodeWithStalledDisk(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	harness.SetDiskStall(t, harness.WaitTimeout, cluster.Nodes[1])
+	waitForStatusText(t, cluster, "no log sync for over 3s on node 2:")
+	harness.SetDiskStall(t, 0, cluster.Nodes[1])
+	harness.WaitUntil(t, "the warning ends", func() bool {
+		output, err := runCLI(t, cluster, "cluster status")
+		return err == nil && !strings.Contains(output, "Warning:")
+	})
+}

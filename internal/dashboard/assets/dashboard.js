@@ -74,6 +74,7 @@ function renderStatus(status) {
   const { history, traffic } = status.health;
   // The filter drops samples from before a backward step of the controller's clock.
   const samples = [...history.filter((sample) => Number(sample.unixMs) < Number(traffic.unixMs)), traffic];
+  status.unavailableShardCount = Math.max(status.unavailableShardCount - status.health.handoverShardCount, 0);
   main.hidden = false;
   replaceContent("cluster", [`Cluster ${status.clusterId}, at ${new Date(Number(traffic.unixMs)).toLocaleTimeString()}`]);
   renderProblems(status, nodes);

@@ -36,7 +36,7 @@ export function drawTimePlot(container, samples, series) {
     shapes.push(createElement("polyline", { class: style, points: points.join(" ") }));
   }
   drawPlot(container, series.map(({ label }) => label).join(", "), shapes,
-    series.map(({ label, field, style }) => [style, `${style.includes("dashed") ? "┄" : "━"} ${label}: ${formatCompact(latest[field])}`]));
+    series.map(({ label, field, style }) => [style, `${style.includes("dashed") ? "┄" : "━"} ${label}: ${formatCompact(latest[field].toFixed(2))}`]));
 }
 
 // Draws one row for each of nodes. An offset beyond the axis is drawn at its end.
