@@ -1,0 +1,52 @@
+package operations
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+)
+
+const alertsPath = "deploy/alerts.yml"
+
+func readRepositoryFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(repositoryRoot, path))
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestAlertsNameRealMetricsAndSections(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Config{NodeCount: 1, IsSecure: true}).Nodes[0]
+	rules := readRepositoryFile(t, alertsPath)
+	names := regexp.MustCompile(`driftproof_\w+`).FindAllString(rules, -1)
+	require.NotEmpty(t, names)
+	for _, series := range names {
+		if strings.HasSuffix(series, "_bucket") {
+			series += `{le="+Inf"}`
+		}
+		_, err := node.ReadMetric(t.Context(), series)
+		require.NoError(t, err, series)
+	}
+
+	links := regexp.MustCompile(`runbook: (.+)#(.+)`).FindAllStringSubmatch(rules, -1)
+	require.Len(t, links, strings.Count(rules, "- alert:"))
+	for _, link := range links {
+		require.Regexp(t, `(?mi)^#+ `+strings.ReplaceAll(link[2], "-", " ")+`$`, readRepositoryFile(t, link[1]))
+	}
+}
+
+func TestAlertsFire(t *testing.T) {
+	t.Parallel()
+	require.NotEmpty(t, readRepositoryFile(t, alertsPath)) // A change of the file invalidates a cached result.
+	output, err := exec.CommandContext(t.Context(), findProgram(t, "promtool"), "test", "rules", "alerts_test.yml").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}

@@ -1,0 +1,27 @@
+# For `promtool test rules`. Node a is healthy, and node b develops each fault.
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'driftproof_ready{instance="a"}', values: 1x400}
+      - {series: 'driftproof_ready{instance="b"}', values: 1x400}
+      - {series: 'driftproof_replicas{instance="a"}', values: 5x400}
+      - {series: 'driftproof_replicas{instance="b"}', values: 5x400}
+      - {series: 'driftproof_clock_offset_seconds{instance="a"}', values: 0.3x400}
+      - {series: 'driftproof_clock_offset_seconds{instance="b"}', values: -0.4x400}
+      - {series: 'driftproof_clock_skew_bound_seconds{instance="a"}', values: 0.75x400}
+      - {series: 'driftproof_clock_skew_bound_seconds{instance="b"}', values: 0.75x400}
+      - {series: 'driftproof_raft_log_syncs_total{instance="a"}', values: 0+100x400}
+      - {series: 'driftproof_raft_log_syncs_total{instance="b"}', values: 0+100x10 1000x390}
+      - {series: 'driftproof_watermark_timestamp_seconds{instance="a"}', values: 1000+60x400}
+      - {series: 'driftproof_watermark_timestamp_seconds{instance="b"}', values: 1000x400}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 390m
+        exp_samples:
+          - {labels: '{alertname="DriftproofClockOffsetHigh", instance="b"}', value: 1}
+          - {labels: '{alertname="DriftproofLogStalled", instance="b"}', value: 1}
+          - {labels: '{alertname="DriftproofWatermarkStalled", instance="b"}', value: 1}
