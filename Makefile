@@ -13,13 +13,13 @@ export PATH := $(TOOLS):$(PATH)
 # The directory of every Go module in the repository.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './.*'))
 
-.PHONY: build test test-race check-model lint generate install-tools clean
+.PHONY: build test test-race check-model lint generate install-tools install-npm-packages release check-release clean
 
 build:
 	go build -o bin/driftproof ./cmd/driftproof
 
 test:
-	go test ./...
+	set -e; for module in $(MODULES); do (cd $$module && go test $(TEST_FLAGS) ./...); done
 
 # GOFLAGS also reaches the node binary that the end-to-end tests build.
 test-race:
@@ -37,9 +37,20 @@ install-tools:
 	GOBIN="$(TOOLS)" go install $(GOLANGCI_LINT)
 	GOBIN="$(TOOLS)" go install $(GRPCURL)
 
+# For the tests of the dashboard and of the Node.js example, which skip without them.
+install-npm-packages:
+	npm ci --ignore-scripts --prefix test/operations/browser
+	npm ci --ignore-scripts --prefix examples/nodejs
+
+release:
+	scripts/release.sh
+
+check-release: release
+	scripts/check-install.sh
+
 generate:
 	set -e; for generator in $(GENERATORS); do GOBIN="$(TOOLS)" go install $$generator; done
 	"$(TOOLS)/buf" generate
 
 clean:
-	rm -rf bin
+	rm -rf bin dist
