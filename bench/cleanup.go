@@ -18,7 +18,10 @@ const (
 	// One get accompanies every deletesPerRead deletes.
 	deletesPerRead     = 10
 	sweepTimeout       = 3 * time.Minute
+	compactionDelay    = 10 * time.Second
 	diskSampleInterval = 3 * time.Second
+	// maxIdleBacklog is the most unswept writes on a swept node. An idle cluster still writes about twice a second.
+	maxIdleBacklog = 200
 	// The tombstone scan ends with survivorCount live keys.
 	survivorCount, tombstoneValueBytes = 100, 16
 )
@@ -113,7 +116,7 @@ func (b *cleanupBenchmark) measureDeletes(ctx context.Context) error {
 	return nil
 }
 
-// waitForSweep returns the time from the watermark passing the session's last write until no write is unswept.
+// waitForSweep returns the time from the watermark passing the session's last write until the backlog is that of an idle cluster.
 func (b *cleanupBenchmark) waitForSweep(ctx context.Context) (time.Duration, error) {
 	lastWrite := b.connection.SessionTimestamp()
 	timeout := b.retention + sweepTimeout
@@ -128,7 +131,7 @@ func (b *cleanupBenchmark) waitForSweep(ctx context.Context) (time.Duration, err
 			passedAt = time.Now()
 			continue
 		}
-		if backlog, err := b.target.sumMetric(ctx, "gc_backlog_writes"); err != nil || backlog == 0 {
+		if backlog, err := b.target.sumMetric(ctx, "gc_backlog_writes"); err != nil || backlog <= float64(maxIdleBacklog*b.nodeCount) {
 			return time.Since(passedAt), err
 		}
 	}
@@ -161,7 +164,10 @@ func (b *cleanupBenchmark) measureTombstoneScans(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("tombstones_gone_seconds=%.1f\n", sweepTime.Seconds())
-	return b.timeScan(ctx, "swept", data.tenants[0])
+	if err := errors.Join(b.timeScan(ctx, "swept", data.tenants[0]), sleep(ctx, compactionDelay)); err != nil {
+		return err
+	}
+	return b.timeScan(ctx, "settled", data.tenants[0])
 }
 
 // timeScan fails unless the scan returns exactly the keys after the tombstones.
