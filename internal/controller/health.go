@@ -87,6 +87,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 	if len(stalledNodes) > 0 {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
 	}
+	result.Warnings = append(result.Warnings, c.listStalledLearners(now)...)
 	if len(nodesBySkew) > 1 {
 		result.Warnings = append(result.Warnings, describeSkewBounds(nodesBySkew))
 	}

@@ -51,7 +51,7 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 	require.Empty(t, getBlocker())
 	require.Equal(t, first, planChange(time.Second).remove)
 	require.Equal(t, describeStalledLearner(descriptor, first), getBlocker())
-	require.Equal(t, []string{getBlocker()}, c.listStalledLearners(now))
+	require.Equal(t, []string{getBlocker()}, c.summarizeNodes(now).Warnings)
 
 	setLearner(0)
 	second := planChange(0).add
