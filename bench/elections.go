@@ -34,14 +34,26 @@ func newElectionsCommand() *cobra.Command {
 }
 
 // countElections returns the campaigns that raised a term during run, which must restart no node.
+// It prints the number of planned handoffs, since each successful one is also such a campaign.
 func (s *servers) countElections(ctx context.Context, run func() error) (float64, error) {
-	before, err := s.sumMetric(ctx, "raft_elections_total")
+	return s.measureIncrease(ctx, "raft_elections_total", func() error {
+		handoffCount, err := s.measureIncrease(ctx, "raft_handoffs_total", run)
+		if err == nil {
+			fmt.Printf("planned_handoffs=%.0f\n", handoffCount)
+		}
+		return err
+	})
+}
+
+// measureIncrease returns how much the counter driftproof_NAME rose on all nodes during run.
+func (s *servers) measureIncrease(ctx context.Context, name string, run func() error) (float64, error) {
+	before, err := s.sumMetric(ctx, name)
 	if err != nil {
 		return 0, err
 	}
 	if err := run(); err != nil {
 		return 0, err
 	}
-	after, err := s.sumMetric(ctx, "raft_elections_total")
+	after, err := s.sumMetric(ctx, name)
 	return after - before, err
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	recoveryWindow = 5 * time.Second
+	peakRunCount, peakConcurrencyStep = 3, 3
+	recoveryWindow                    = 5 * time.Second
 	// Latency is normal in a group of recoveryGroupSize samples if at most maxSlowSampleCount miss their limit.
 	recoveryGroupSize, maxSlowSampleCount = 200, 10
 )
@@ -32,7 +33,7 @@ func newOverloadCommand() *cobra.Command {
 		return b.runWithProbes(ctx, target, func(probes []*probe) error { return b.run(ctx, target, probes) })
 	})
 	addLoadFlags(command, &b.spec)
-	command.Flags().IntVar(&b.spec.Concurrency, "concurrency", 2048, "clients of the closed loop that finds the peak")
+	command.Flags().IntVar(&b.spec.Concurrency, "concurrency", 2048, "clients of the first of three closed loops that find the peak")
 	command.Flags().Float64Var(&b.factor, "factor", 3, "offered rate divided by the peak")
 	command.Flags().IntVar(&b.maxCallCount, "max-calls", 120_000, "most calls in flight during the overload")
 	return command
@@ -47,11 +48,10 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 		return err
 	}
 	defer session.close()
-	peak, err := session.measure(ctx, b.spec)
+	peak, err := b.measurePeak(ctx, session)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("peak: %s\n", peak)
 
 	spec := b.spec
 	spec.Rate, spec.Concurrency = b.factor*peak.throughput, b.maxCallCount
@@ -83,6 +83,23 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 		len(refusals), toMilliseconds(getQuantile(refusals, 0.5)), toMilliseconds(getQuantile(refusals, 0.99)))
 	fmt.Printf("peak_memory_mib=%d\nelections=%.0f\nrecovery_seconds=%.2f\n", peakMiB, electionCount, computeRecovery(recoverySamples, result.end).Seconds())
 	return nil
+}
+
+// measurePeak returns the closed-loop run with the highest throughput, whatever its latency.
+func (b *overloadBenchmark) measurePeak(ctx context.Context, session *loadSession) (peak *runResult, err error) {
+	spec := b.spec
+	for range peakRunCount {
+		result, err := session.measure(ctx, spec)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Printf("%d clients: %s\n", spec.Concurrency, result)
+		if peak == nil || result.throughput > peak.throughput {
+			peak = result
+		}
+		spec.Concurrency *= peakConcurrencyStep
+	}
+	return peak, nil
 }
 
 // computeRecovery returns the time from loadEnd until the first sample after which latency stays normal.
