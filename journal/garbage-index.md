@@ -19,7 +19,7 @@ that iterators step over until a compaction drops it.
 ## Choice
 
 Each shard has a queue of its writes in apply order, with one Pebble key for up to 8 KiB of entries. A step consumes
-about 1,024 entries, sorts them, and seeks once for each distinct key. Versions and records are deleted in one batch.
+a few hundred entries, sorts them, and seeks once for each distinct key whose predecessors are [unknown](storage-write-cost.md). Versions and records are deleted in one batch.
 
 - Records are numbered by a running count of writes, not by timestamp. The head and tail are then two integers in
   memory: the backlog is their difference, an idle shard needs no iterator, the consumed head is never stepped
@@ -33,8 +33,14 @@ about 1,024 entries, sorts them, and seeks once for each distinct key. Versions 
 - A retry record has its timestamp in its key. Without it, a step planned before the record was rewritten would delete the new one.
 - A Raft snapshot carries the queue, which keeps the order and needs no rebuild.
 
-A split can leave the queue where it is, since a sweep ignores entries outside its span. The right half must then
-consume the parent's records before its own, and their deletion must wait for both halves. That is not built.
+## Splits and merges
+
+Sharing the parent's queue between both halves would tie their sweeps and snapshots together, and copying it costs time in proportion to the
+backlog. Instead the new owner of a span gets two rescan records, for versions and retry records: "remove all garbage at or below this stamp here".
+They wait in the queue like any record, so the invariant holds again before later writes are consumed. A step visits 2,048 entries and
+rewrites its record with the resume key. The price is one pass over the span's keys for each split or merge.
+
+The first version, committed before its test, refused its own record for retry records and stopped the node at the first sweep after a split.
 
 ## Scans
 
@@ -43,4 +49,5 @@ Counting the versions that a scan sees does not bound it: one `Next` passes any 
 `SkipPoint`, which Pebble calls for each deleted key too, and so pauses at every one. With 40,000 swept keys,
 a page stops after 20,000 steps and returns a resume key. `TestScanPageWorkIsBoundedAcrossTombstones` fails if Pebble's behaviour changes.
 
-Point reads are not bounded in this way. A `Get` of a deleted and swept key passes that key's deletions until they are compacted.
+Point reads are not bounded in this way. A `Get` of a deleted and swept key passes that key's deletions until they are compacted,
+or, if there are over 1,000, until a range deletion over them is flushed.

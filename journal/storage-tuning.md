@@ -5,6 +5,8 @@
 Values are incompressible, of 1 KiB or 6.5 KiB, and 86% of writes are overwrites that a sweep deletes
 soon afterwards. A plain LSM tree rewrites each value at every level, mostly just before it dies.
 
+The level 0 threshold, the blob garbage ratio and the compactions of a busy node were [revised later](storage-write-cost.md).
+
 ## Method
 
 `go test ./internal/mvcc -run '^$' -bench Overwrites/value=1024 -benchtime 30000x -cpu 4` (6656 and

@@ -126,8 +126,6 @@ func BenchmarkOverwrites(b *testing.B) {
 				measure(&readTime, func() { load.readBatch(batchWrites) })
 				if iteration%1000 == 0 {
 					measure(&sweepTime, func() { load.sweepAll(testShard, keyspace.FullSpan(), load.clock-min(retention, load.clock)) })
-				}
-				if iteration%5000 == 0 {
 					require.NoError(b, load.ReclaimSpace(context.Background()))
 				}
 			}

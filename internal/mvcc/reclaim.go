@@ -20,6 +20,8 @@ const (
 	idleWriteBytes = 64 << 10
 	// minReclaimBytes is the least garbage that justifies a flush or a compaction.
 	minReclaimBytes = 256 << 10
+	// minBusyCompactionBytes is the least garbage that justifies a compaction of all keys on a busy node.
+	minBusyCompactionBytes = 64 << 20
 )
 
 // spaceTracker estimates the deleted data that still occupies the disk.
@@ -81,8 +83,8 @@ func (e *Engine) recordRemovedSpan(span keyspace.Span) error {
 
 // ReclaimSpace returns the disk space of swept and purged data. One task calls it every few seconds.
 //
-// On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace only flushes
-// deletions that cover much of the disk space. On an idle node it also compacts the spans with garbage.
+// On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace acts only on
+// deletions that cover much of the disk space. On an idle node it compacts the spans with garbage.
 func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	isIdle := e.space.writtenBytes.Swap(0) <= idleWriteBytes
 	e.space.isIdle.Store(isIdle)
@@ -98,10 +100,15 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 			e.space.addGarbage(keyspace.FullSpan(), garbageBytes)
 		}
 	}
-	if !isIdle {
-		return nil
+	if isIdle {
+		return e.compactGarbage(ctx)
 	}
-	return e.compactGarbage(ctx)
+	// Pebble leaves deletions in an intermediate level until that level is full.
+	deletedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate
+	if deletedBytes >= minBusyCompactionBytes && float64(deletedBytes) > busyGarbageRatio*float64(diskBytes) {
+		return e.compactRanges(ctx, keyRange{makeMetadataKey(tagGarbage), makeTagRange(tagVersion).end})
+	}
+	return nil
 }
 
 func isReclaimable(garbageBytes, diskBytes uint64) bool {

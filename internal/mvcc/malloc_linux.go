@@ -1,0 +1,16 @@
+package mvcc
+
+// Pebble allocates cached blocks with malloc, on any thread. glibc reuses a freed block only within
+// its own arena, so with an arena for each thread the cache outgrows Options.MemoryBytes by a third or
+// more (journal/storage-write-cost.md). The limit must be set before the first thread starts.
+
+/*
+#include <malloc.h>
+
+__attribute__((constructor)) static void limit_malloc_arenas(void) {
+#ifdef M_ARENA_MAX
+	mallopt(M_ARENA_MAX, 1);
+#endif
+}
+*/
+import "C"
