@@ -202,8 +202,22 @@ func (c *cache) insertRoute(route *wire.Route) {
 	}
 	for _, known := range overlapping {
 		c.writable.Delete(makeItem(known.Shard.StartKey, nil))
+		c.keepRemainder(known, keyspace.Span{Start: known.Shard.StartKey, End: route.Shard.StartKey})
+		if end := route.Shard.EndKey; len(end) > 0 {
+			c.keepRemainder(known, keyspace.Span{Start: end, End: known.Shard.EndKey})
+		}
 	}
 	c.writable.ReplaceOrInsert(makeItem(route.Shard.StartKey, route))
+}
+
+// keepRemainder keeps an outdated route for the part of its span that no newer one covers. After a
+// split its nodes hold both halves, and redirect at once, where a gap would wait for the directory.
+func (c *cache) keepRemainder(known *wire.Route, remainder keyspace.Span) {
+	if !remainder.IsEmpty() {
+		clipped := known.CloneVT()
+		clipped.Shard.StartKey, clipped.Shard.EndKey = remainder.Start, remainder.End
+		c.writable.ReplaceOrInsert(makeItem(remainder.Start, clipped))
+	}
 }
 
 // combineRoutes returns the newer descriptor of two overlapping routes with the newer leader hint

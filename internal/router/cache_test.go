@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func TestRoutesMergeByGenerationAndTerm(t *testing.T) {
 		{"older term", makeRoute(2, 1, "", "", 2, 4), []string{"shard 2 generation 1 leader 1"}},
 		{"election", makeRoute(2, 1, "", "", 0, 6), []string{"shard 2 generation 1 leader 0"}},
 		{"winner", makeRoute(2, 1, "", "", 3, 6), []string{"shard 2 generation 1 leader 3"}},
-		{"split without a hint", makeRoute(2, 2, "", "m", 0, 0), []string{"shard 2 generation 2 leader 3"}},
+		{"split without a hint", makeRoute(2, 2, "", "m", 0, 0), []string{"shard 2 generation 2 leader 3", "shard 2 generation 1 leader 3"}},
 		{"right half", makeRoute(3, 2, "m", "", 1, 1), []string{"shard 2 generation 2 leader 3", "shard 3 generation 2 leader 1"}},
 		{"old span with a newer term", makeRoute(2, 1, "", "", 2, 7), []string{"shard 2 generation 2 leader 3", "shard 3 generation 2 leader 1"}},
 		{"merge", makeRoute(2, 3, "", "", 2, 7), []string{"shard 2 generation 3 leader 2"}},
@@ -51,7 +52,7 @@ func TestNewestAddressWins(t *testing.T) {
 }
 
 func TestSplitByShardCoversGaps(t *testing.T) {
-	router, _ := newTestRouter(nil)
+	router := New(Config{Runtime: task.System{}})
 	router.Learn(makeDirectory(makeRoute(3, 2, "c", "f", 1, 1), makeRoute(4, 2, "k", "x", 1, 1)))
 	var bounds []string
 	for _, part := range router.SplitByShard(keyspace.UserSpan(testTenant, []byte("d"), []byte("p"))) {
