@@ -184,8 +184,9 @@ func (a *Agent) listUnconfirmed(replicas []store.ReplicaStatus) (descriptors []*
 	}
 	for index, replica := range replicas {
 		switch route := replica.Route; {
-		case route.GetShard() == nil || replica.IsServing:
-		case route.LeaderNodeId == 0:
+		case route.GetShard() == nil || (replica.IsServing && !replica.IsMerging):
+		// A sealed replica whose left neighbour left this node keeps its leader, and never sees the merge.
+		case route.LeaderNodeId == 0 || replica.IsMerging:
 			since := cmp.Or(a.leaderlessSince[route.Shard.ID()], now)
 			if leaderlessSince[route.Shard.ID()] = since; now.Sub(since) >= leaderlessDelay {
 				descriptors = append(descriptors, route.Shard)
