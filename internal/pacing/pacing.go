@@ -17,17 +17,18 @@ import (
 	"time"
 )
 
-// Background work runs for half as long as it last had to wait, within these
-// bounds. Under saturation it thus keeps about a third of a core.
+// Background work runs for a fifth of the time that it last had to wait, within
+// these bounds, for each core. Under saturation it thus keeps a sixth of one core.
 const (
-	minQuantumPerCore = 250 * time.Microsecond
-	maxQuantum        = 3 * time.Millisecond
+	waitDivisor = 5
+	minQuantum  = 250 * time.Microsecond
+	maxQuantum  = time.Millisecond
 )
 
 // Pacer is safe for concurrent use.
 type Pacer struct {
 	origin         time.Time
-	minQuantum     time.Duration
+	coreCount      time.Duration
 	reader, writer *os.File
 	// quantumEnd is the time since origin until which Pace returns at once.
 	quantumEnd atomic.Int64
@@ -43,7 +44,7 @@ func New() (*Pacer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pacer{origin: time.Now(), minQuantum: minQuantumPerCore * time.Duration(runtime.GOMAXPROCS(0)), reader: reader, writer: writer}
+	p := &Pacer{origin: time.Now(), coreCount: time.Duration(runtime.GOMAXPROCS(0)), reader: reader, writer: writer}
 	go p.resumeWaiters()
 	return p, nil
 }
@@ -70,7 +71,7 @@ func (p *Pacer) Pace() {
 	<-resumed
 	runtime.Gosched() // Goes behind the goroutines that the same poll made runnable.
 	end := time.Since(p.origin)
-	p.quantumEnd.Store(int64(end + min(max((end-start)/2, p.minQuantum), maxQuantum)))
+	p.quantumEnd.Store(int64(end + p.coreCount*min(max((end-start)/waitDivisor, minQuantum), maxQuantum)))
 }
 
 func (p *Pacer) resumeWaiters() {

@@ -14,11 +14,11 @@ import (
 const (
 	// maxPendingProposals bounds the entries between proposal and apply. Writes
 	// that arrive meanwhile share the next entry, so batches grow with the load.
-	maxPendingProposals = 2
+	maxPendingProposals = 4
 	// Either limit closes an entry; the write that crosses it still fits. Together with the number
 	// in flight, they bound how long one busy shard can hold up the others on its nodes.
-	maxProposalBytes  = 256 << 10
-	maxProposalWrites = 256
+	maxProposalBytes  = 128 << 10
+	maxProposalWrites = 128
 	// fairShareWrites of each tenant go ahead of a backlog that does not fit one entry.
 	fairShareWrites = 16
 )
