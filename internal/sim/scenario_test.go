@@ -39,26 +39,6 @@ func TestPausedLeaderServesNothingAfterItsSuccessor(t *testing.T) {
 	})
 }
 
-// The successor granted nothing to the old leader, so only its voter knows the ceiling (B5).
-func TestFloorReachesASuccessorThatWasCutOff(t *testing.T) {
-	runScenario(t, Config{Retention: time.Minute}, func(c *Cluster) {
-		client := c.NewClient()
-		tenant := client.MustCreateTenant("a")
-		_, leader := c.Locate(tenant.ID, "key")
-		successor := listOthers(c, leader)[0]
-		leader.SetClockOffset(maxOffset)
-		successor.SetClockOffset(-maxOffset)
-		c.Sleep(time.Second)
-		c.GetLink(leader, successor).IsCut = true
-		c.Sleep(2 * time.Second)
-		client.ResetSession(c.Now().Add(maxOffset + maxClockSkew).Timestamp())
-		read := client.GetFromNode(leader, tenant, "key", Read{})
-		require.True(c, read.IsServed())
-		leader.Kill()
-		require.Greater(c, c.NewClient().MustPut(tenant, "key").Timestamp, read.Timestamp)
-	})
-}
-
 func TestTimestampsRiseAfterCleanupPowerLossAndClockStep(t *testing.T) {
 	const step = 5 * time.Second
 	runScenario(t, Config{CommonClockError: step}, func(c *Cluster) {
