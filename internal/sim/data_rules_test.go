@@ -93,9 +93,22 @@ func TestLaggingFollowerAnswersNoReadAboveItsStamp(t *testing.T) {
 	runScenario(t, quietConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		follower := listOthers(c, leader)[0]
+		c.Sleep(3 * time.Second) // The follower needs a report from the catalog to bound the watermark.
 		c.Partition(follower)
 		put := client.MustPut(tenant, "key")
 		require.False(c, client.GetFromNode(follower, tenant, "key", Read{At: put.Timestamp, AllowFollower: true}).IsServed())
+	})
+}
+
+func TestIsolatedFollowerAnswersNoReadBelowTheWatermark(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		follower, put := listOthers(c, leader)[0], client.MustPut(tenant, "key")
+		read := Read{At: put.Timestamp, AllowFollower: true}
+		c.WaitUntil("the follower answers", func() bool { return client.GetFromNode(follower, tenant, "key", read).IsServed() })
+		c.Partition(follower)
+		waitUntilSwept(client, tenant, put)
+		require.False(c, client.GetFromNode(follower, tenant, "key", read).IsServed(), "a follower answered below the reported watermark")
 	})
 }
 

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// threadsPerTest is the GOMAXPROCS of each build and test. Several run at once.
+const threadsPerTest = 2
+
+// edit replaces text that occurs exactly once in a file. path is relative to the repository root.
+type edit struct{ path, search, replacement string }
+
+// test is a test or subtest in the package at directory.
+type test struct{ directory, name string }
+
+type safeguard struct {
+	name string
+	// edits remove every site of the safeguard, so that no assertion in the product hides the consequence.
+	edits []edit
+	guard test
+	// expected is a regular expression that the output of the failing guard must match.
+	expected string
+}
+
+// applyEdits returns the edited content of each file, by path.
+func applyEdits(edits []edit) (map[string]string, error) {
+	contents := map[string]string{}
+	for _, e := range edits {
+		if _, isLoaded := contents[e.path]; !isLoaded {
+			data, err := os.ReadFile(e.path)
+			if err != nil {
+				return nil, err
+			}
+			contents[e.path] = string(data)
+		}
+		if count := strings.Count(contents[e.path], e.search); count != 1 {
+			return nil, fmt.Errorf("%s contains %q %d times, expected once: update test/safeguards/table.go", e.path, e.search, count)
+		}
+		contents[e.path] = strings.Replace(contents[e.path], e.search, e.replacement, 1)
+	}
+	return contents, nil
+}
+
+// writeOverlay stores the edited files in directory, and returns the value for the -overlay flag.
+func writeOverlay(directory string, edits []edit) (string, error) {
+	contents, err := applyEdits(edits)
+	if err != nil {
+		return "", err
+	}
+	replacements := map[string]string{}
+	for path, content := range contents {
+		replacements[path] = filepath.Join(directory, strconv.Itoa(len(replacements))+".go")
+		if err := os.WriteFile(replacements[path], []byte(content), 0o600); err != nil {
+			return "", err
+		}
+	}
+	data, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return "", err
+	}
+	overlayPath := filepath.Join(directory, "overlay.json")
+	return overlayPath, os.WriteFile(overlayPath, data, 0o600)
+}
+
+// testRun is the verbose output of one test.
+type testRun struct{ name, output string }
+
+// runTest builds and runs t with edits. A failure of the build or the test is in the output, and is not an error.
+func runTest(t test, edits []edit, testFlags ...string) (testRun, error) {
+	directory, err := os.MkdirTemp("", "driftproof-safeguard-")
+	if err != nil {
+		return testRun{}, err
+	}
+	defer os.RemoveAll(directory)
+	overlayPath, err := writeOverlay(directory, edits)
+	if err != nil {
+		return testRun{}, err
+	}
+	pattern := "^" + strings.ReplaceAll(t.name, "/", "$/^") + "$"
+	arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-v", "-run", pattern, "./" + t.directory}
+	command := exec.Command("go", append(arguments, testFlags...)...)
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerTest))
+	output, err := command.CombinedOutput()
+	if _, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		err = nil
+	}
+	return testRun{name: t.name, output: string(output)}, err
+}
+
+// hasVerdict is false for both "PASS" and "FAIL" after a compile error, a timeout or a panic, or if no test has the name.
+func (r testRun) hasVerdict(verdict string) bool {
+	return strings.Contains(r.output, "--- "+verdict+": "+r.name+" (") && !strings.Contains(r.output, "\npanic: ")
+}
+
+// checkFailure returns nil if the test failed with output that matches expected.
+func (r testRun) checkFailure(expected string) error {
+	isMatch, err := regexp.MatchString(expected, r.output)
+	switch {
+	case err != nil:
+		return err
+	case r.hasVerdict("PASS"):
+		return fmt.Errorf("%s passes without the safeguard", r.name)
+	case !r.hasVerdict("FAIL"):
+		return fmt.Errorf("%s did not compile, timed out or panicked", r.name)
+	case !isMatch:
+		return fmt.Errorf("%s fails, but its output does not match %q", r.name, expected)
+	}
+	return nil
+}
