@@ -13,7 +13,7 @@ export PATH := $(TOOLS):$(PATH)
 # The directory of every Go module in the repository.
 MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './.*'))
 
-.PHONY: build test test-race check-model lint generate install-tools install-npm-packages release check-release clean
+.PHONY: build test test-race fuzz check-model check-safeguards lint generate install-tools install-npm-packages release check-release clean
 
 build:
 	go build -o bin/driftproof ./cmd/driftproof
@@ -25,8 +25,20 @@ test:
 test-race:
 	GOFLAGS=-race go test -timeout 30m ./...
 
+# go test fuzzes one target at a time.
+FUZZ_TIME := 30s
+fuzz:
+	set -e; for file in $$(grep -rl --include='*_test.go' '^func Fuzz' .); do \
+		for target in $$(grep -o '^func Fuzz[A-Za-z0-9_]*' $$file | cut -c 6-); do \
+			go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME) $$(dirname $$file); \
+		done; \
+	done
+
 check-model:
 	model/check.sh
+
+check-safeguards:
+	go run ./test/safeguards
 
 lint: install-tools
 	set -e; for module in $(MODULES); do \
