@@ -44,13 +44,14 @@ type Config struct {
 
 // Router is safe for concurrent use. Its background tasks end by themselves, so it needs no Close.
 type Router struct {
-	caller    Caller
-	runtime   task.Runtime
-	zone      string
-	cache     *cache
-	refresher *refresher
-	probes    probeTable
-	clock     clusterClock
+	caller       Caller
+	runtime      task.Runtime
+	zone         string
+	cache        *cache
+	refresher    *refresher
+	probes       probeTable
+	backpressure backpressure
+	clock        clusterClock
 }
 
 // New returns a router with an empty cache. It performs no I/O.
@@ -87,6 +88,9 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 			continue
 		}
 		request.ShardId = route.Shard.ShardId
+		if refusal := r.backpressure.check(request, delivery.now); refusal != nil && isSuppressible(request) {
+			return delivery.conclude(refusal)
+		}
 		node := search.selectNode(route)
 		if node == 0 {
 			search.awaitNextRound(ctx, &delivery)
@@ -94,6 +98,9 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		}
 		response, isFinal := delivery.attempt(ctx, node)
 		if isFinal {
+			if response.Code == wire.Code_CODE_OVERLOADED && isSuppressible(request) {
+				r.backpressure.record(request, response, r.runtime.Now())
+			}
 			if uint64(node) != route.LeaderNodeId && isLeaderResponse(request, response) {
 				r.cache.setLeader(route.Shard, node)
 			}
