@@ -42,7 +42,7 @@ func newIdleCommand() *cobra.Command {
 	b := &idleBenchmark{rig: newDenseRig()}
 	b.shardCount, b.needsFaults = 4000, true
 	command := b.newCommand("idle", "Cost of many idle shards; cold start, disk stall and restart", b.run)
-	command.Flags().DurationVar(&b.settleDuration, "settle", 25*time.Second, "time without requests before the idle phase; above --retention, so that watermarks move")
+	command.Flags().DurationVar(&b.settleDuration, "settle", 50*time.Second, "time without requests before the idle phase; above --retention, so that the keys are swept and watermarks move")
 	command.Flags().DurationVar(&b.duration, "duration", 10*time.Second, "length of the idle phase and of the read-only phase")
 	return command
 }
