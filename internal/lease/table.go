@@ -103,8 +103,8 @@ func (t *Table) getPeer(node keyspace.NodeID) *peerState {
 
 // AppendRun adds a run to record's lineage. The record must be durable before the run sends anything.
 func AppendRun(record *wire.PeerRecord, boot BootID, startSequence uint64) {
-	kept := record.Lineage[max(len(record.Lineage)-maxLineageLength+1, 0):]
-	record.Lineage = append(kept, &wire.Run{BootId: uint64(boot), StartSequence: startSequence})
+	record.Lineage = record.Lineage[max(len(record.Lineage)-maxLineageLength+1, 0):]
+	record.Lineage = append(record.Lineage, &wire.Run{BootId: uint64(boot), StartSequence: startSequence})
 }
 
 // Origin identifies the state of the disk that a frame was sent from.

@@ -36,7 +36,7 @@ import (
 
 const (
 	// drainTimeout bounds the handover of leaderships at shutdown.
-	drainTimeout = 3 * time.Second
+	drainTimeout = 5 * time.Second
 	// httpShutdownTimeout is how long HTTP requests in progress may take to finish at shutdown.
 	httpShutdownTimeout = time.Second
 )

@@ -78,6 +78,7 @@ func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
 			mutation.Timestamp, r.state.Stamp, ceiling)
 	}
 	r.state.Stamp = mutation.Timestamp
+	r.cleanup.recordGarbage(mutation.Timestamp)
 	batch, shard, tenant := r.host.Batch(), r.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
 	var request keyspace.RequestID
 	copy(request[:], mutation.RequestId)
@@ -99,6 +100,7 @@ func makeVersion(mutation *wire.Mutation) mvcc.Version {
 }
 
 func (r *Replica) putFence(fence *wire.Fence) {
+	r.cleanup.recordGarbage(fence.DeletedAt)
 	r.fences[keyspace.TenantID(fence.TenantId)] = fence
 	r.host.Batch().PutFence(r.state.Shard.ID(), fence)
 }

@@ -193,7 +193,9 @@ func (r *Replica) syncFollowers() {
 func (r *Replica) sendBinds() {
 	l := r.leader
 	for _, member := range l.pendingBinds {
-		r.send(NewMessage(MsgBind, r.id, member.ID(), l.term))
+		bind := NewMessage(MsgBind, r.id, member.ID(), l.term)
+		bind.Commit = new(r.commitIndex)
+		r.send(bind)
 	}
 	l.pendingBinds = slices.Delete(l.pendingBinds, 0, len(l.pendingBinds))
 }

@@ -137,7 +137,7 @@ func (c *Call) tenant() keyspace.TenantID { return keyspace.TenantID(c.Request.T
 const (
 	// MsgRemoved tells its receiver that the shard has removed it.
 	MsgRemoved raftpb.MessageType = 64 + iota
-	// MsgBind asks a follower to bind itself to the sender for the message's term.
+	// MsgBind asks a follower to bind itself to the sender for the message's term. Commit is the leader's commit index.
 	MsgBind
 	// MsgBound confirms a binding. Index is the epoch, Commit the follower's commit index,
 	// and LogTerm the generation whose freeze it has flushed.

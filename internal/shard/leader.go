@@ -229,17 +229,3 @@ func (r *Replica) expireCalls() {
 		}
 	}
 }
-
-// proposeWatermark raises the watermark toward the safe point once per GC interval (G2).
-func (r *Replica) proposeWatermark() {
-	if r.now() < r.nextWatermarkAt || !r.leader.hasCapacity() || r.state.Merge != nil || r.leader.hasPendingDescriptor() {
-		return
-	}
-	watermark := min(r.host.GetWatermarkLimit(r.state.Shard.Span()), r.readClock())
-	if watermark <= hlc.Timestamp(r.state.Watermark) {
-		return
-	}
-	r.nextWatermarkAt = r.now() + r.config.GCInterval
-	r.leader.highWater = max(r.leader.highWater, watermark)
-	r.propose(&proposal{command: wire.Command{Watermark: uint64(watermark), Generation: r.state.Shard.Generation}})
-}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -80,6 +82,7 @@ func (r *Replica) receiveBind(from keyspace.NodeID, bind *raftpb.Message) {
 		r.inquire()
 		return
 	}
+	r.catchUpIndex = cmp.Or(r.catchUpIndex, bind.GetCommit())
 	bound := NewMessage(MsgBound, r.id, leaderID, term)
 	bound.Index, bound.Commit, bound.LogTerm = new(uint64(p.epoch)), new(status.GetCommit()), new(r.getFlushedGeneration())
 	r.send(bound)

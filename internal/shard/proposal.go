@@ -164,7 +164,7 @@ func (r *Replica) finishProposals() {
 	case l.phase == phaseRecovering:
 		r.proposeFloor()
 	case l.phase == phaseFlooring && count > 0:
-		l.phase = phaseServing
+		l.phase, r.catchUpIndex = phaseServing, r.state.AppliedIndex
 	}
 }
 

@@ -176,6 +176,7 @@ func (r *Replica) submitReplicaRead(call *Call) {
 func (r *Replica) startRead(read Read) {
 	call := read.Call
 	fence := r.fences[call.tenant()]
+	r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
 	switch operation := call.Request.Operation; {
 	case read.view != r.view:
 		r.host.Redirect(call)

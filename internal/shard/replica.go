@@ -60,7 +60,9 @@ type Replica struct {
 	// parked holds calls that wait for a leader or for a stamp.
 	parked []*Call
 
-	nextWatermarkAt time.Duration
+	cleanup cleanup
+	// catchUpIndex is the commit index of the first leader that this replica bound to, or was; 0 before.
+	catchUpIndex uint64
 	// isAwake is set for good once S4 lets the replica take part.
 	isAwake   bool
 	isRemoved bool
@@ -86,6 +88,7 @@ func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group
 	}
 	for _, fence := range stored.Fences {
 		r.fences[keyspace.TenantID(fence.TenantId)] = fence
+		r.cleanup.recordGarbage(fence.DeletedAt)
 	}
 	r.alignLog()
 	node, err := raft.NewRawNode(&raft.Config{
@@ -109,7 +112,8 @@ func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group
 		return nil, fmt.Errorf("start Raft for shard %d: %w", descriptor.ShardId, err)
 	}
 	r.raft, r.term = node, log.HardState().Term
-	r.nextWatermarkAt = r.now() + host.RandomDuration(config.GCInterval)
+	r.scheduleWatermark(host.RandomDuration(config.GCInterval))
+	r.cleanup.recordGarbage(r.state.Stamp)
 	r.retainIndex.Store(math.MaxUint64)
 	r.publishStatus()
 	return r, nil

@@ -78,6 +78,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 		r.view = previous
 	}
 	r.merge = mergeProgress{}
+	r.cleanup.recordGarbage(r.state.Stamp)
 	switch {
 	case reshape.Created != nil:
 		right := mvcc.StoredShard{State: NewState(reshape.Created), Fences: r.listFences(reshape.Created.Span())}

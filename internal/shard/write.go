@@ -44,14 +44,14 @@ func (l *leadership) promoteLightTenants() {
 	}
 	counts := map[keyspace.TenantID]int{}
 	var deferred []*Call
-	promoted := slices.DeleteFunc(l.writes, func(call *Call) bool {
+	l.writes = slices.DeleteFunc(l.writes, func(call *Call) bool {
 		if counts[call.tenant()]++; counts[call.tenant()] > fairShareWrites {
 			deferred = append(deferred, call)
 			return true
 		}
 		return false
 	})
-	l.writes = append(promoted, deferred...)
+	l.writes = append(l.writes, deferred...)
 }
 
 // evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.

@@ -116,6 +116,7 @@ func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
 	heartbeat.IsReply, heartbeat.WantsReply, heartbeat.IsDraining = isReply, wantsReply, s.isDraining.Load()
+	heartbeat.IsCatchingUp = !s.hasCaughtUp.Load()
 	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.getSyncAge(now) > diskSlowTimeout, s.config.IsDiskFull()
 	if body, err := heartbeat.MarshalVT(); s.check(err) {
 		s.counters.heartbeats.Add(1)

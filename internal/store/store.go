@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +79,8 @@ type Store struct {
 	tasks      *task.Group
 	isFailed   atomic.Bool
 	isDraining atomic.Bool
+	// hasCaughtUp is set for good once every replica has applied what was committed when it met its leader.
+	hasCaughtUp atomic.Bool
 	// awaitsAllWitnesses holds from a start on a copied disk until every replica found on it is awake.
 	awaitsAllWitnesses atomic.Bool
 
@@ -178,30 +179,6 @@ func (s *Store) Close() {
 	s.stop()
 	s.tasks.Wait()
 	s.receiver.abortAll()
-}
-
-// Drain hands over every leadership that another replica can take, and accepts no more.
-// It returns once no such leadership is left, or with ctx's error.
-func (s *Store) Drain(ctx context.Context) error {
-	s.isDraining.Store(true)
-	s.tickWorkers()
-	for {
-		peers := s.peers.Snapshot()
-		canSucceed := func(member *wire.Replica) bool {
-			peer := peers.GetPeer(member.Node())
-			return member.IsVoter() && peer.IsAlive() && !peer.IsDraining
-		}
-		if !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool {
-			status := replica.Status()
-			// The successor may need this node's vote, so a shard counts until it has a leader elsewhere.
-			return status.IsAwake && (status.IsLeader || status.Leader == 0) && slices.ContainsFunc(status.Descriptor.Replicas, canSucceed)
-		}) {
-			return nil
-		}
-		if err := s.config.Runtime.Sleep(ctx, tickInterval); err != nil {
-			return err
-		}
-	}
 }
 
 func (s *Store) stop() {

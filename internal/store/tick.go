@@ -13,6 +13,8 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// idleTickInterval is the longest time between two ticks of an idle replica.
 	idleTickInterval = time.Second
+	// catchUpTimeout keeps a replica that finds no leader from delaying its peers' drains for good.
+	catchUpTimeout = time.Minute
 	// stuckTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
 	stuckTimeout = 3 * time.Second
 )
@@ -24,6 +26,10 @@ func (s *Store) tick() {
 	now := s.config.Clock.Read()
 	s.peers.EndSilentEpochs(now)
 	s.safePoints.advance(now.Monotonic)
+	if !s.hasCaughtUp.Load() {
+		isBehind := slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().HasCaughtUp })
+		s.hasCaughtUp.Store(!isBehind || now.Monotonic-s.startedAt > catchUpTimeout)
+	}
 	s.tickWorkers()
 }
 

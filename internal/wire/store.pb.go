@@ -47,7 +47,9 @@ type Heartbeat struct {
 	GrantedCeiling uint64 `protobuf:"fixed64,13,opt,name=granted_ceiling,json=grantedCeiling,proto3" json:"granted_ceiling,omitempty"`
 	IsDraining     bool   `protobuf:"varint,14,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The sender's runs, oldest first and ending with this one. Omitted while the receiver is known to have admitted this run.
-	Lineage       []*Run `protobuf:"bytes,15,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []*Run `protobuf:"bytes,15,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// The sender has started recently, and some replica has yet to catch up.
+	IsCatchingUp  bool `protobuf:"varint,16,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Heartbeat) GetLineage() []*Run {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
 }
 
 // Run is one start of a node on its data directory.
@@ -524,7 +533,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x84\x04\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xaa\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -544,7 +553,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x0fgranted_ceiling\x18\r \x01(\x06R\x0egrantedCeiling\x12\x1f\n" +
 	"\vis_draining\x18\x0e \x01(\bR\n" +
 	"isDraining\x125\n" +
-	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\"E\n" +
+	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12$\n" +
+	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\"E\n" +
 	"\x03Run\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"W\n" +

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Drain hands over every leadership that another replica can take, and accepts no more. It returns
+// once the node's shards can do without it as well as they ever will, or with ctx's error.
+func (s *Store) Drain(ctx context.Context) error {
+	s.isDraining.Store(true)
+	s.tickWorkers()
+	for slices.ContainsFunc(s.registry.list(), s.isStillNeeded) {
+		if err := s.config.Runtime.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isStillNeeded reports whether the shard has yet to get a leader elsewhere, which may need this node's
+// vote, or has a voter that is catching up, as in a rolling restart, and could not yet complete a majority.
+func (s *Store) isStillNeeded(replica *shard.Replica) bool {
+	status, peers := replica.Status(), s.peers.Snapshot()
+	return status.IsAwake && slices.ContainsFunc(status.Descriptor.Replicas, func(member *wire.Replica) bool {
+		peer := peers.GetPeer(member.Node())
+		return member.IsVoter() && peer.IsAlive() && !peer.IsDraining && (status.IsLeader || status.Leader == 0 || peer.IsCatchingUp)
+	})
+}
