@@ -29,14 +29,16 @@ var failedSeeds = []uint64{
 	1920, 14669,
 	// TestPauseDoesNotInflateTheCeiling
 	6760,
-	// TestRollbackIsDetectedAfterAnIsolatedRun
-	19490, 81641,
+	// TestRollbackIsDetectedAfterAnIsolatedRun; the seeds after the first two were matched by their symptom only.
+	19490, 81641, 47629, 50739, 69170, 86875,
 	// TestElectionAfterTheLeaderOfAReplacementIsLost
 	53487,
-	// TestSuccessiveClockStepsLeaveNoDemand
-	13633,
+	// TestSuccessiveClockStepsLeaveNoDemand; the seeds after the first were matched by their symptom only.
+	13633, 61889, 99959,
 	// TestSnapshotExpiresAfterAClockStepOfTheController
 	94021,
+	// TestAgentAsksAboutAReplicaThatStaysInAMerge in package controller
+	48029,
 }
 
 func TestSweepAfterSplit(t *testing.T) {
