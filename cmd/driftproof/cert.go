@@ -36,7 +36,7 @@ func newCreateNodeCertCommand() *cobra.Command {
 		Short: "Create or renew a node's certificate directory",
 		Long: "Create or renew the directory for 'node --cert-dir'. List every DNS name and IP address by which the node is reached,\n" +
 			"including the host of its --advertise. A running node reloads the directory by itself.",
-		Args: cobra.MinimumNArgs(1),
+		Args: requireArguments,
 	}
 	caDirectory := command.Flags().String("ca-dir", defaultCADirectory, "directory that 'cert create-ca' wrote")
 	directory := command.Flags().String("cert-dir", "", "directory to write (required)")

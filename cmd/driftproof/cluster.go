@@ -12,9 +12,11 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
+	command := newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
 		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand(),
 		newClusterSetRetentionCommand())
+	command.SuggestFor = []string{"status", "drain", "decommission"}
+	return command
 }
 
 func newClusterStatusCommand() *cobra.Command {

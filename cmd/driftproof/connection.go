@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/auth"
 )
 
 // clientFlags are the flags of every command that calls a cluster.
@@ -46,16 +47,28 @@ func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Cont
 	defer cancelConnect()
 	cluster, err := client.Connect(connectCtx, addresses, client.WithTLS(credentials.TLS), client.WithToken(credentials.Token), client.WithZone(f.zone))
 	if errors.Is(err, client.ErrUnauthenticated) {
-		return fmt.Errorf("%w\nSet --token-file or $%s to a token of this cluster", err, tokenVariable)
+		return fmt.Errorf("%w\nGive a token of this cluster with --token-file, $%s or $%s", err, tokenFileVariable, tokenVariable)
 	}
 	if err != nil {
-		return fmt.Errorf("cannot reach a cluster at %s: %w\nSet --endpoints or $%s to a node's gRPC address, or start a cluster with 'driftproof local'. A secured cluster, and no other, needs --ca-file",
-			strings.Join(addresses, ","), err, endpointsVariable)
+		return fmt.Errorf("cannot reach a cluster at %s: %w\n%s", strings.Join(addresses, ","), err, formatConnectionHint(credentials))
 	}
 	defer cluster.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), *f.timeout)
 	defer cancel()
 	return run(ctx, &connection{Client: cluster, printer: printer{writer: command.OutOrStdout(), format: *f.output}, timeout: *f.timeout})
+}
+
+// formatConnectionHint lists the usual causes of a failed connection, which gRPC's errors do not name.
+func formatConnectionHint(credentials auth.Credentials) string {
+	hint := "Set --endpoints or $" + endpointsVariable + " to the gRPC port, not the HTTP port, of an initialized node. 'driftproof local' starts a cluster\n"
+	switch {
+	case credentials.TLS != nil:
+		return hint + "TLS is on: the node needs a certificate from this CA that lists the endpoint's host"
+	case credentials.IsSecure():
+		return hint + "The token turns TLS on, with the system's CAs: give the cluster's CA with --ca-file or $" + caFileVariable + ", or no token to an unsecured cluster"
+	default:
+		return hint + "TLS is off: a secured cluster needs --ca-file or $" + caFileVariable
+	}
 }
 
 // tenantFlags select a tenant.
@@ -97,10 +110,11 @@ func (f *tenantFlags) openTenant(ctx context.Context, cluster *client.Client, at
 	return tenant, err
 }
 
-// requireArguments accepts the arguments that the command's Use line names: required ones and [optional] ones.
+// requireArguments accepts the arguments that the command's Use line names: required ones, [optional] ones and a last one with "...", which may repeat.
 func requireArguments(command *cobra.Command, arguments []string) error {
 	maximum := len(strings.Fields(command.Use)) - 1
-	if minimum := maximum - strings.Count(command.Use, "["); len(arguments) < minimum || len(arguments) > maximum {
+	minimum, isRepeated := maximum-strings.Count(command.Use, "["), strings.HasSuffix(command.Use, "...")
+	if len(arguments) < minimum || (len(arguments) > maximum && !isRepeated) {
 		return fmt.Errorf("got %d arguments, expected '%s'", len(arguments), command.UseLine())
 	}
 	return nil

@@ -91,7 +91,7 @@ func (d *positiveDuration) Type() string   { return "duration" }
 func (d *positiveDuration) Set(text string) error {
 	duration, err := time.ParseDuration(text)
 	if err != nil || duration <= 0 {
-		return errors.New("expected a positive duration such as 500ms, 5s or 1h")
+		return errors.New("expected a positive duration such as 500ms, 5s or 1h; the largest unit is h")
 	}
 	*d = positiveDuration(duration)
 	return nil

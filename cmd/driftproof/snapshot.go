@@ -84,7 +84,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 }
 
 func newSnapshotDeleteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "delete ID", Short: "Release a snapshot, given the same --tenant as when it was created"}
+	command := &cobra.Command{Use: "delete ID", Short: "Release a snapshot; a tenant's token needs --tenant"}
 	flags := addSnapshotFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := strconv.ParseUint(arguments[0], 10, 64)

@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check recorded histories against the promises",
 		Long: "Check the history files of all processes of a run against the promises.\n" +
 			"The exit status is 1 if a promise is violated or could not be checked.",
-		Args: cobra.MinimumNArgs(1),
+		Args: requireArguments,
 	}
 	options, flags := checker.DefaultOptions(), command.Flags()
 	flags.DurationVar(&options.Retention, "retention", 0, "the cluster's retention (default: as recorded)")

@@ -202,7 +202,10 @@ func (a *Authenticator) awaitRefresh(ctx context.Context) error {
 
 // parseAuthorization accepts a bearer token and, for browsers, Basic with any user and the token as password.
 func parseAuthorization(headers []string) (secret string, err error) {
-	if len(headers) != 1 {
+	if len(headers) == 0 {
+		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the request has no token, expected the header 'Authorization: Bearer TOKEN'")
+	}
+	if len(headers) > 1 {
 		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the request has %d Authorization headers, expected one with 'Bearer TOKEN'", len(headers))
 	}
 	scheme, secret, _ := strings.Cut(headers[0], " ")

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -197,7 +198,7 @@ func (t *Tenant) resolveName(ctx context.Context, at, after hlc.Timestamp) (Tena
 			db.names.remove(t.name, cachedID)
 		}
 		return TenantInfo{}, timestamp, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
-			"no tenant is named %q at timestamp %d", t.name, timestamp)
+			"no tenant is named %q at timestamp %d (%s)", t.name, timestamp, timestamp.Time().Format(time.RFC3339Nano))
 	}
 	db.names.insert(info)
 	if !t.matchesPin(info.ID) {
