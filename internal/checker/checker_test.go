@@ -150,6 +150,7 @@ func TestLinearizabilityDecidesOverlappingCallsInReverseOrder(t *testing.T) {
 
 func TestLinearizabilityTimeoutFails(t *testing.T) {
 	b := newBuilder()
+	b.get("b", 0, b.put("b")) // A key that passes, so that only the timeout can leave the promise unchecked.
 	for range 60 {
 		b.put("a").Returned = testOrigin.Add(time.Second)
 	}
@@ -157,7 +158,9 @@ func TestLinearizabilityTimeoutFails(t *testing.T) {
 	b.get("a", 0, &history.Record{Timestamp: 1, Digest: 999}) // Refuting it takes every subset of the puts.
 	options := newTestOptions()
 	options.LinearizabilityTimeout = 10 * time.Millisecond
-	require.Equal(t, Unchecked, b.check(options).Results[Linearizability].Verdict)
+	report := b.check(options)
+	require.Equal(t, Unchecked, report.Results[Linearizability].Verdict)
+	require.Contains(t, fmt.Sprint(report.Results[Linearizability].Unchecked), "exceeded the timeout of 10ms")
 }
 
 // buildRandomHistory runs a correct store whose calls overlap, and hides some outcomes.

@@ -55,8 +55,10 @@ func TestTheLineageOfANewBootEndsTheEpoch(t *testing.T) {
 	_, holder, grantor := startPair()
 	grant := holder.findPeer(grantor).Grant
 	holder.restart()
+	before := *grantor.findPeer(holder)
 	_, verdict := grantor.Admit(holder.id, Origin{Boot: holder.origin.Boot, Sequence: holder.origin.Sequence}, grantor.read())
 	require.Equal(t, Unproven, verdict)
+	require.Equal(t, before, *grantor.findPeer(holder))
 	_, verdict = grantor.Admit(holder.id, holder.origin, grantor.read())
 	require.Equal(t, Admitted, verdict)
 	require.False(t, grantor.findPeer(holder).IsAlive())
@@ -90,6 +92,45 @@ func TestRolledBackDiskIsRefusedAcrossTheWitnessRestart(t *testing.T) {
 		require.False(t, node.findPeer(witness).HasVouched)
 		witness.restart()
 		node.restart() // Nor must a restart from above the remembered number.
+	}
+}
+
+func TestFramesWithoutLineageNeitherExtendTheEpochNorRaiseTheSequence(t *testing.T) {
+	network, node, witness := startPair()
+	advertised := node.origin.Sequence
+	node.restart()
+	network.elapsed += Period
+	remembered, verdict := witness.Admit(node.id, Origin{Boot: node.origin.Boot, Sequence: advertised + 100}, witness.read())
+	require.Equal(t, Unproven, verdict)
+	require.Equal(t, advertised, remembered)
+	witness.EndSilentEpochs(witness.read())
+	require.False(t, witness.findPeer(node).IsAlive())
+}
+
+func TestRollbackToAnEarlierRunIsRefused(t *testing.T) {
+	network, node, witness := startPair()
+	oldRecord, oldSequence := node.record, node.origin.Sequence
+	node.restart()
+	network.runRounds(2, node, witness)
+	node.record, node.origin.Sequence = oldRecord, oldSequence
+	for range maxLineageLength {
+		node.restart()
+		_, verdict := witness.Admit(node.id, node.origin, witness.read())
+		require.Equal(t, RolledBack, verdict)
+		node.sync()
+	}
+}
+
+func TestIntactDiskIsAdmittedAfterRestartsInIsolation(t *testing.T) {
+	for _, restartCount := range []int{2, maxLineageLength + 1} {
+		network, node, witness := startPair()
+		for range restartCount {
+			node.restart()
+			node.sync()
+		}
+		require.LessOrEqual(t, len(node.record.Lineage), maxLineageLength)
+		network.runRounds(1, node, witness)
+		require.True(t, node.findPeer(witness).HasVouched, "after %d restarts", restartCount)
 	}
 }
 

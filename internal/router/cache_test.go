@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/task"
@@ -39,6 +40,30 @@ func TestRoutesMergeByGenerationAndTerm(t *testing.T) {
 	} {
 		c.mergeRoute(step.route)
 		require.Equal(t, step.expected, describeRoutes(c), step.name)
+	}
+}
+
+func TestReplacedRouteKeepsItsUncoveredSpans(t *testing.T) {
+	c := newCache()
+	outdated := makeRoute(2, 1, "c", "x", 1, 5)
+	left, right := makeRoute(2, 1, "c", "g", 1, 5), makeRoute(2, 1, "m", "x", 1, 5)
+	middle, newRight := makeRoute(3, 3, "g", "m", 2, 1), makeRoute(4, 3, "m", "x", 3, 1)
+	for _, step := range []struct {
+		name     string
+		route    *wire.Route
+		expected []*wire.Route
+	}{
+		{"first route", outdated, []*wire.Route{outdated}},
+		{"middle part", middle, []*wire.Route{left, middle, right}},
+		{"outdated route again", outdated, []*wire.Route{left, middle, right}},
+		{"right part", newRight, []*wire.Route{left, middle, newRight}},
+	} {
+		c.mergeRoute(step.route)
+		actual := c.exportDirectory().Routes
+		require.Len(t, actual, len(step.expected), step.name)
+		for index, expected := range step.expected {
+			require.True(t, proto.Equal(expected, actual[index]), "%s: route %d is %v, expected %v", step.name, index, actual[index], expected)
+		}
 	}
 }
 

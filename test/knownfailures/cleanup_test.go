@@ -110,10 +110,15 @@ func TestRow07ReplicaBehindCleanupNeverShowsPartOfOldRead(t *testing.T) {
 	f.deleteSnapshot(hold)
 	f.waitForSweeps(2*keyCount, healthy...)
 	expected := f.owner.WriteUntilLogsAreTruncated(t, healthy)
-	scanOld(f.withTimeout(attemptTimeout))
+	require.Zero(t, harness.SumMetric(t, harness.VersionsRemovedMetric, lagging), "versions swept by the isolated replica")
 
+	// The leader's watermark is above the old timestamp, so the replica must not answer even from its intact data.
+	assertRefused := func(ctx context.Context) {
+		assert.NotEqual(t, wire.Code_CODE_OK, scanOld(ctx), "the lagging replica answered below the leader's watermark")
+	}
+	assertRefused(f.withTimeout(attemptTimeout))
 	for range 4 {
-		f.startLoop(time.Millisecond, func(ctx context.Context) { scanOld(ctx) })
+		f.startLoop(time.Millisecond, assertRefused)
 	}
 	harness.SetBlockedPeers(t, lagging)
 	waitForCode(wire.Code_CODE_BELOW_WATERMARK)

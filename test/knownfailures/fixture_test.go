@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -197,16 +198,31 @@ func (f *fixture) requireWriteAbove(key string, node *localcluster.Node, read ha
 // requireContentsOn makes node lead every shard of the tenant, and requires that it shows expected.
 func (f *fixture) requireContentsOn(node *localcluster.Node, expected map[string]harness.Version) {
 	f.t.Helper()
-	for key := ""; ; {
-		f.transferLeader(key, node)
-		end := f.locate(key).Shard.Span().End
-		if len(end) == 0 || end.Tenant() != f.handle.Info().ID {
-			break
+	at := f.owner.CreateSnapshot(f.t, node) // The scans may outlast a retention of seconds.
+	actual := map[string]harness.Version{}
+	for key, hasMore := "", true; hasMore; {
+		page := f.scanPageOn(node, key, at)
+		for _, item := range page.Items {
+			actual[string(item.Key)] = harness.Version{Value: string(item.Value), Timestamp: hlc.Timestamp(item.Timestamp)}
 		}
-		key = string(end.UserKey())
+		key, hasMore = string(page.ResumeKey), len(page.ResumeKey) > 0
 	}
-	// The scan may outlast a retention of seconds.
-	f.owner.RequireContents(f.t, node, f.owner.CreateSnapshot(f.t, node), expected)
+	f.owner.RequireContents(f.t, node, at, expected)
+	require.True(f.t, maps.Equal(expected, actual), "the %d keys on %s differ from the %d expected ones", len(actual), node.Name, len(expected))
+}
+
+// scanPageOn returns a page that node itself has read as leader. The HTTP API would forward the
+// request once the balancer has moved the leadership away.
+func (f *fixture) scanPageOn(node *localcluster.Node, key string, at hlc.Timestamp) (page *wire.Response) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, fmt.Sprintf("%s answers a scan from key %q", node.Name, key), func() bool {
+		f.transferLeader(key, node)
+		scan := f.makeRequest(wire.Operation_OPERATION_SCAN, key)
+		scan.ShardId, scan.At = f.locate(key).Shard.ShardId, uint64(at)
+		page = f.operator.DoOnNode(f.withTimeout(attemptTimeout), f.findNodeID(node), scan)
+		return page.Code == wire.Code_CODE_OK
+	})
+	return page
 }
 
 func (f *fixture) requireReplicasAgree() {

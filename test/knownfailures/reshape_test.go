@@ -140,17 +140,24 @@ func TestRow12CrashesDuringSnapshotsOverOutdatedShards(t *testing.T) {
 		}
 	})
 	// The first restart ends the isolation. The node is then killed right after an installation, or at a random time.
+	isInstalled := func() bool { return harness.SumMetric(t, harness.SnapshotsInstalledMetric, lagging) > 0 }
+	hasInstalledBeforeKill := false
 	for round := range 10 {
 		require.NoError(t, lagging.Restart())
 		f.setFaults(lagging, faults.Settings{})
 		for end := time.Now().Add(time.Duration(round+1) * 200 * time.Millisecond); time.Now().Before(end); time.Sleep(rand.N(10 * time.Millisecond)) {
-			if harness.SumMetric(t, harness.SnapshotsInstalledMetric, lagging) > 0 {
+			if isInstalled() {
+				hasInstalledBeforeKill = true
 				break
 			}
 		}
 	}
+	if !hasInstalledBeforeKill {
+		harness.WaitUntil(t, "a snapshot is installed before the last kill", isInstalled)
+	}
 	harness.RestartNodes(t, f.Cluster, lagging)
 	stopMoves()
+	f.requireReplicasAgree() // Before any further move can replace a replica that the kills have damaged.
 	for _, key := range []string{"", "e"} {
 		f.replaceReplica(key, spare, lagging)
 	}
