@@ -1,6 +1,7 @@
 package security_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -33,7 +34,11 @@ func TestTenantTokenSeesNoKeyOfAnotherTenant(t *testing.T) {
 
 	readDirectory := &wire.Request{Operation: wire.Operation_OPERATION_DIRECTORY}
 	presented := f.GetNodeCredentials()
-	require.Contains(t, string(f.sendWire(f.dial(presented), readDirectory).Value), "confidential")
+	// The node's directory follows the splits with a delay. Each of the two keys ends one shard and starts another.
+	asNode := f.dial(presented)
+	require.Eventually(t, func() bool {
+		return bytes.Count(f.sendWire(asNode, readDirectory).Value, []byte("confidential")) == 4
+	}, testTimeout, pollInterval)
 	presented.Token = credentials.Token // A token takes precedence over the certificate.
 	connection := f.dial(presented)
 	encoded, directory := f.sendWire(connection, readDirectory).Value, &wire.Directory{}
