@@ -12,10 +12,10 @@ const (
 	// MaxReservedNodes is how many nodes fit into the ports that ReservePorts returns.
 	MaxReservedNodes = 74
 
-	// Blocks lie below Linux's ephemeral range, so no outgoing connection takes the port of a killed node.
-	firstBlockPort = 20000
+	// Blocks lie below the ephemeral range, which starts at 16384 on some systems, so no outgoing connection takes the port of a killed node.
+	firstBlockPort = 10000
 	blockSize      = MaxReservedNodes*PortsPerNode + 2
-	blockCount     = (32768 - firstBlockPort) / blockSize
+	blockCount     = (16384 - firstBlockPort) / blockSize
 )
 
 // ReservePorts finds a free Config.BasePort. Until reservation is closed, no other caller on this
