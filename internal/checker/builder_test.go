@@ -92,8 +92,10 @@ func (b *builder) history(key string, writes ...*history.Record) *history.Record
 	return b.add(history.Record{Kind: history.KindHistory, Key: key, Detail: &history.Detail{Items: listItems(writes...)}})
 }
 
-func (b *builder) createSnapshot() *history.Record {
-	return b.add(history.Record{Kind: history.KindCreateSnapshot, Detail: &history.Detail{SnapshotID: 7, TTL: time.Hour}})
+func (b *builder) createSnapshot() *history.Record { return b.createSnapshotAt(0) }
+
+func (b *builder) createSnapshotAt(at hlc.Timestamp) *history.Record {
+	return b.add(history.Record{Kind: history.KindCreateSnapshot, At: at, Detail: &history.Detail{SnapshotID: 7, TTL: time.Hour}})
 }
 
 func (b *builder) observeWatermark(watermark hlc.Timestamp) *history.Record {

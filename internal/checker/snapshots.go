@@ -8,9 +8,11 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// snapshotIndex is read-only once every record has been added.
+// snapshotIndex is read-only once resolveHeldTenants has run.
 type snapshotIndex struct {
 	byTimestamp map[hlc.Timestamp][]*history.Record
+	// heldTenants has the tenant that each tenant's snapshot holds, where the history shows it.
+	heldTenants map[*history.Record]*tenant
 	// releases holds the earliest invocation of a delete, by snapshot ID.
 	releases map[uint64]history.Time
 	// freshClusterSnapshots cover all tenants and named no timestamp.
@@ -18,7 +20,11 @@ type snapshotIndex struct {
 }
 
 func newSnapshotIndex() *snapshotIndex {
-	return &snapshotIndex{byTimestamp: map[hlc.Timestamp][]*history.Record{}, releases: map[uint64]history.Time{}}
+	return &snapshotIndex{
+		byTimestamp: map[hlc.Timestamp][]*history.Record{},
+		heldTenants: map[*history.Record]*tenant{},
+		releases:    map[uint64]history.Time{},
+	}
 }
 
 func (s *snapshotIndex) add(r *history.Record) {
@@ -35,15 +41,28 @@ func (s *snapshotIndex) add(r *history.Record) {
 	}
 }
 
-// findHolder returns a snapshot that certainly held timestamp at until r returned, or nil.
+// resolveHeldTenants requires that linkIncarnations has run.
+func (s *snapshotIndex) resolveHeldTenants(tenants []*tenant) {
+	for _, t := range tenants {
+		for _, r := range t.records {
+			if r.Kind == history.KindCreateSnapshot && r.IsServed() {
+				s.heldTenants[r] = t.findTarget(r, r.Timestamp)
+			}
+		}
+	}
+}
+
+// findHolder returns a snapshot that certainly held target at timestamp at until r returned, or nil.
+// Only a cluster snapshot holds a nil target.
 // The snapshot may be younger than r: its creation shows that the safe point had not passed it.
-func (s *snapshotIndex) findHolder(r *history.Record, at hlc.Timestamp, options *Options) *history.Record {
+func (s *snapshotIndex) findHolder(r *history.Record, target *tenant, at hlc.Timestamp, options *Options) *history.Record {
 	for _, snapshot := range s.byTimestamp[at] {
 		end := snapshot.Invoked.Add(snapshot.TTL - options.computeClockBound())
 		if released, isFound := s.releases[snapshot.SnapshotID]; isFound {
 			end = min(end, released)
 		}
-		if (snapshot.Tenant == keyspace.CatalogTenant || snapshot.Tenant == r.Tenant) && options.precedes(r.Returned, end) {
+		holdsTarget := snapshot.Tenant == keyspace.CatalogTenant || (target != nil && s.heldTenants[snapshot] == target)
+		if holdsTarget && options.precedes(r.Returned, end) {
 			return snapshot
 		}
 	}

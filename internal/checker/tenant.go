@@ -53,8 +53,8 @@ func (t *tenant) findKey(name string) *key {
 }
 
 // checkAll runs in passes, because each needs what the earlier ones learned from all records.
+// It reads the watermarks of t's predecessors, so indexWatermarks must have run for every tenant.
 func (t *tenant) checkAll(snapshots *snapshotIndex) {
-	t.indexWatermarks()
 	if hasUnknownWrites := t.indexKeys(); hasUnknownWrites {
 		t.visitObservations((*key).resolveUnknown)
 	}
@@ -133,9 +133,7 @@ func (t *tenant) checkKey(k *key) {
 // checkServedRead checks the timestamp of a read or a snapshot.
 func (t *tenant) checkServedRead(r *history.Record) {
 	t.checkWithinLifetime(r, r.Timestamp)
-	if r.Kind != history.KindCreateSnapshot || t.isHeldBy(r) {
-		t.checkAboveWatermark(r)
-	}
+	t.checkAboveWatermark(r)
 	if r.At == 0 {
 		checkIssuedTimestamp(r, r.Timestamp, r.Returned, t.options, &t.results)
 		t.checkCurrentRead(r)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
 func (t *tenant) indexWatermarks() {
@@ -51,7 +50,11 @@ func (t *tenant) isExposedToCleanup(version *write, r *history.Record) bool {
 }
 
 func (t *tenant) checkAboveWatermark(r *history.Record) {
-	if watermark := t.watermarks.findHighestBefore(r.Invoked, t.options); r.Timestamp < watermark.timestamp {
+	target := t.findTarget(r, r.Timestamp)
+	if target == nil {
+		return
+	}
+	if watermark := target.watermarks.findHighestBefore(r.Invoked, t.options); r.Timestamp < watermark.timestamp {
 		t.results.violate(ExactReads, fmt.Sprintf("a %s succeeded at timestamp %d, below the observed watermark %d",
 			r.Kind, r.Timestamp, watermark.timestamp), watermark.record, r)
 	}
@@ -69,12 +72,7 @@ func (t *tenant) checkRefusalBelowWatermark(r *history.Record, snapshots *snapsh
 	if highest := t.computeHighestWatermark(r.Returned); t.results.check(ExactReads, at < highest) {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused, but retention %s and the safe point keep the watermark at or below %d",
 			at, t.options.Retention, highest), r, t.findSafePointAfter(r.Returned))
-	} else if snapshot := snapshots.findHolder(r, at, t.options); snapshot != nil && t.isHeldBy(snapshot) {
+	} else if snapshot := snapshots.findHolder(r, t.findTarget(r, at), at, t.options); snapshot != nil {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused while a snapshot held it", at), snapshot, r)
 	}
-}
-
-// isHeldBy is false for a snapshot of t from before its creation, which holds the tenant that had the name then (N3).
-func (t *tenant) isHeldBy(snapshot *history.Record) bool {
-	return snapshot.Tenant == keyspace.CatalogTenant || t.creation == nil || snapshot.Timestamp >= t.creation.Timestamp
 }
