@@ -41,8 +41,9 @@ crash, and win the same term again with another log. Vote requests now wait for 
 
 ## Measurements
 
-A is the tag `baseline`. B is `c45f09b`, which adds design B and nothing else, so neither has the later work on the request path. Both ran
-under the driver of `e904ebd` through `--binary`, with a local patch that prints the counters of `idle` during `parcel` too. The builds
+A is the tag `baseline`. B is `c45f09b`, whose only other change to a node is the storage engine's support for splits (`3b3c049`).
+Neither has the later work on the request path. Both ran under the driver of `e904ebd` through `--binary`, with a local patch
+that prints the counters of `idle` during `parcel` too. The builds
 alternated for three runs each on a quiet 32-core EPYC virtual machine. A cell is the median run, with the worst run in parentheses.
 Rates are for the whole cluster. A network message is a batch of frames between two nodes.
 
@@ -74,6 +75,7 @@ Rates are for the whole cluster. A network message is a batch of frames between 
 
 At `c45f09b` every shard proposes a watermark once per cleanup interval, even when idle. With the rig's 2 s that is 2,000 entries a second,
 which matches all of B's entries above. Neither build meets the targets of 5% of a core and 100 entries a second on this rig.
+Both predate the rarer watermarks of idle shards (`internal/shard/watermark.go`).
 
 ### Failover
 
