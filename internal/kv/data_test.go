@@ -229,7 +229,7 @@ func TestWriteBatchKeepsTheOrderOfEachKey(t *testing.T) {
 
 func TestWriteBatchStopsAKeyAfterAnUnknownOutcome(t *testing.T) {
 	cluster, tenant := newTenant(t)
-	codes := []wire.Code{wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_OVERLOADED}
+	codes := []wire.Code{wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_DISK_FULL}
 	cluster.intercept = func(request *wire.Request) (response *wire.Response) {
 		if string(request.Value) == "unresolved" {
 			response, codes = &wire.Response{Code: codes[0]}, codes[1:]
