@@ -23,7 +23,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["!$test", "**/internal/hlc/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go"]
+          files: ["!$test", "**/internal/hlc/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
@@ -37,7 +37,8 @@ linters:
             - github.com/driftproof/driftproof/internal/task
         io:
           list-mode: lax
-          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/faults/*.go", "**/internal/transport/*.go", "**/internal/router/*.go"]
+          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/faults/*.go", "**/internal/transport/*.go", "**/internal/router/*.go",
+            "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/hlc
@@ -69,17 +70,108 @@ linters:
             - github.com/driftproof/driftproof/internal/store
             - github.com/driftproof/driftproof/internal/task
             - github.com/driftproof/driftproof/internal/wire
-        below-node:
-          files: ["!$test", "**/client/*.go", "**/internal/batchconn/*.go", "**/internal/server/*.go", "**/internal/membership/*.go"]
+        checker:
+          list-mode: lax
+          files: ["!$test", "**/internal/checker/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/wire
+        client:
+          list-mode: lax
+          files: ["!$test", "**/internal/batchconn/*.go", "**/internal/auth/*.go", "**/internal/apijson/*.go", "**/client/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/internal/auth
+            - github.com/driftproof/driftproof/internal/batchconn
+            - github.com/driftproof/driftproof/internal/certs
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/kv
+            - github.com/driftproof/driftproof/internal/router
+            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/wire
+        server:
+          list-mode: lax
+          files: ["!$test", "**/internal/server/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/api/
+            - github.com/driftproof/driftproof/internal/apijson
+            - github.com/driftproof/driftproof/internal/auth
+            - github.com/driftproof/driftproof/internal/certs
+            - github.com/driftproof/driftproof/internal/dashboard
+            - github.com/driftproof/driftproof/internal/faults
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/kv
+            - github.com/driftproof/driftproof/internal/router
+            - github.com/driftproof/driftproof/internal/wire
+        core:
+          list-mode: lax
+          files: ["!$test", "**/internal/membership/*.go", "**/internal/node/core/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/internal/controller
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/membership
+            - github.com/driftproof/driftproof/internal/mvcc
+            - github.com/driftproof/driftproof/internal/node/datadir
+            - github.com/driftproof/driftproof/internal/raftlog
+            - github.com/driftproof/driftproof/internal/router
+            - github.com/driftproof/driftproof/internal/store
+            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/wire
+        tools:
+          list-mode: lax
+          files: ["!$test", "**/internal/bulk/*.go", "**/internal/backup/*.go", "**/internal/workload/*.go", "**/internal/localcluster/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/client
+            - github.com/driftproof/driftproof/internal/auth
+            - github.com/driftproof/driftproof/internal/batchconn
+            - github.com/driftproof/driftproof/internal/bulk
+            - github.com/driftproof/driftproof/internal/certs
+            - github.com/driftproof/driftproof/internal/faults
+            - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/router
+            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/wire
+        cluster-tests:
+          list-mode: lax
+          files: ["!$test", "**/internal/chaos/*.go", "**/internal/demo/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/client
+            - github.com/driftproof/driftproof/internal/checker
+            - github.com/driftproof/driftproof/internal/faults
+            - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/localcluster
+            - github.com/driftproof/driftproof/internal/router
+            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/wire
+            - github.com/driftproof/driftproof/internal/workload
+        below-tools:
+          files: ["!$test", "**/internal/node/*.go", "**/internal/sim/*.go"]
           deny:
-            - pkg: github.com/driftproof/driftproof/internal/node
-              desc: node wires these packages together
-            - pkg: github.com/driftproof/driftproof/internal/localcluster
-              desc: imports point downward only
-            - pkg: github.com/driftproof/driftproof/internal/workload
-              desc: imports point downward only
+            - { pkg: github.com/driftproof/driftproof/client, desc: &above imports point downward only }
+            - { pkg: github.com/driftproof/driftproof/internal/backup, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/bulk, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/chaos, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/demo, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/localcluster, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/sim, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/workload, desc: *above }
         no-server-code:
-          files: ["!$test", "**/client/*.go", "**/internal/kv/*.go", "**/internal/router/*.go", "**/internal/batchconn/*.go", "**/internal/checker/*.go"]
+          files: ["!$test", "**/client/*.go", "**/internal/kv/*.go", "**/internal/router/*.go", "**/internal/batchconn/*.go", "**/internal/checker/*.go",
+            "**/internal/auth/*.go", "**/internal/apijson/*.go", "**/internal/bulk/*.go", "**/internal/backup/*.go", "**/internal/history/*.go", "**/internal/workload/*.go"]
           deny:
             - { pkg: github.com/cockroachdb/pebble, desc: &server-only clients and the checker link no server code }
             - { pkg: go.etcd.io/raft, desc: *server-only }
