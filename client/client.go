@@ -117,11 +117,11 @@ func WithDialOptions(options ...grpc.DialOption) ConnectOption {
 // some of the cluster's nodes; the client discovers the rest. ctx bounds only this call.
 func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) (*Client, error) {
 	if len(endpoints) == 0 {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "endpoints is empty, expected at least one host:port")
+		return nil, wire.InvalidArgumentf("endpoints is empty, expected at least one host:port")
 	}
 	for _, endpoint := range endpoints {
 		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
-			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "endpoint %.128q is not of the form host:port", endpoint)
+			return nil, wire.InvalidArgumentf("endpoint %.128q is not of the form host:port", endpoint)
 		}
 	}
 	var config connectConfig
@@ -132,7 +132,7 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 	if wire.CodeOf(err) == wire.Code_CODE_UNAUTHENTICATED {
 		return nil, err
 	} else if err != nil {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return nil, wire.InvalidArgumentf("%v", err)
 	}
 	credentials.TLS = cmp.Or(config.tls, credentials.TLS)
 	var shardRouter *router.Router

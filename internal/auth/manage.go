@@ -51,7 +51,7 @@ func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, r
 	case *wire.TokenRequest_RevokeId:
 		changed, err = a.revokeToken(ctx, operation.RevokeId)
 	default:
-		err = refuseArgument("the token request has no operation that this node knows")
+		err = wire.InvalidArgumentf("the token request has no operation that this node knows")
 	}
 	if err != nil {
 		return nil, err
@@ -62,23 +62,19 @@ func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, r
 	return []*wire.Token{token}, nil
 }
 
-func refuseArgument(format string, arguments ...any) error {
-	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
-}
-
 func validateCreation(creation *wire.TokenCreation) error {
 	token := creation.GetToken()
 	role := token.GetRole()
 	needsTenant := role == wire.TokenRole_TOKEN_ROLE_READ_WRITE || role == wire.TokenRole_TOKEN_ROLE_READ_ONLY
 	switch {
 	case len(creation.GetHash()) != len(tokenHash{}):
-		return refuseArgument("the hash has %d bytes, expected %d", len(creation.GetHash()), len(tokenHash{}))
+		return wire.InvalidArgumentf("the hash has %d bytes, expected %d", len(creation.GetHash()), len(tokenHash{}))
 	case roleNames[role] == "":
-		return refuseArgument("role %d is unknown", role)
+		return wire.InvalidArgumentf("role %d is unknown", role)
 	case needsTenant && token.Tenant == nil:
-		return refuseArgument("a token with the role %s requires a tenant", FormatRole(role))
+		return wire.InvalidArgumentf("a token with the role %s requires a tenant", FormatRole(role))
 	case !needsTenant && token.Tenant != nil:
-		return refuseArgument("a token with the role %s cannot be limited to a tenant", FormatRole(role))
+		return wire.InvalidArgumentf("a token with the role %s cannot be limited to a tenant", FormatRole(role))
 	case len(token.Description) > maxDescriptionBytes:
 		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the description has %d bytes; the limit is %d", len(token.Description), maxDescriptionBytes)
 	}
@@ -113,7 +109,7 @@ func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal,
 	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: id}, func() (*Principal, error) {
 		switch principal := a.table.findByID(id); {
 		case principal == nil:
-			return nil, refuseArgument("no token has ID %d", id)
+			return nil, wire.InvalidArgumentf("no token has ID %d", id)
 		case principal.isRevoked.Load():
 			return principal, nil
 		}

@@ -103,7 +103,7 @@ func (g *guard) authorizeControl(value []byte) error {
 	}
 	request := &wire.ControlRequest{}
 	if err := request.UnmarshalVT(value); err != nil {
-		return refuseArgument("decode the control request: %v", err)
+		return wire.InvalidArgumentf("decode the control request: %v", err)
 	}
 	tenant := g.principal.token.Tenant
 	access, isOwnTenant := AccessAdmin, false

@@ -63,5 +63,5 @@ func ParseRole(text string) (wire.TokenRole, error) {
 			return role, nil
 		}
 	}
-	return 0, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the role is %.24q, expected admin, read-write, read-only or monitor", text)
+	return 0, wire.InvalidArgumentf("the role is %.24q, expected admin, read-write, read-only or monitor", text)
 }

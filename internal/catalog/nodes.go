@@ -22,7 +22,7 @@ func ValidateNode(node *wire.Node) error {
 		{"zone", node.GetZone(), 0},
 	} {
 		if len(field.value) < field.minBytes || len(field.value) > maxNodeFieldBytes {
-			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the node's %s has %d bytes; it must have %d to %d",
+			return wire.InvalidArgumentf("the node's %s has %d bytes; it must have %d to %d",
 				field.name, len(field.value), field.minBytes, maxNodeFieldBytes)
 		}
 	}
@@ -40,7 +40,7 @@ func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (*wire.Node
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		switch stored = t.getIndexedNode(tokenKey); {
 		case stored == nil && node.Id != 0:
-			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the disk token of node %d is unknown in cluster %q", node.Id, c.clusterID)
+			return wire.InvalidArgumentf("the disk token of node %d is unknown in cluster %q", node.Id, c.clusterID)
 		case stored == nil:
 			t.root.LastNodeId++
 			stored = &wire.NodeRecord{Node: &wire.Node{Id: t.root.LastNodeId}, ReplacedNodeId: t.retireNodeAt(node.Address)}
@@ -115,7 +115,7 @@ func (c *Catalog) updateNode(ctx context.Context, id keyspace.NodeID, change fun
 	var stored *wire.NodeRecord
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		if stored, _ = getRecord[wire.NodeRecord](t, key); stored == nil {
-			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "no node has ID %d", id)
+			return wire.InvalidArgumentf("no node has ID %d", id)
 		}
 		if !stored.Retired {
 			change(stored)

@@ -51,11 +51,11 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 	case !isSameRun && (state != nil || t.root.LastTenantId != 0):
 		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the cluster is not empty: it has had a tenant or another restore")
 	case request.Step != state.GetNextStep() || state.GetIsComplete():
-		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "restore step %d is out of order after %d steps", request.Step, state.GetNextStep())
+		return wire.InvalidArgumentf("restore step %d is out of order after %d steps", request.Step, state.GetNextStep())
 	}
 	for _, entry := range request.Names {
 		if entry.TenantId == 0 || entry.TenantId > t.root.LastTenantId {
-			return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "tenant ID %d is outside the reserved range 1 to %d", entry.TenantId, t.root.LastTenantId)
+			return wire.InvalidArgumentf("tenant ID %d is outside the reserved range 1 to %d", entry.TenantId, t.root.LastTenantId)
 		}
 	}
 	if request.Step == 0 {

@@ -45,7 +45,7 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 		case *wire.ChangeSettingsRequest_Limit:
 			err = t.setLimit(change.Limit)
 		default:
-			err = wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the request changes no setting that this node knows")
+			err = wire.InvalidArgumentf("the request changes no setting that this node knows")
 		}
 		if err == nil {
 			t.put(resultKey, &wire.ResultRecord{})
@@ -68,7 +68,7 @@ func (t *transaction) putSettings(settings *wire.Settings) {
 
 func (t *transaction) setRetention(retention time.Duration) error {
 	if retention < MinRetention || retention > MaxRetention {
-		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "retention %v is outside the range %v to %v", retention, MinRetention, MaxRetention)
+		return wire.InvalidArgumentf("retention %v is outside the range %v to %v", retention, MinRetention, MaxRetention)
 	}
 	settings := t.getSettings()
 	settings.RetentionNs = int64(retention)
@@ -89,7 +89,7 @@ func (t *transaction) setLimit(limit *wire.TenantRate) error {
 		return nil
 	}
 	if isInRange := limit.Rate >= minTenantRate && limit.Rate <= maxTenantRate; !isInRange { // NaN is not in range.
-		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "rate limit %v is outside the range %d to %d operations a second", limit.Rate, minTenantRate, maxTenantRate)
+		return wire.InvalidArgumentf("rate limit %v is outside the range %d to %d operations a second", limit.Rate, minTenantRate, maxTenantRate)
 	}
 	settings := t.getSettings()
 	switch index, isFound := findLimit(settings, limit.TenantId); {

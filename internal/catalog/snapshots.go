@@ -19,7 +19,7 @@ const (
 // CreateSnapshot keeps reads at one timestamp permitted until the TTL has elapsed (G1).
 func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (*wire.Snapshot, error) {
 	if request.TtlMs <= 0 || request.TtlMs > maxSnapshotTTL.Milliseconds() {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "snapshot ttl is %d ms; it must be from 1ms to %v", request.TtlMs, maxSnapshotTTL)
+		return nil, wire.InvalidArgumentf("snapshot ttl is %d ms; it must be from 1ms to %v", request.TtlMs, maxSnapshotTTL)
 	}
 	// A failure here is reported only if the request is not a repeat of one that succeeded.
 	lowerBound, heldTenant, prepareErr := c.prepareSnapshot(ctx, origin.After, request)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/driftproof/driftproof/internal/task"
 )
 
 // fault is one kind of fault.
@@ -82,10 +84,5 @@ func (l lane) generateEvents(seed uint64, selected []string) func(yield func(*ev
 
 // sleep returns false if ctx ended first.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
+	return task.System{}.Sleep(ctx, duration) == nil
 }

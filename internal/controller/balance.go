@@ -98,7 +98,7 @@ func (p *planner) balanceReplicas() {
 		groups = append(groups, p.active)
 	}
 	scales := computeMeans(p.active)
-	sizeScale, rateScale := max(scales[metricSize], 1), max(scales[metricRate], p.policy.getQuietRate())
+	sizeScale, rateScale := max(scales[metricSize], 1), max(scales[metricRate], p.policy.getLowLoadRate())
 	b := balancer{planner: p, factors: weights{1 / (sizeScale * sizeScale), rateImportance / (rateScale * rateScale)}}
 	for b.metric = range metricCount {
 		for _, group := range groups {
@@ -161,7 +161,7 @@ func (b *balancer) compareNodes(x, y *nodeLoad) int {
 // moving the whole shard to a set of nodes that target already belongs to, which adds no peer.
 func (b *balancer) findMove(best *candidateMove, source, target *nodeLoad) {
 	if !target.canReceive() || source.totals[b.metric]-target.totals[b.metric] <= b.tolerance ||
-		(b.metric == metricRate && source.totals[metricRate] < b.policy.getQuietRate()) {
+		(b.metric == metricRate && source.totals[metricRate] < b.policy.getLowLoadRate()) {
 		return
 	}
 	shards := slices.DeleteFunc(slices.Clone(source.shards), func(shard *shardView) bool {

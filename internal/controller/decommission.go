@@ -72,7 +72,7 @@ func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequ
 	id := keyspace.NodeID(request.NodeId)
 	if request.Mode != nil {
 		if _, isKnown := wire.NodeMode_name[int32(*request.Mode)]; !isKnown {
-			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "node mode %d is unknown", *request.Mode)
+			return nil, wire.InvalidArgumentf("node mode %d is unknown", *request.Mode)
 		}
 		stored, err := s.catalog.SetNodeMode(ctx, id, *request.Mode)
 		if err != nil {
@@ -80,7 +80,7 @@ func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequ
 		}
 		s.cluster.mergeNode(stored, s.config.Runtime.Now())
 		if stored.Retired && *request.Mode != wire.NodeMode_NODE_MODE_DECOMMISSIONED {
-			return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "node %d is retired", id)
+			return nil, wire.InvalidArgumentf("node %d is retired", id)
 		}
 		s.config.Logger.Info("set a node's mode", "target_node_id", id, "mode", stored.Mode.String())
 	}
@@ -93,7 +93,7 @@ func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProg
 	defer c.mutex.Unlock()
 	entry := c.nodesByID[id]
 	if entry == nil {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "no node has ID %d", id)
+		return nil, wire.InvalidArgumentf("no node has ID %d", id)
 	}
 	progress := &wire.NodeProgress{Mode: entry.mode, ReplicaCount: uint64(c.replicaCounts[id])}
 	for _, shard := range c.shards {

@@ -43,7 +43,7 @@ func (p *planner) transferLeader(shard *shardView, target *nodeLoad) {
 	p.emit(shard, action{operation: wire.Operation_OPERATION_TRANSFER_LEADER, add: target.id, destination: shard.destination})
 }
 
-// balanceLeaders evens out the leader load of busy nodes, and the leader counts of a quiet cluster.
+// balanceLeaders evens out the leader load of busy nodes, and the leader counts of a cluster with low load.
 // Each transfer lowers the sum of the squared loads or counts, and the second kind makes no node busy.
 func (p *planner) balanceLeaders() {
 	if !p.isLoadChanging {
@@ -54,7 +54,7 @@ func (p *planner) balanceLeaders() {
 			}
 		}
 	}
-	if p.meanRate < p.policy.getQuietRate() {
+	if p.meanRate < p.policy.getLowLoadRate() {
 		// Returning shards to their first replica comes first, which restores the layout of the bootstrap plan.
 		p.visitReadyShards(func(shard *shardView) { p.evenLeaderCount(shard, shard.members[:1]) })
 		p.visitReadyShards(func(shard *shardView) { p.evenLeaderCount(shard, shard.members) })
@@ -68,7 +68,7 @@ func canTransfer(source, target *nodeLoad) bool {
 // shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.
 // A shard that is too hot to even out two nodes by itself can be exchanged for a cooler one.
 func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
-	if source.leaderRate < p.policy.getQuietRate() {
+	if source.leaderRate < p.policy.getLowLoadRate() {
 		return false
 	}
 	tolerance := getRateTolerance(p.meanRate)
@@ -122,8 +122,8 @@ func (p *planner) evenLeaderCount(shard *shardView, candidates []*nodeLoad) {
 	source := p.getNode(shard.leader)
 	var target *nodeLoad
 	for _, node := range candidates {
-		staysQuiet := shard.load.rate == 0 || node.leaderRate+shard.load.rate < 0.8*p.policy.getQuietRate()
-		if staysQuiet && node.acceptsBalancing() && (target == nil || node.leaderCount < target.leaderCount) {
+		staysLowLoad := shard.load.rate == 0 || node.leaderRate+shard.load.rate < 0.8*p.policy.getLowLoadRate()
+		if staysLowLoad && node.acceptsBalancing() && (target == nil || node.leaderCount < target.leaderCount) {
 			target = node
 		}
 	}

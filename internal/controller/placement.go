@@ -73,7 +73,7 @@ func (s *session) executeAction(ctx context.Context, planned action) (err error)
 // splitShard retries until the key starts a shard, and returns that shard's route.
 func (s *session) splitShard(ctx context.Context, request *wire.SplitShardRequest) (*wire.Route, error) {
 	if request.TenantId == uint64(keyspace.CatalogTenant) || len(request.Key) > keyspace.MaxKeyBytes {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "a split needs a tenant ID of at least 1 and a key of at most %d bytes; got ID %d and %d bytes",
+		return nil, wire.InvalidArgumentf("a split needs a tenant ID of at least 1 and a key of at most %d bytes; got ID %d and %d bytes",
 			keyspace.MaxKeyBytes, request.TenantId, len(request.Key))
 	}
 	tenant := keyspace.TenantID(request.TenantId)

@@ -41,12 +41,12 @@ func (p Policy) applyDefaults() Policy {
 	}
 }
 
-// getQuietRate returns the load of a node below which it does not affect balancing.
-func (p Policy) getQuietRate() float64 { return p.BusyRate / 2 }
+// getLowLoadRate returns the load of a node below which it does not affect balancing.
+func (p Policy) getLowLoadRate() float64 { return p.BusyRate / 2 }
 
 // getSplitRate returns the rate above which a shard is too coarse a unit to balance nodes whose mean load is meanRate.
 func (p Policy) getSplitRate(meanRate float64) float64 {
-	return min(p.SplitRate, max(meanRate/4, p.getQuietRate()))
+	return min(p.SplitRate, max(meanRate/4, p.getLowLoadRate()))
 }
 
 // getColdRate returns the rate below which a shard may merge. Two such shards have a fifth of the rate that splits one.

@@ -32,7 +32,7 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	entry := c.nodesByID[keyspace.NodeID(report.Node.Id)]
 	switch {
 	case entry == nil || entry.node.DiskToken != report.Node.DiskToken:
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the reported disk token does not belong to node %d", report.Node.Id)
+		return nil, wire.InvalidArgumentf("the reported disk token does not belong to node %d", report.Node.Id)
 	case entry.isRetired && entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED:
 		return &wire.ReportResponse{Decommissioned: true}, nil
 	case entry.isRetired:

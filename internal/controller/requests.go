@@ -56,7 +56,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		committedAt, err := s.catalog.Restore(ctx, after, operation.Restore)
 		return &wire.ControlResponse{Timestamp: uint64(committedAt)}, err
 	case nil:
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the control request has no operation that this node knows")
+		return nil, wire.InvalidArgumentf("the control request has no operation that this node knows")
 	default:
 		return s.handleChange(ctx, request)
 	}
@@ -66,7 +66,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
 	origin := catalog.Origin{After: hlc.Timestamp(request.After)}
 	if len(request.RequestId) != len(origin.Request) {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "request_id has %d bytes; it must have %d", len(request.RequestId), len(origin.Request))
+		return nil, wire.InvalidArgumentf("request_id has %d bytes; it must have %d", len(request.RequestId), len(origin.Request))
 	}
 	origin.Request = keyspace.RequestID(request.RequestId)
 	switch operation := request.Operation.(type) {
@@ -89,7 +89,7 @@ func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest
 		}
 		return &wire.ControlResponse{}, err
 	default:
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the control operation %T is not supported", operation)
+		return nil, wire.InvalidArgumentf("the control operation %T is not supported", operation)
 	}
 }
 
@@ -142,7 +142,7 @@ func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.Node
 
 func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wire.ReportResponse, error) {
 	if report.Node.GetId() == 0 {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "the report has no node ID")
+		return nil, wire.InvalidArgumentf("the report has no node ID")
 	}
 	if !s.cluster.isRegistered(report.Node) {
 		if _, err := s.registerNode(ctx, report.Node); err != nil {

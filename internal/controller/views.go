@@ -61,7 +61,7 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 		}
 	}
 	input = c.buildInput(nodes, now)
-	input.isLoadChanging = math.Abs(totalRate-c.averageRate) > max(maxLoadChange*totalRate, c.policy.getQuietRate())
+	input.isLoadChanging = math.Abs(totalRate-c.averageRate) > max(maxLoadChange*totalRate, c.policy.getLowLoadRate())
 	return input, true
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/checker"
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/workload"
 )
 
@@ -98,7 +99,7 @@ func runWithLeaderKill(ctx context.Context, cluster *localcluster.Cluster, targe
 }
 
 func killAndRestartLeader(ctx context.Context, cluster *localcluster.Cluster, progress io.Writer) error {
-	if err := sleep(ctx, killDelay); err != nil {
+	if err := (task.System{}).Sleep(ctx, killDelay); err != nil {
 		return err
 	}
 	location, err := locateShard(ctx, cluster)
@@ -111,7 +112,7 @@ func killAndRestartLeader(ctx context.Context, cluster *localcluster.Cluster, pr
 	}
 	fmt.Fprintf(progress, "killing %s, the leader of shard %d\n", leader.Name, location.ShardID)
 	leader.Kill()
-	if err := sleep(ctx, downtime); err != nil {
+	if err := (task.System{}).Sleep(ctx, downtime); err != nil {
 		return err
 	}
 	fmt.Fprintf(progress, "restarting %s\n", leader.Name)
@@ -129,13 +130,4 @@ func locateShard(ctx context.Context, cluster *localcluster.Cluster) (client.Loc
 		return client.Location{}, err
 	}
 	return tenant.Locate(ctx, []byte("key"))
-}
-
-func sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(delay):
-		return nil
-	}
 }

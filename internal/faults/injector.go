@@ -56,7 +56,7 @@ func NewInjector(clock *hlc.SystemClock) *Injector {
 // returns a *wire.Error with CODE_INVALID_ARGUMENT.
 func (i *Injector) Apply(settings Settings) error {
 	if err := settings.validate(); err != nil {
-		return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return wire.InvalidArgumentf("%v", err)
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

@@ -28,7 +28,7 @@ func (db *DB) runParallel(count int, function func(index int)) {
 func validateBatchLength(length int, noun string) error {
 	switch {
 	case length == 0:
-		return invalidArgumentf("the batch is empty; it takes 1 to %d %s", MaxBatchLength, noun)
+		return wire.InvalidArgumentf("the batch is empty; it takes 1 to %d %s", MaxBatchLength, noun)
 	case length > MaxBatchLength:
 		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the batch has %d %s; the limit is %d", length, noun, MaxBatchLength)
 	}

@@ -13,7 +13,7 @@ func (t *Tenant) restrictToChanges(ctx context.Context, view readView, query *Sc
 	switch since := query.Since; {
 	case since == 0:
 	case view.at != 0 && since > view.at:
-		return view, invalidArgumentf("since is %d, which is above the read timestamp %d", since, view.at)
+		return view, wire.InvalidArgumentf("since is %d, which is above the read timestamp %d", since, view.at)
 	case since >= view.createdAt:
 		view.since, view.after = since, max(view.after, since)
 	case query.PageToken == "":
@@ -29,7 +29,7 @@ func (t *Tenant) checkNameUnused(ctx context.Context, since hlc.Timestamp, view 
 		Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: t.name, At: uint64(since)}},
 	})
 	if err == nil && (response.Tenant != nil || response.TenantHidden) {
-		return invalidArgumentf("tenant %q was deleted after since (%d), and re-created with ID %d at %d; read the new tenant without since",
+		return wire.InvalidArgumentf("tenant %q was deleted after since (%d), and re-created with ID %d at %d; read the new tenant without since",
 			t.name, since, view.tenant, view.createdAt)
 	}
 	return err

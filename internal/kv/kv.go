@@ -134,7 +134,3 @@ func (o OptionalTimestamp) correctMessage(response *wire.Response) *wire.Respons
 	}
 	return response
 }
-
-func invalidArgumentf(format string, arguments ...any) error {
-	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
-}

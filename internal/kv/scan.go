@@ -69,7 +69,7 @@ func decodePage(response *wire.Response) Page {
 
 func encodeLimit(limit int) (uint32, error) {
 	if limit < 0 {
-		return 0, invalidArgumentf("limit is %d, expected a positive number or 0 for the default", limit)
+		return 0, wire.InvalidArgumentf("limit is %d, expected a positive number or 0 for the default", limit)
 	}
 	return uint32(min(limit, math.MaxInt32)), nil
 }

@@ -74,7 +74,7 @@ func (t *Tenant) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 
 func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
 	if ttl <= 0 {
-		return Snapshot{}, invalidArgumentf("ttl is %v, expected a positive duration", ttl)
+		return Snapshot{}, wire.InvalidArgumentf("ttl is %v, expected a positive duration", ttl)
 	}
 	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{
 		CreateSnapshot: &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())},

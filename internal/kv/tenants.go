@@ -111,7 +111,7 @@ func (s *Session) DeleteTenant(ctx context.Context, name string, id keyspace.Ten
 		return 0, err
 	}
 	if id == 0 {
-		return 0, invalidArgumentf("deleting tenant %q requires its id, which is at least 1", name)
+		return 0, wire.InvalidArgumentf("deleting tenant %q requires its id, which is at least 1", name)
 	}
 	response, err := s.callController(ctx, &wire.ControlRequest{
 		Operation: &wire.ControlRequest_DeleteTenant{DeleteTenant: &wire.DeleteTenantRequest{Id: uint64(id), Name: name}},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A page token is the unpadded URL-safe base64 of
@@ -55,18 +56,18 @@ func (p pageToken) encode(query queryDigest) string {
 	return tokenEncoding.EncodeToString(binary.BigEndian.AppendUint64(data, query.computeChecksum(data)))
 }
 
-var errTokenMismatch = invalidArgumentf("page_token is damaged or belongs to a query with other parameters")
+var errTokenMismatch = wire.InvalidArgumentf("page_token is damaged or belongs to a query with other parameters")
 
 func decodePageToken(text string, query queryDigest) (pageToken, error) {
 	if len(text) > maxTokenLength {
-		return pageToken{}, invalidArgumentf("page_token has %d bytes; the limit is %d", len(text), maxTokenLength)
+		return pageToken{}, wire.InvalidArgumentf("page_token has %d bytes; the limit is %d", len(text), maxTokenLength)
 	}
 	data, err := tokenEncoding.DecodeString(text)
 	if err != nil || len(data) < tokenHeaderBytes+tokenChecksumBytes {
 		return pageToken{}, errTokenMismatch
 	}
 	if data[0] != tokenVersion {
-		return pageToken{}, invalidArgumentf("page_token has format version %d, expected %d", data[0], tokenVersion)
+		return pageToken{}, wire.InvalidArgumentf("page_token has format version %d, expected %d", data[0], tokenVersion)
 	}
 	payload, checksum := data[:len(data)-tokenChecksumBytes], data[len(data)-tokenChecksumBytes:]
 	token := pageToken{
@@ -88,9 +89,9 @@ func (t *Tenant) resumeQuery(text string, query queryDigest, at OptionalTimestam
 	case err != nil:
 		return nil, token, err
 	case at.IsSet && at.Value != token.timestamp:
-		return nil, token, invalidArgumentf("at is %d, but page_token continues a read at %d", at.Value, token.timestamp)
+		return nil, token, wire.InvalidArgumentf("at is %d, but page_token continues a read at %d", at.Value, token.timestamp)
 	case !t.matchesPin(token.tenant):
-		return nil, token, invalidArgumentf("the tenant ID is %d, but page_token continues a read of tenant ID %d", t.pinnedID, token.tenant)
+		return nil, token, wire.InvalidArgumentf("the tenant ID is %d, but page_token continues a read of tenant ID %d", t.pinnedID, token.tenant)
 	}
 	pinned := *t
 	pinned.pinnedID = token.tenant

@@ -24,9 +24,9 @@ type Write struct {
 func (w *Write) validate() error {
 	switch {
 	case w.IfMatch.IsSet && w.IfAbsent:
-		return invalidArgumentf("a write cannot require both a matching version and an absent key")
+		return wire.InvalidArgumentf("a write cannot require both a matching version and an absent key")
 	case w.IsDelete && len(w.Value) > 0:
-		return invalidArgumentf("a delete has a value of %d bytes, expected none", len(w.Value))
+		return wire.InvalidArgumentf("a delete has a value of %d bytes, expected none", len(w.Value))
 	}
 	return wire.ValidateKeyValue(w.Key, w.Value)
 }

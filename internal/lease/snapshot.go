@@ -40,7 +40,7 @@ type Peer struct {
 	clock    clockEstimate
 }
 
-// IsAlive reports whether the peer was heard within the last Period.
+// IsAlive reports whether a frame from the peer arrived within the last Period.
 func (p *Peer) IsAlive() bool { return p.Epoch != 0 }
 
 // Snapshot is an immutable copy of a table, which workers read without a lock.

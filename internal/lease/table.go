@@ -40,7 +40,7 @@ type BootID uint64
 // peerState is the table's record of one other node.
 type peerState struct {
 	Peer
-	heardAt time.Duration
+	receivedAt time.Duration
 	// sequence is the highest log sequence number that the peer has advertised.
 	sequence uint64
 	// heartbeatSentAt is the peer's monotonic time in its newest heartbeat.
@@ -154,7 +154,7 @@ func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (rem
 		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, HasVouched: peer.HasVouched}}
 		t.publish()
 	}
-	peer.sequence, peer.heardAt = max(peer.sequence, origin.Sequence), max(peer.heardAt, now.Monotonic)
+	peer.sequence, peer.receivedAt = max(peer.sequence, origin.Sequence), max(peer.receivedAt, now.Monotonic)
 	return peer.sequence, Admitted
 }
 
@@ -165,7 +165,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) {
 	version := t.version
 	for _, peer := range t.peers {
 		// A peer that sends frames but no heartbeats renews no ceiling, so it must lose its shards too.
-		if peer.Epoch != 0 && (now.Monotonic-peer.heardAt >= Period || now.Monotonic-peer.heartbeatAt >= 3*Period) {
+		if peer.Epoch != 0 && (now.Monotonic-peer.receivedAt >= Period || now.Monotonic-peer.heartbeatAt >= 3*Period) {
 			t.endEpoch(peer)
 		}
 	}

@@ -23,7 +23,7 @@ type answer struct {
 // HandleExchange answers another node's announcement. It does not block.
 func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement, error) {
 	if err := validateAnnouncement(request); err != nil {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return nil, wire.InvalidArgumentf("%v", err)
 	}
 	response := m.makeAnnouncement()
 	switch {

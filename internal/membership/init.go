@@ -41,7 +41,7 @@ func (m *Member) Init(ctx context.Context, request *wire.InitRequest) (*wire.Boo
 		return nil, err
 	}
 	if request.NodeCount > MaxNodeCount {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "node count %d is above the limit of %d", request.NodeCount, MaxNodeCount)
+		return nil, wire.InvalidArgumentf("node count %d is above the limit of %d", request.NodeCount, MaxNodeCount)
 	}
 	if err := m.startInit(); err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func makePlan(clusterID string, nodes []*wire.Node, request *wire.InitRequest) (
 	}
 	plan, err := controller.PlanBootstrap(clusterID, nodes, int(request.ShardCount), splitKeys)
 	if err != nil {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "%s", wire.ErrorResponse(err).Message)
+		return nil, wire.InvalidArgumentf("%s", wire.ErrorResponse(err).Message)
 	}
 	return plan, nil
 }

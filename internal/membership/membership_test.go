@@ -44,7 +44,7 @@ func TestInitFindsNodesTransitively(t *testing.T) {
 		plan, err := nodes[4].runInit(0)
 		require.NoError(t, err)
 		require.Len(t, plan.Nodes, len(nodes))
-		waitUntilQuiet()
+		waitUntilIdle()
 		for index, node := range nodes {
 			require.Equal(t, plan.Nodes[index].Id, node.getIdentity().NodeId)
 			require.Equal(t, plan.ClusterId, node.getIdentity().Plan.GetClusterId())
@@ -124,7 +124,7 @@ func TestConcurrentInitsCreateOneCluster(t *testing.T) {
 			}
 			calls.Wait()
 			require.Len(t, plans, 1)
-			waitUntilQuiet()
+			waitUntilIdle()
 			plan := <-plans
 			for _, node := range nodes {
 				require.Equal(t, plan.ClusterId, node.getIdentity().Plan.GetClusterId())
@@ -141,15 +141,15 @@ func TestFounderGetsPlanOnlyFromFounder(t *testing.T) {
 		secondDisk := second.crash()
 		first = network.start(first.crash(), "a:1")
 		network.startEmpty("late:1", "a:1")
-		waitUntilQuiet()
+		waitUntilIdle()
 
 		firstDisk := first.crash()
 		second = network.start(secondDisk, "b:1", "late:1")
-		waitUntilQuiet()
+		waitUntilIdle()
 		require.Empty(t, second.getIdentity().ClusterId)
 
 		network.start(firstDisk, "a:1")
-		waitUntilQuiet()
+		waitUntilIdle()
 		require.Equal(t, plan.Nodes[1].Id, second.getIdentity().NodeId)
 		require.NotNil(t, second.getIdentity().Plan)
 	})
@@ -160,7 +160,7 @@ func TestWipedNodeGetsNewID(t *testing.T) {
 		nodes := network.startCluster("a:1", "b:1", "c:1")
 		nodes[1].stop()
 		wiped := network.startEmpty("b:1", "a:1")
-		waitUntilQuiet()
+		waitUntilIdle()
 		requireJoined(t, wiped, nodes[0])
 		requireAddresses(t, nodes[0], wiped, nodes[2])
 	})
@@ -198,7 +198,7 @@ func TestRestartWithoutSeeds(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := network.startCluster("a:1", "b:1")
 		late := network.startEmpty("late:1", "a:1")
-		waitUntilQuiet()
+		waitUntilIdle()
 		nodes[1].stop()
 		founderDisk, lateDisk := nodes[0].crash(), late.crash()
 		address, _ := network.start(founderDisk, "a:1").FindAddress(firstJoinedID)
@@ -216,7 +216,7 @@ func TestRestartWithAllAddressesChanged(t *testing.T) {
 		}
 		for index, node := range nodes {
 			nodes[index] = network.start(node.crash(), "new-"+node.address, "new-f:1")
-			waitUntilQuiet()
+			waitUntilIdle()
 		}
 		requireAddresses(t, nodes...)
 	})
@@ -226,7 +226,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		own, other := network.startCluster("a:1"), network.startCluster("x:1", "y:1")
 		misplaced := network.start(other[1].crash(), "y:1", "a:1")
-		waitUntilQuiet()
+		waitUntilIdle()
 		require.Len(t, own[0].Directory().Nodes, 1)
 		requireAddresses(t, other[0], misplaced)
 		require.Equal(t, 2, strings.Count(network.getLog(), "refusing a node of another cluster"), "one warning from each side")

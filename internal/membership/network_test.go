@@ -164,9 +164,9 @@ func (n *testNetwork) startCluster(addresses ...string) []*testNode {
 	}
 	_, err := nodes[0].runInit(uint32(len(addresses)))
 	require.NoError(n.t, err)
-	waitUntilQuiet()
+	waitUntilIdle()
 	return nodes
 }
 
-// waitUntilQuiet advances the fake clock past every interval of the protocol.
-func waitUntilQuiet() { time.Sleep(10 * time.Second) }
+// waitUntilIdle advances the fake clock past every interval of the protocol.
+func waitUntilIdle() { time.Sleep(10 * time.Second) }

@@ -18,7 +18,7 @@ func (r *Router) Control(ctx context.Context, request *wire.ControlRequest) (*wi
 	}
 	payload, err := request.MarshalVT()
 	if err != nil {
-		return nil, wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, "encoding the control request: %v", err)
+		return nil, wire.InvalidArgumentf("encoding the control request: %v", err)
 	}
 	response := r.deliverToLeader(ctx, &wire.Request{
 		Operation: wire.Operation_OPERATION_CONTROL,

@@ -2,13 +2,10 @@ package server
 
 import (
 	"context"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
@@ -46,15 +43,7 @@ func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
 	db, config := kv.New(shardRouter, task.System{}), newUninitializedConfig()
 	config.GetDB = func() (*kv.DB, error) { return db, nil }
 	handler := NewHTTPHandler(config)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	server := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}))
-	RegisterGRPC(server, config)
-	go func() { _ = server.Serve(listener) }() // Stop ends it.
-	defer server.Stop()
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := serveGRPC(t, config)
 	api := pb.NewDriftproofClient(connection)
 	getCode := func(_ any, err error) codes.Code { return status.Code(err) }
 	const multiGetTarget, threeLargeKeys = "/v1/tenants/t/multi-get?at=2", `{"keys":["bGFyZ2U=","bGFyZ2U=","bGFyZ2U="]}`

@@ -73,7 +73,3 @@ func convertToGRPCError(err error) error {
 	}
 	return detailed.Err()
 }
-
-func invalidArgumentf(format string, arguments ...any) error {
-	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
-}

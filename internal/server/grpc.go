@@ -75,7 +75,7 @@ func (r *validatedRequest) UnmarshalVTUnsafe(data []byte) error {
 	} else if err := r.memory.Reserve(callOverheadBytes + int64(len(data))); err != nil {
 		r.err = err
 	} else if err := r.generatedMessage.UnmarshalVTUnsafe(data); err != nil {
-		r.err = invalidArgumentf("the request is not a valid protobuf message: %v", err)
+		r.err = wire.InvalidArgumentf("the request is not a valid protobuf message: %v", err)
 	}
 	return nil
 }

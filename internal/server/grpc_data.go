@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // grpcService implements the public API. A method may return a response beside an error, which serveCall discards.
@@ -49,7 +50,7 @@ func serveRead[T any](ctx context.Context, service *grpcService, request readReq
 	return serveCall(ctx, service, request.GetAfter(), func(ctx context.Context, session *kv.Session) (*T, error) {
 		consistency := request.GetConsistency()
 		if _, known := pb.Consistency_name[int32(consistency)]; !known {
-			return nil, invalidArgumentf("consistency is %d, expected CONSISTENCY_LEASE or CONSISTENCY_QUORUM", consistency)
+			return nil, wire.InvalidArgumentf("consistency is %d, expected CONSISTENCY_LEASE or CONSISTENCY_QUORUM", consistency)
 		}
 		options := kv.ReadOptions{
 			At: decodeOptionalTimestamp(at), RequireQuorum: consistency == pb.Consistency_CONSISTENCY_QUORUM, AllowFollower: request.GetAllowFollower(),

@@ -43,7 +43,7 @@ func (h *httpHandler) reserveBody(request *http.Request, route *route, timeout t
 
 func refuseLongBody(route *route, qualifier string, length int64) error {
 	if route.maxBodyBytes == 0 {
-		return invalidArgumentf("%s %s takes no body, got %s%d bytes", route.method, route.pattern, qualifier, length)
+		return wire.InvalidArgumentf("%s %s takes no body, got %s%d bytes", route.method, route.pattern, qualifier, length)
 	}
 	return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the body has %s%d bytes; the limit is %d", qualifier, length, route.maxBodyBytes)
 }
@@ -57,7 +57,7 @@ func readBody(request *http.Request, route *route) (body []byte, err error) {
 		body, err = io.ReadAll(io.LimitReader(request.Body, route.maxBodyBytes+1))
 	}
 	if err != nil {
-		return nil, invalidArgumentf("the body is incomplete: %v", err)
+		return nil, wire.InvalidArgumentf("the body is incomplete: %v", err)
 	}
 	if length := int64(len(body)); length > route.maxBodyBytes {
 		return nil, refuseLongBody(route, "at least ", length)

@@ -72,7 +72,7 @@ func (in *input) fail(err error) {
 }
 
 func (in *input) failf(format string, arguments ...any) {
-	in.fail(invalidArgumentf(format, arguments...))
+	in.fail(wire.InvalidArgumentf(format, arguments...))
 }
 
 func (in *input) getHeader(name string) (value string, present bool) {

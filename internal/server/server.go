@@ -116,7 +116,7 @@ func selectSnapshotScope(session *kv.Session, name string, id keyspace.TenantID)
 func createSnapshot(ctx context.Context, scope snapshotScope, ttl string, at kv.OptionalTimestamp) (kv.Snapshot, error) {
 	duration, err := time.ParseDuration(ttl)
 	if err != nil {
-		return kv.Snapshot{}, invalidArgumentf("ttl is %.64q, expected a positive duration such as 90s or 1h", ttl)
+		return kv.Snapshot{}, wire.InvalidArgumentf("ttl is %.64q, expected a positive duration such as 90s or 1h", ttl)
 	}
 	return scope.CreateSnapshot(ctx, duration, at)
 }

@@ -95,6 +95,20 @@ func TestHTTPStatusOfEveryCode(t *testing.T) {
 	require.Equal(t, 504, convertToHTTPError(wire.Errorf(99, "cause")).status, "an unknown code must not claim that a write was not applied")
 }
 
+// serveGRPC serves config on loopback until the test ends, and returns a connection to it.
+func serveGRPC(t *testing.T, config Config) *grpc.ClientConn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}))
+	RegisterGRPC(server, config)
+	go func() { _ = server.Serve(listener) }() // Stop ends it.
+	t.Cleanup(server.Stop)
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
 func TestGRPCFollowsReadiness(t *testing.T) {
 	var isReady atomic.Bool
 	config := newUninitializedConfig()
@@ -104,17 +118,9 @@ func TestGRPCFollowsReadiness(t *testing.T) {
 		}
 		return errNotInitialized
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	server := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}))
-	RegisterGRPC(server, config)
-	go func() { _ = server.Serve(listener) }() // Stop ends it.
-	defer server.Stop()
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer connection.Close()
+	connection := serveGRPC(t, config)
 
-	_, err = pb.NewDriftproofClient(connection).GetStatus(t.Context(), &pb.GetStatusRequest{})
+	_, err := pb.NewDriftproofClient(connection).GetStatus(t.Context(), &pb.GetStatusRequest{})
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	require.Equal(t, "unavailable: the node is not initialized", status.Convert(err).Message())
 

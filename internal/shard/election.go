@@ -32,10 +32,10 @@ const (
 // election is a follower's knowledge of its leader, and its campaign timer.
 type election struct {
 	// leaderNode is 0 when no leader is known. The other leader fields describe its last message.
-	leaderNode    keyspace.NodeID
-	leaderBoot    lease.BootID
-	leaderTerm    uint64
-	leaderHeardAt time.Duration
+	leaderNode      keyspace.NodeID
+	leaderBoot      lease.BootID
+	leaderTerm      uint64
+	leaderContactAt time.Duration
 	// campaignAt is 0 while no campaign is scheduled.
 	campaignAt    time.Duration
 	attemptCount  int
@@ -137,7 +137,7 @@ func (r *Replica) recordLeader(node keyspace.NodeID, term uint64) {
 	e := &r.election
 	if term >= max(r.term, e.leaderTerm) && term > r.promise.releasedTerm {
 		e.leaderNode, e.leaderBoot, e.leaderTerm = node, r.getPeer(node).Boot, term
-		e.leaderHeardAt, e.campaignAt, e.attemptCount = r.now(), 0, 0
+		e.leaderContactAt, e.campaignAt, e.attemptCount = r.now(), 0, 0
 	}
 }
 
@@ -149,7 +149,7 @@ func (r *Replica) isLeaderAlive() bool {
 	}
 	peer := r.getPeer(e.leaderNode)
 	return e.leaderTerm >= r.term && e.leaderTerm > r.promise.releasedTerm &&
-		peer.IsAlive() && peer.Boot == e.leaderBoot && r.now()-e.leaderHeardAt < unboundTimeout
+		peer.IsAlive() && peer.Boot == e.leaderBoot && r.now()-e.leaderContactAt < unboundTimeout
 }
 
 func (r *Replica) findLiveLeader() keyspace.NodeID {

@@ -74,8 +74,8 @@ func (r *Replica) handOverIfPossible(reason string) bool {
 	return successor != nil
 }
 
-// abdicate hands over if a successor exists, and steps down otherwise.
-func (r *Replica) abdicate(reason string) {
+// handOverOrStepDown hands over if a successor exists, and steps down otherwise.
+func (r *Replica) handOverOrStepDown(reason string) {
 	if !r.handOverIfPossible(reason) {
 		r.logger.Info("leader steps down", "reason", reason)
 		r.stepDown()

@@ -144,7 +144,7 @@ func (r *Replica) submitToLeader(call *Call) {
 func (r *Replica) advanceLeader() {
 	l := r.leader
 	if !r.host.Conditions().IsClockHealthy && l.phase != phaseHandoff {
-		r.abdicate("its clock is outside the bound from most peers")
+		r.handOverOrStepDown("its clock is outside the bound from most peers")
 		if r.leader == nil {
 			return
 		}
@@ -179,9 +179,9 @@ func (r *Replica) tickLeader() {
 			r.stepDown()
 		}
 	case !conditions.IsClockHealthy:
-		r.abdicate("its clock is outside the bound from most peers")
+		r.handOverOrStepDown("its clock is outside the bound from most peers")
 	case l.quorumLostAt != 0 && r.now()-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
-		r.abdicate("it has no majority of live voters whose clocks agree with its own")
+		r.handOverOrStepDown("it has no majority of live voters whose clocks agree with its own")
 	case conditions.IsDiskStalled:
 		r.handOverIfPossible("its disk is stalled")
 	case conditions.IsDraining:

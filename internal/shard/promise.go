@@ -58,7 +58,7 @@ func (r *Replica) isBound() bool {
 	p := r.promise
 	if p.epoch != 0 && r.getPeer(p.leaderNode).Epoch != p.epoch {
 		p.epoch = 0
-		r.election.leaderHeardAt = r.now() // A leader that is back already gets time to bind again.
+		r.election.leaderContactAt = r.now() // A leader that is back already gets time to bind again.
 	}
 	return p.epoch != 0
 }

@@ -27,7 +27,7 @@ func recreateTenantWithKey(c *Cluster, old kv.TenantInfo) kv.TenantInfo {
 }
 
 func TestUnsyncedWriteIsNotAcknowledged(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		c.Sleep(time.Second)
 		stallAllDisks(c, 2*shortStall)
@@ -38,7 +38,7 @@ func TestUnsyncedWriteIsNotAcknowledged(t *testing.T) {
 }
 
 func TestLogKeepsEntriesThatTheEngineHasNotFlushed(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		for index := range 40 {
 			require.True(c, client.Write(tenant, strconv.Itoa(index), Write{PaddingBytes: 4 << 10}).IsServed())
@@ -50,7 +50,7 @@ func TestLogKeepsEntriesThatTheEngineHasNotFlushed(t *testing.T) {
 
 // The write is on the leader and on one follower. That follower loses it, and the leader stops.
 func TestRolledBackDiskDoesNotHideAnAcknowledgedWrite(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		others := listOthers(c, leader)
 		rolledBack, witness := others[0], others[1]
@@ -67,7 +67,7 @@ func TestRolledBackDiskDoesNotHideAnAcknowledgedWrite(t *testing.T) {
 }
 
 func TestRetryAfterALostResponseReturnsTheFirstTimestamp(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		client.InterceptResponse = func(*wire.Request, *wire.Response) bool {
 			client.InterceptResponse = nil
@@ -79,7 +79,7 @@ func TestRetryAfterALostResponseReturnsTheFirstTimestamp(t *testing.T) {
 }
 
 func TestConditionIncludesPendingWrites(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		stallAllDisks(c, shortStall)
 		for range 2 {
@@ -90,7 +90,7 @@ func TestConditionIncludesPendingWrites(t *testing.T) {
 }
 
 func TestLaggingFollowerAnswersNoReadAboveItsStamp(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		follower := listOthers(c, leader)[0]
 		c.Sleep(3 * time.Second) // The follower needs a report from the catalog to bound the watermark.
@@ -138,7 +138,7 @@ func TestLateTenantDeleteKeepsTheSuccessor(t *testing.T) {
 }
 
 func TestDeletedTenantIsReadableUntilTheWatermarkPasses(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		put := client.MustPut(tenant, "key")
 		require.True(c, client.DeleteTenant(tenant).IsServed())

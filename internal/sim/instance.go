@@ -43,8 +43,8 @@ type instance struct {
 	network    *peerNetwork
 	components core.Components
 
-	// isSyncDoomed makes the next sync outside the engine fail, which sets hasFailedSync.
-	isSyncDoomed, hasFailedSync bool
+	// failsNextSync makes the next sync outside the engine fail, which sets hasFailedSync.
+	failsNextSync, hasFailedSync bool
 	// workerStall is how long the next worker that sends a frame stops in the middle of its cycle.
 	workerStall time.Duration
 	// engineCommitCount counts the engine's flushes and ingestions.
@@ -164,8 +164,8 @@ func (i *instance) runSync(name string, makeDurable func()) error {
 		c.Sleep(min(i.node.stalledUntil-c.now, 100*time.Millisecond))
 	}
 	// Pebble ignores the result of syncing the ancestors of its directory.
-	if i.isSyncDoomed && strings.HasPrefix(name, dataDirectory+"/") {
-		i.isSyncDoomed, i.hasFailedSync = false, true
+	if i.failsNextSync && strings.HasPrefix(name, dataDirectory+"/") {
+		i.failsNextSync, i.hasFailedSync = false, true
 		return errInjected
 	}
 	makeDurable()

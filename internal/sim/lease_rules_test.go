@@ -23,7 +23,7 @@ func cutBothDirections(c *Cluster, a, b *Node) {
 }
 
 func TestIsolatedLeaderServesNoCurrentReadAfterItsLease(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		_, tenant, leader := createTenantWithKey(c)
 		leader.SetClockOffset(maxOffset)
 		c.Sleep(time.Second)
@@ -34,7 +34,7 @@ func TestIsolatedLeaderServesNoCurrentReadAfterItsLease(t *testing.T) {
 }
 
 func TestLeaderServesNothingAfterItsRelease(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		c.Sleep(time.Second)
 		// Heartbeats keep the lease valid, while the messages of the next term are late.
@@ -46,7 +46,7 @@ func TestLeaderServesNothingAfterItsRelease(t *testing.T) {
 }
 
 func TestBoundFollowerDoesNotVote(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		_, tenant, leader := createTenantWithKey(c)
 		c.Sleep(time.Second)
 		others := listOthers(c, leader)
@@ -58,7 +58,7 @@ func TestBoundFollowerDoesNotVote(t *testing.T) {
 }
 
 func TestRestartedFollowerDoesNotVoteDuringItsFormerLease(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		descriptor, _ := c.Locate(tenant.ID, "key")
 		// The first replica campaigns as soon as it is allowed to.
@@ -75,7 +75,7 @@ func TestRestartedFollowerDoesNotVoteDuringItsFormerLease(t *testing.T) {
 
 // A leader with a wrong clock cannot campaign, so nothing of its own prompts its followers to ask for a lost release.
 func TestLostReleaseDoesNotLeaveAShardWithoutALeader(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		c.Sleep(time.Second)
 		// These frames arrive after the end of the run. Heartbeats are unaffected, so the followers stay bound.

@@ -75,7 +75,7 @@ func (n *Node) Kill() {
 	n.cluster.scheduleCallback(&killed.process, 0, killed.cancel)
 	n.instance, n.disk = nil, n.disk.fork()
 	killed.collectStats()
-	killed.pauseCount, killed.afterStep, killed.isSyncDoomed = 0, nil, false
+	killed.pauseCount, killed.afterStep, killed.failsNextSync = 0, nil, false
 	killed.resume()
 }
 
@@ -126,7 +126,7 @@ func (n *Node) StallDisk(duration time.Duration) { n.stalledUntil = n.cluster.no
 // FailNextSync makes one sync of the running process fail.
 func (n *Node) FailNextSync() {
 	if n.instance != nil {
-		n.instance.isSyncDoomed = true
+		n.instance.failsNextSync = true
 	}
 }
 

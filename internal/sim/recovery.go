@@ -28,7 +28,7 @@ func (c *Cluster) Heal() {
 			node.SetClockOffset(0)
 		}
 		if i := node.instance; i != nil {
-			i.pauseCount, i.afterStep, i.isSyncDoomed = 0, nil, false
+			i.pauseCount, i.afterStep, i.failsNextSync = 0, nil, false
 			if i.resume(); i.hasFailedSync || i.isStopping {
 				node.CutPower(0.5)
 			}

@@ -15,8 +15,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// quietConfig delays watermark entries, which would put the high-water mark in the log, and flushes.
-var quietConfig = Config{Retention: 20 * time.Second, FlushInterval: time.Hour}
+// slowMaintenanceConfig delays watermark entries, which would put the high-water mark in the log, and flushes.
+var slowMaintenanceConfig = Config{Retention: 20 * time.Second, FlushInterval: time.Hour}
 
 // shortStall is a disk stall that keeps an entry pending, and neither exhausts the ceiling nor causes a handoff.
 const shortStall = 200 * time.Millisecond
@@ -69,7 +69,7 @@ func splitBetweenSkewedLeaders(c *Cluster) (*Client, kv.TenantInfo) {
 }
 
 func TestIsolatedLeaderServesNoReadAboveItsCeiling(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		_, tenant, leader := createTenantWithKey(c)
 		skewClocks(c, leader)
 		c.Partition(leader)
@@ -93,7 +93,7 @@ func TestWriteIsStampedAboveAnEarlierRead(t *testing.T) {
 		"split": func(client *Client, tenant kv.TenantInfo, _ *Node) { client.MustSplit(tenant.ID, "boundary") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, quietConfig, func(c *Cluster) {
+			runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 				client, tenant, leader := createTenantWithKey(c)
 				skewClocks(c, leader)
 				require.True(c, readAtSkewBound(c, leader, tenant).IsServed())
@@ -105,7 +105,7 @@ func TestWriteIsStampedAboveAnEarlierRead(t *testing.T) {
 }
 
 func TestWriteIsStampedAboveAReadThatOnlyAVoterGranted(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		_, tenant, leader := createTenantWithKey(c)
 		others := listOthers(c, leader)
 		successor, voter := others[0], others[1]
@@ -122,7 +122,7 @@ func TestWriteIsStampedAboveAReadThatOnlyAVoterGranted(t *testing.T) {
 }
 
 func TestReadWaitsForAPendingSplit(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		stallAllDisks(c, shortStall/2)
 		descriptor, _ := c.Locate(tenant.ID, "key")
@@ -135,7 +135,7 @@ func TestReadWaitsForAPendingSplit(t *testing.T) {
 }
 
 func TestReadWaitsForAPendingWrite(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		stallAllDisks(c, shortStall)
 		c.Go(func() { client.MustPut(tenant, "key") })
@@ -146,7 +146,7 @@ func TestReadWaitsForAPendingWrite(t *testing.T) {
 }
 
 func TestSessionTimestampOrdersOperationsAcrossShards(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant := splitBetweenSkewedLeaders(c)
 		client.MustPut(tenant, "key")
 		client.MustPut(tenant, "slow")
@@ -157,7 +157,7 @@ func TestSessionTimestampOrdersOperationsAcrossShards(t *testing.T) {
 }
 
 func TestFreshScanIncludesAWriteOnAFasterShard(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant := splitBetweenSkewedLeaders(c)
 		client.MustPut(tenant, "key")
 		c.Sleep(time.Millisecond)
@@ -167,7 +167,7 @@ func TestFreshScanIncludesAWriteOnAFasterShard(t *testing.T) {
 }
 
 func TestLeaderWithWrongClockIssuesNoTimestamp(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		leader.SetClockOffset(time.Hour)
 		client.MustPut(tenant, "key")
@@ -175,7 +175,7 @@ func TestLeaderWithWrongClockIssuesNoTimestamp(t *testing.T) {
 }
 
 func TestFutureReadDoesNotRaiseLaterTimestamps(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
 		read := c.NewClient().Get(tenant, "key", Read{At: c.Now().Add(time.Hour).Timestamp()})
 		client.MustPut(tenant, "key")
@@ -186,7 +186,7 @@ func TestFutureReadDoesNotRaiseLaterTimestamps(t *testing.T) {
 // After a long pause a node has no estimate of any peer's clock, so it cannot tell that its own is wrong.
 // Its blocked write must not leave a ceiling demand that the peers grant once the clock is corrected.
 func TestUnverifiedClockLeavesNoCeilingDemand(t *testing.T) {
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		c.Partition(leader)
 		c.Sleep(10 * time.Millisecond) // Frames in flight would be delivered after the pause.
@@ -205,7 +205,7 @@ func TestUnverifiedClockLeavesNoCeilingDemand(t *testing.T) {
 // A current read may move below a pending write only if that write is recent.
 func TestCurrentReadDoesNotMoveBelowAnOldPendingWrite(t *testing.T) {
 	const commitDelay = 4 * time.Second
-	runScenario(t, quietConfig, func(c *Cluster) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)
 		c.Sleep(time.Second)
 		c.visitCrossingLinks([]*Node{leader}, func(out, _ *Link) { out.BulkDelay = commitDelay })

@@ -104,7 +104,7 @@ func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
 	}
 }
 
-// maintainLog schedules a truncation. A busy engine flushes often enough by itself; a quiet one is flushed here.
+// maintainLog schedules a truncation. A busy engine flushes often enough by itself; an idle one is flushed here.
 func (s *Store) maintainLog() {
 	durableIndexes, err := s.config.Engine.ReadDurableIndexes()
 	if !s.check(err) {

@@ -110,8 +110,8 @@ func (s *Store) sendHeartbeats(wantsReply bool) {
 
 func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	now := s.config.Clock.Read()
-	// A stuck worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
-	if s.ctx.Err() != nil || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStuck(now) }) {
+	// A stalled worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
+	if s.ctx.Err() != nil || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
 		return
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)

@@ -15,8 +15,8 @@ const (
 	idleTickInterval = time.Second
 	// catchUpTimeout keeps a replica that finds no leader from delaying its peers' drains for good.
 	catchUpTimeout = time.Minute
-	// stuckTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
-	stuckTimeout = 3 * time.Second
+	// workerStallTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
+	workerStallTimeout = 3 * time.Second
 )
 
 func (s *Store) tick() {
@@ -40,9 +40,9 @@ func (s *Store) tickWorkers() {
 	}
 }
 
-func (w *worker) isStuck(now hlc.Reading) bool {
+func (w *worker) isStalled(now hlc.Reading) bool {
 	startedAt := time.Duration(w.cycleStartedAt.Load())
-	return startedAt != 0 && now.Monotonic-startedAt > stuckTimeout
+	return startedAt != 0 && now.Monotonic-startedAt > workerStallTimeout
 }
 
 func (w *worker) startTicking(slot *slot) {

@@ -17,6 +17,11 @@ func Errorf(code Code, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// InvalidArgumentf is Errorf with CODE_INVALID_ARGUMENT.
+func InvalidArgumentf(format string, arguments ...any) error {
+	return Errorf(Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
 func (e *Error) Error() string { return e.Code.Name() + ": " + e.Message }
 
 // Is matches any *Error with the same code.

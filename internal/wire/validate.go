@@ -6,7 +6,7 @@ import "github.com/driftproof/driftproof/internal/keyspace"
 func ValidateKeyValue(key, value []byte) error {
 	switch {
 	case len(key) == 0:
-		return Errorf(Code_CODE_INVALID_ARGUMENT, "key is empty; a key has 1 to %d bytes", keyspace.MaxKeyBytes)
+		return InvalidArgumentf("key is empty; a key has 1 to %d bytes", keyspace.MaxKeyBytes)
 	case len(key) > keyspace.MaxKeyBytes:
 		return Errorf(Code_CODE_TOO_LARGE, "key has %d bytes; the limit is %d", len(key), keyspace.MaxKeyBytes)
 	case len(value) > keyspace.MaxValueBytes:

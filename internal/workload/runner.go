@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/task"
 )
 
 const (
@@ -227,12 +229,7 @@ func startPeriodic(ctx context.Context, interval time.Duration, step func(contex
 
 // sleep returns false if ctx ended first.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
+	return task.System{}.Sleep(ctx, duration) == nil
 }
 
 // repeatRuns calls run once, or as often as PlanRun requests with new statistics each time. It returns the last summary.

@@ -41,25 +41,25 @@ func TestKnownTenantIsServedWithoutTheCatalog(t *testing.T) {
 	tenant := f.createTenant("acme")
 	location, err := tenant.Locate(t.Context(), []byte("key"))
 	require.NoError(t, err)
-	var victims []*localcluster.Node
+	var failedNodes []*localcluster.Node
 	for _, id := range shards[0].ReplicaNodeIDs {
 		if node := f.cluster.FindNode(nodes[id-1].Address); !slices.Contains(location.Replicas, node.Address) {
-			victims = append(victims, node)
+			failedNodes = append(failedNodes, node)
 		}
 	}
 	for _, id := range shards[0].ReplicaNodeIDs {
-		if node := f.cluster.FindNode(nodes[id-1].Address); len(victims) < 3 && !slices.Contains(victims, node) {
-			victims = append(victims, node)
+		if node := f.cluster.FindNode(nodes[id-1].Address); len(failedNodes) < 3 && !slices.Contains(failedNodes, node) {
+			failedNodes = append(failedNodes, node)
 		}
 	}
-	survivors := slices.DeleteFunc(slices.Clone(f.cluster.Nodes), func(node *localcluster.Node) bool { return slices.Contains(victims, node) })
+	survivors := slices.DeleteFunc(slices.Clone(f.cluster.Nodes), func(node *localcluster.Node) bool { return slices.Contains(failedNodes, node) })
 	// Only this node has the name in its cache.
 	_, err = sendHTTP(t.Context(), survivors[0], http.MethodPut, "acme", "before")
 	require.NoError(t, err)
 	// The check waits until every replica has applied the tenant's creation.
 	_, err = f.client.CheckReplicas(t.Context(), waitTimeout)
 	require.NoError(t, err)
-	for _, node := range victims {
+	for _, node := range failedNodes {
 		node.Kill()
 	}
 	stopAndCheck := f.startWriters(2, tenant)
