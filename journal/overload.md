@@ -34,7 +34,7 @@ The independent check found followers answering, exactly, below a watermark that
 
 | Option | Why not |
 | --- | --- |
-| Document it | The brief says that such reads are refused |
+| Document it | The API promises that such reads are refused |
 | Report the minimum over all replicas | One isolated follower would freeze the reported watermark |
 | Report the minimum over live replicas, and give followers a lease | Inexact across leader changes, and follower reads would stop with their leader |
 
