@@ -106,13 +106,17 @@ func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
 
 // maintainLog schedules a truncation. A busy engine flushes often enough by itself; an idle one is flushed here.
 func (s *Store) maintainLog() {
-	durableIndexes, err := s.config.Engine.ReadDurableIndexes()
-	if !s.check(err) {
-		return
-	}
-	if !maps.Equal(durableIndexes, s.syncer.lastDurableIndexes) {
-		s.syncer.lastDurableIndexes = durableIndexes
-		s.syncer.blockedCount.Store(0)
+	// Older indexes are safe, and enough until they hold a truncation back.
+	durableIndexes := s.syncer.lastDurableIndexes
+	if s.syncer.blockedCount.Load() > 0 {
+		var err error
+		if durableIndexes, err = s.config.Engine.ReadDurableIndexes(); !s.check(err) {
+			return
+		}
+		if !maps.Equal(durableIndexes, s.syncer.lastDurableIndexes) {
+			s.syncer.lastDurableIndexes = durableIndexes
+			s.syncer.blockedCount.Store(0)
+		}
 	}
 	s.syncer.durableIndexes.Store(&durableIndexes)
 	s.syncer.trigger.Fire()

@@ -124,9 +124,16 @@ func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	}
 }
 
-// updatePeerNodes recomputes the sorted IDs of the nodes that share a shard with self.
+// updatePeerNodes returns the sorted IDs of the nodes that share a shard with self.
 // hasSoleVoter reports whether self is the majority of some shard.
 func (r *registry) updatePeerNodes(self keyspace.NodeID) (nodes []keyspace.NodeID, hasSoleVoter bool) {
+	r.mutex.Lock()
+	version := r.descriptorVersion
+	if version == r.peerVersion {
+		defer r.mutex.Unlock()
+		return r.peerNodes, r.hasSoleVoter
+	}
+	r.mutex.Unlock()
 	for _, replica := range r.list() {
 		descriptor := replica.Status().Descriptor
 		hasSoleVoter = hasSoleVoter || descriptor.HasQuorum(func(member *wire.Replica) bool { return member.Node() == self })
@@ -138,7 +145,7 @@ func (r *registry) updatePeerNodes(self keyspace.NodeID) (nodes []keyspace.NodeI
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.peerNodes = nodes
+	r.peerNodes, r.hasSoleVoter, r.peerVersion = nodes, hasSoleVoter, version
 	return nodes, hasSoleVoter
 }
 

@@ -18,7 +18,10 @@ type registry struct {
 	// ordered caches the replicas in shard ID order. It is replaced, never modified.
 	ordered []*shard.Replica
 	// peerNodes is as of the last heartbeat. It is replaced, never modified.
-	peerNodes []keyspace.NodeID
+	peerNodes    []keyspace.NodeID
+	hasSoleVoter bool
+	// descriptorVersion rises after any descriptor changes. peerNodes was computed at peerVersion.
+	descriptorVersion, peerVersion uint64
 }
 
 // set registers replica, or removes the shard's entry if replica is nil.
@@ -29,9 +32,16 @@ func (r *registry) set(id keyspace.ShardID, replica *shard.Replica) {
 		r.replicas = map[keyspace.ShardID]*shard.Replica{}
 	}
 	r.replicas[id], r.ordered = replica, nil
+	r.descriptorVersion++
 	if replica == nil {
 		delete(r.replicas, id)
 	}
+}
+
+func (r *registry) recordDescriptorChange() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.descriptorVersion++
 }
 
 func (r *registry) get(id keyspace.ShardID) *shard.Replica {

@@ -55,6 +55,7 @@ func (w *worker) updateClaims() {
 	}
 	if len(states) > 0 {
 		w.store.claims.update(states, w.created...)
+		w.afterCommit = append(w.afterCommit, w.store.registry.recordDescriptorChange) // By then Finish has published them.
 	}
 	w.created = nil
 }

@@ -98,6 +98,9 @@ type Store struct {
 	admission         admission
 	safePoints        safePoints
 	counters          counters
+	// tickedVersion is the peer table's version at tickedAllAt. Both belong to tick.
+	tickedVersion uint64
+	tickedAllAt   time.Duration
 	// sweptWatermarks belongs to sweepReplicas.
 	sweptWatermarks map[*shard.View]hlc.Timestamp
 }

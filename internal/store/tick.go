@@ -12,7 +12,9 @@ const (
 	// tickInterval is the resolution of deadlines and election timers.
 	tickInterval = 20 * time.Millisecond
 	// idleTickInterval is the longest time between two ticks of an idle replica.
-	idleTickInterval = time.Second
+	idleTickInterval = 2 * time.Second
+	// quietTickInterval is how often a worker whose replicas are all idle looks at the node's conditions.
+	quietTickInterval = 100 * time.Millisecond
 	// catchUpTimeout keeps a replica that finds no leader from delaying its peers' drains for good.
 	catchUpTimeout = time.Minute
 	// workerStallTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
@@ -30,13 +32,26 @@ func (s *Store) tick() {
 		isBehind := slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().HasCaughtUp })
 		s.hasCaughtUp.Store(!isBehind || now.Monotonic-s.startedAt > catchUpTimeout)
 	}
-	s.tickWorkers()
+	version := s.peers.Snapshot().Version
+	isDue := version != s.tickedVersion || now.Monotonic-s.tickedAllAt >= quietTickInterval
+	if isDue {
+		s.tickedVersion, s.tickedAllAt = version, now.Monotonic
+	}
+	for _, w := range s.workers {
+		if isDue || !w.isQuiet.Load() {
+			w.requestTick()
+		}
+	}
+}
+
+func (w *worker) requestTick() {
+	w.isTickDue.Store(true)
+	w.trigger.Fire()
 }
 
 func (s *Store) tickWorkers() {
 	for _, w := range s.workers {
-		w.isTickDue.Store(true)
-		w.trigger.Fire()
+		w.requestTick()
 	}
 }
 

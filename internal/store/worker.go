@@ -32,6 +32,8 @@ type worker struct {
 	isStopped bool
 
 	isTickDue atomic.Bool
+	// isQuiet is set between cycles while all replicas are idle.
+	isQuiet atomic.Bool
 	// cycleStartedAt is the monotonic time at which the cycle in progress began; 0 between cycles.
 	cycleStartedAt atomic.Int64
 	// awaitsSync asks the syncer for a cycle after its next pass.
@@ -130,6 +132,7 @@ func (w *worker) runCycle() {
 	w.outbox.flush(w.store)
 	w.publishDemand()
 	w.cache.Trim()
+	w.isQuiet.Store(len(w.ticking) == 0)
 }
 
 func (w *worker) dispatch(item input) {
