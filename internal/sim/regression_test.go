@@ -63,6 +63,29 @@ func TestRepairOnNodeThatRestartedBeforeJoining(t *testing.T) {
 	})
 }
 
+// The same directory was accepted only in the background. A crash after a learner's snapshot
+// and before that write left a replica on a suspected copy, which waited for the dead voter.
+func TestRepairOnNodeThatCrashedBeforeSavingItsFingerprint(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		node := c.Nodes[2]
+		node.WipeDisk()
+		c.Partition(node)
+		node.Start()
+		c.Sleep(500 * time.Millisecond)
+		node.Kill()
+		c.HealNetwork()
+		node.Start()
+		for !node.IsOpen() {
+			c.Sleep(time.Millisecond)
+		}
+		c.Sleep(50 * time.Millisecond)
+		node.StallDisk(time.Minute) // The engine's syncs do not stall, so a snapshot is still installed.
+		c.WaitUntil("a learner is installed", func() bool { return len(node.ListReplicas()) > 0 })
+		node.CutPower(1)
+		node.StallDisk(0)
+	})
+}
+
 // The controller answered a leaderless replica only with a newer descriptor of the same shard.
 func TestOrphanOfMergedShardIsRemoved(t *testing.T) {
 	runScenario(t, Config{NodeCount: 4, ZoneCount: 1}, func(c *Cluster) {

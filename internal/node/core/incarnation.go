@@ -122,6 +122,13 @@ func (c *incarnation) open() (err error) {
 	if err != nil {
 		return err
 	}
+	// A store without replicas has nothing to confirm, and is accepted before it can receive a snapshot.
+	// After a crash, a learner on a suspected copy would wait for the dead voter that it replaces.
+	if mayBeCopy && len(c.store.ListReplicas()) == 0 {
+		if err := directory.SaveFingerprint(fingerprint); err != nil {
+			return err
+		}
+	}
 	if config.OnStoreOpen != nil {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store})
 	}
