@@ -195,7 +195,8 @@ func (c *cache) insertRoute(route *wire.Route) {
 	overlapping := listOverlapping(c.writable, route.Shard.Span())
 	for _, known := range overlapping {
 		combined := combineRoutes(known, route)
-		if combined == known {
+		// If only the leader hint is newer, combined has the span of known, and cannot replace any other route.
+		if combined == known || (combined.Shard == known.Shard && len(overlapping) > 1) {
 			return
 		}
 		route = combined

@@ -67,6 +67,18 @@ func TestReplacedRouteKeepsItsUncoveredSpans(t *testing.T) {
 	}
 }
 
+// The outdated route once extended shard 4 over the span of shard 3, whose own route was then never newer.
+func TestOutdatedRouteWithNewerTermKeepsOtherSpans(t *testing.T) {
+	c := newCache()
+	for _, route := range []*wire.Route{makeRoute(2, 4, "c", "g", 1, 5), makeRoute(3, 3, "g", "m", 2, 1), makeRoute(4, 3, "m", "x", 3, 1)} {
+		c.mergeRoute(route)
+	}
+	c.mergeRoute(makeRoute(2, 1, "c", "x", 2, 6))
+	for key, expectedShardID := range map[string]uint64{"c": 2, "g": 3, "m": 4} {
+		require.Equal(t, expectedShardID, c.findRoute(testTenant, []byte(key)).GetShard().GetShardId(), "key %q", key)
+	}
+}
+
 func TestNewestAddressWins(t *testing.T) {
 	c := newCache()
 	for _, node := range []*wire.Node{{Id: 1, Address: "first", StartCount: 1}, {Id: 1, Address: "third", StartCount: 3}, {Id: 1, Address: "second", StartCount: 2}} {
