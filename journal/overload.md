@@ -39,3 +39,12 @@ The independent check found followers answering, exactly, below a watermark that
 | Report the minimum over live replicas, and give followers a lease | Inexact across leader changes, and follower reads would stop with their leader |
 
 Leaders now act on a safe point 3 s after receiving it, and a follower answers only at or above one that it confirmed within 2 s. Cleanup is 3 s later.
+
+## What is still missed
+
+On a machine where the generators were not saturated, 61% of the peak succeeded, and 40% in a second run with cleanup active throughout. Recovery took
+5 to 6 s. The nodes' cores were full, and CPU per successful operation rose from 21-23 to 38-54 µs. No profile of an overloaded node was taken. Suspects:
+the pacer leaves flushes a sixth of the core, so a backlog builds that outlasts the overload; and the rising load makes the controller move leaders.
+
+A flood of 4,096 clients on one tenant stays below the count limit and fills the cores, so other tenants' p99 rises tenfold. Shedding a dominant tenant
+whenever another is active would fix that, and would also refuse any single large client beside a small one. It was not tried.

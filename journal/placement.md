@@ -112,3 +112,12 @@ a 40 s profile put 0.38% of a core in this package on the controller's node, and
 A new controller used to send the whole directory to every node: 40 million routes at 100,000 a second. Each node now keeps the
 catalog timestamp up to which it has every stored descriptor, and gets only later ones. A leader is sent again only if no earlier
 controller acknowledged its term. A hint that is lost in the takeover costs one redirect.
+
+## Sixty real nodes
+
+`bench/run.sh scale` at 40,000 operations a second, with three nodes joining and three leaving. After 65 s the largest deviations were 26% for replicas and
+130% for leader load; after 170 s, 11% and 91%. Waiting longer does not help the second figure. In a third run, 55 of the 60 nodes were within 15% of the
+mean of 677 requests a second, and the worst had 1,514, of which 1,281 went to one shard of 1.9 MiB: the newest keys of the largest tenant.
+
+A split of that shard helps only until the window of recent keys has moved past the split key, and splitting again each time is the storm that the
+sampler exists to prevent. Hashing keys within a tenant would spread the load, and would give up ordered scans. Neither was adopted.
