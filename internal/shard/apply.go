@@ -62,6 +62,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	if command.Generation == r.state.Shard.Generation {
 		r.applyWatermark(command.Watermark)
 		if command.Reshape != nil {
+			if command.Reshape.Created != nil {
+				r.recordSplit(entry)
+			}
 			r.applyReshape(command.Reshape.CloneVT())
 		} else if change != nil {
 			r.applyMembershipChange(command.NewDescriptor.CloneVT(), change)

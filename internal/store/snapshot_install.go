@@ -69,6 +69,9 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 		return plan, nil
 	case slot.replica != nil && slot.replica.HasDataOf(state):
 		plan.isStateOnly = true
+	case slot.replica != nil && slot.replica.FindUnappliedSplit(state) != 0:
+		w.commitSplit(slot, state)
+		return plan, fmt.Errorf("replica %d of shard %d must first apply a split in its log", to, slot.id)
 	default:
 		if plan.reservation, err = w.store.claims.reserve(state, true); err != nil {
 			return plan, err
@@ -77,6 +80,21 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 	w.closeReplica(slot)
 	slot.isBusy, plan.slot = true, slot
 	return plan, nil
+}
+
+// commitSplit reopens the replica with the commit index of the split that the snapshot of state would skip.
+func (w *worker) commitSplit(slot *slot, state *wire.ShardState) {
+	index, stored := slot.replica.FindUnappliedSplit(state), slot.replica.CloneStored()
+	w.closeReplica(slot)
+	hardState := slot.log.HardState()
+	hardState.Commit = max(hardState.Commit, index)
+	if term := max(state.AppliedTerm, state.MinTerm); hardState.Term < term {
+		hardState.Term, hardState.Vote = term, 0
+	}
+	slot.log.Append(&hardState, nil)
+	if w.store.check(w.openReplica(slot, stored)) && slot.replica != nil {
+		w.activate(slot)
+	}
 }
 
 func (s *Store) writeSnapshot(plan installation, t *transfer) error {

@@ -355,7 +355,9 @@ type ShardState struct {
 	// Set while the shard takes part in a merge.
 	Merge *Merge `protobuf:"bytes,7,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set by a snapshot: every leader of this term or a later one has the applied entries. No earlier one may be acknowledged.
-	MinTerm       uint64 `protobuf:"varint,8,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	MinTerm uint64 `protobuf:"varint,8,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	// The log entries of the shard's most recent splits, oldest first. A snapshot's receiver applies those that it has logged.
+	Splits        []*EntryID `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,66 @@ func (x *ShardState) GetMinTerm() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetSplits() []*EntryID {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// EntryID identifies an entry of a shard's Raft log.
+type EntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryID) Reset() {
+	*x = EntryID{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryID) ProtoMessage() {}
+
+func (x *EntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
+func (*EntryID) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EntryID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EntryID) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Merge is immutable once shared.
 type Merge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +513,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +525,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +538,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -510,7 +572,7 @@ type Reshape struct {
 
 func (x *Reshape) Reset() {
 	*x = Reshape{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +584,7 @@ func (x *Reshape) String() string {
 func (*Reshape) ProtoMessage() {}
 
 func (x *Reshape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +597,7 @@ func (x *Reshape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshape.ProtoReflect.Descriptor instead.
 func (*Reshape) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reshape) GetShard() *Descriptor {
@@ -586,7 +648,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +660,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +673,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -653,7 +715,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +727,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +740,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -761,7 +823,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +835,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +848,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -872,7 +934,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x98\x02\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xd1\x02\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -881,7 +943,11 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12\x1c\n" +
 	"\twatermark\x18\x06 \x01(\x06R\twatermark\x123\n" +
 	"\x05merge\x18\a \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12\x19\n" +
-	"\bmin_term\x18\b \x01(\x04R\aminTermJ\x04\b\x05\x10\x06\"\x7f\n" +
+	"\bmin_term\x18\b \x01(\x04R\aminTerm\x127\n" +
+	"\x06splits\x18\t \x03(\v2\x1f.driftproof.internal.v1.EntryIDR\x06splitsJ\x04\b\x05\x10\x06\"3\n" +
+	"\aEntryID\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +
 	"\x05Merge\x128\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\".driftproof.internal.v1.MergePhaseR\x05phase\x12<\n" +
 	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\xbe\x02\n" +
@@ -949,7 +1015,7 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),          // 0: driftproof.internal.v1.Role
 	(MergePhase)(0),    // 1: driftproof.internal.v1.MergePhase
@@ -957,34 +1023,36 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*Replica)(nil),    // 3: driftproof.internal.v1.Replica
 	(*Descriptor)(nil), // 4: driftproof.internal.v1.Descriptor
 	(*ShardState)(nil), // 5: driftproof.internal.v1.ShardState
-	(*Merge)(nil),      // 6: driftproof.internal.v1.Merge
-	(*Reshape)(nil),    // 7: driftproof.internal.v1.Reshape
-	(*Fence)(nil),      // 8: driftproof.internal.v1.Fence
-	(*Mutation)(nil),   // 9: driftproof.internal.v1.Mutation
-	(*Command)(nil),    // 10: driftproof.internal.v1.Command
+	(*EntryID)(nil),    // 6: driftproof.internal.v1.EntryID
+	(*Merge)(nil),      // 7: driftproof.internal.v1.Merge
+	(*Reshape)(nil),    // 8: driftproof.internal.v1.Reshape
+	(*Fence)(nil),      // 9: driftproof.internal.v1.Fence
+	(*Mutation)(nil),   // 10: driftproof.internal.v1.Mutation
+	(*Command)(nil),    // 11: driftproof.internal.v1.Command
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	6,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	1,  // 4: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 5: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 6: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
-	6,  // 7: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 8: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 9: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
-	8,  // 10: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	2,  // 11: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	9,  // 12: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	8,  // 13: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	4,  // 14: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	7,  // 15: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	6,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	1,  // 5: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 6: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 7: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
+	7,  // 8: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 9: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 10: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
+	9,  // 11: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	2,  // 12: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	10, // 13: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	9,  // 14: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	4,  // 15: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	8,  // 16: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -998,7 +1066,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
