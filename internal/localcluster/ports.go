@@ -13,7 +13,8 @@ const (
 	MaxReservedNodes = 74
 
 	// Blocks lie below the ephemeral range, which starts at 16384 on some systems, so no outgoing connection takes the port of a killed node.
-	firstBlockPort = 10000
+	// The offset keeps the default port 7400, and the ports that browsers refuse, away from the start of a block.
+	firstBlockPort = 2025
 	blockSize      = MaxReservedNodes*PortsPerNode + 2
 	blockCount     = (16384 - firstBlockPort) / blockSize
 )

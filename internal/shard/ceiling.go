@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// blockedCall waits until the leader may use timestamp.
+// blockedCall waits until the leader may use timestamp or, if that is 0, for awaitsSplitOffShard.
 type blockedCall struct {
 	call      *Call
 	timestamp hlc.Timestamp
@@ -92,6 +92,9 @@ func (r *Replica) proposeFloor() {
 // describeBlockage names the reason why the leader may not use timestamp.
 func (r *Replica) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 	switch {
+	case timestamp == 0:
+		return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d cannot change before shard %d, which it split off, has committed an entry",
+			r.state.Shard.ShardId, r.state.SplitOffShardId)
 	case r.getTimeUntilPlausible(timestamp) > 0:
 		return wire.Refusef(wire.Code_CODE_FUTURE_TIMESTAMP,
 			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) before the deadline",

@@ -60,6 +60,8 @@ type Host interface {
 	Redirect(call *Call)
 	// FindDescriptor returns the descriptor of this node's replica of a shard, or nil.
 	FindDescriptor(shard keyspace.ShardID) *wire.Descriptor
+	// GetEstablishment returns what this node knows about a shard that a split created.
+	GetEstablishment(shard keyspace.ShardID) Establishment
 	// CreateReplica opens the right half of a split after this cycle's commit.
 	CreateReplica(stored mvcc.StoredShard)
 	// AbsorbReplica drops the right shard of a merge, but not its data, after this cycle's commit.

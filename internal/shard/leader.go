@@ -192,6 +192,7 @@ func (r *Replica) tickLeader() {
 		r.proposeWatermark()
 		r.continueMembershipChange()
 		r.decideMerge()
+		r.handOverIfUninformed()
 	}
 	if r.leader != nil {
 		r.admitReads()

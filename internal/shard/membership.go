@@ -186,7 +186,7 @@ func (r *Replica) hasCaughtUp(member *wire.Replica) bool {
 }
 
 func (r *Replica) applyMembershipChange(next *wire.Descriptor, change *raftpb.ConfChangeV2) {
-	r.state.Shard = next
+	r.state.Shard, r.state.SplitOffShardId = next, 0
 	if r.leader != nil {
 		r.leader.support.isKnown, r.leader.nextSyncAt = false, 0
 	}

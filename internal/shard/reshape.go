@@ -89,6 +89,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 		}
 		batch.SplitShard(r.state.Shard.ID(), reshape.Created, stamp)
 		r.host.CreateReplica(right)
+		r.state.SplitOffShardId = reshape.Created.ShardId
 		r.load.reset()
 	case reshape.Absorbed != nil:
 		r.absorb(reshape.Absorbed, reshape.AbsorbedFences)

@@ -39,6 +39,12 @@ var failedSeeds = []uint64{
 	94021,
 	// TestAgentAsksAboutAReplicaThatStaysInAMerge in package controller
 	48029,
+	// TestRepairOnNodeThatCrashedBeforeSavingItsFingerprint
+	406670,
+	// TestOutdatedRouteWithNewerTermKeepsOtherSpans in package router
+	431459,
+	// TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss
+	449198,
 }
 
 func TestSweepAfterSplit(t *testing.T) {

@@ -38,3 +38,26 @@ func TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss(t *testing.T) {
 		leader.WipeDisk()
 	})
 }
+
+// A second split or a removal could otherwise make a replica discard the only other copy of the first right half.
+func TestShardChangesOnlyAfterItsRightHalfHasCommitted(t *testing.T) {
+	runScenario(t, Config{NetworkLatency: 20 * time.Millisecond}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		client.MustPut(tenant, "right")
+		descriptor, leader := c.Locate(tenant.ID, "right")
+		if err := client.Split(descriptor, keyspace.MakeKey(tenant.ID, []byte("middle"))); err != nil {
+			c.Errorf("the first split failed: %v", err)
+		}
+		left := descriptor.CloneVT()
+		left.Generation++
+		if err := client.Split(left, keyspace.MakeKey(tenant.ID, []byte("left"))); err != nil {
+			c.Errorf("the second split failed: %v", err)
+		}
+		if !slices.ContainsFunc(leader.ListReplicas(), func(replica store.ReplicaStatus) bool {
+			return replica.IsServing && replica.Route.Shard.Span().Contains(tenant.ID, []byte("right"))
+		}) {
+			c.Errorf("the second split completed before the right half of the first one served")
+		}
+	})
+}

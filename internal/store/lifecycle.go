@@ -87,6 +87,13 @@ func (s *Store) loadReplicas() error {
 			return err
 		}
 	}
+	for _, w := range s.workers {
+		for _, slot := range w.ordered {
+			if slot.minReplica != 0 {
+				s.registry.recordDestroyed(slot.id)
+			}
+		}
+	}
 	// A log without state and without a tombstone belongs to a split that will be applied again (S1).
 	for _, group := range s.config.Log.ListGroups() {
 		if group.Replica < s.findWorker(group.Shard).getSlot(group.Shard).minReplica {
@@ -139,6 +146,7 @@ func (w *worker) destroyReplica(slot *slot) {
 		span = owned.span
 	}
 	s.config.Logger.Debug("destroying a replica", "shard", slot.id, "replica", id)
+	s.registry.recordDestroyed(slot.id)
 	w.closeReplica(slot)
 	minReplica := max(slot.minReplica, id+1)
 	slot.minReplica, slot.isBusy = minReplica, true

@@ -20,6 +20,8 @@ type registry struct {
 	// peerNodes is as of the last heartbeat. It is replaced, never modified.
 	peerNodes    []keyspace.NodeID
 	hasSoleVoter bool
+	// destroyed holds the shards that have a tombstone here.
+	destroyed map[keyspace.ShardID]bool
 	// descriptorVersion rises after any descriptor changes. peerNodes was computed at peerVersion.
 	descriptorVersion, peerVersion uint64
 }
@@ -42,6 +44,21 @@ func (r *registry) recordDescriptorChange() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.descriptorVersion++
+}
+
+func (r *registry) recordDestroyed(id keyspace.ShardID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.destroyed == nil {
+		r.destroyed = map[keyspace.ShardID]bool{}
+	}
+	r.destroyed[id] = true
+}
+
+func (r *registry) wasDestroyed(id keyspace.ShardID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.destroyed[id]
 }
 
 func (r *registry) get(id keyspace.ShardID) *shard.Replica {

@@ -34,6 +34,17 @@ func (w *worker) FindDescriptor(id keyspace.ShardID) *wire.Descriptor {
 	return nil
 }
 
+func (w *worker) GetEstablishment(id keyspace.ShardID) shard.Establishment {
+	// A replica is destroyed only after its shard has committed a removal or a merge.
+	switch replica := w.store.registry.get(id); {
+	case w.store.registry.wasDestroyed(id), replica != nil && replica.Status().HasCommitted:
+		return shard.Established
+	case w.store.claims.get(id) != nil:
+		return shard.EstablishmentPending
+	}
+	return shard.EstablishmentUnknown
+}
+
 func (w *worker) CreateReplica(stored mvcc.StoredShard) {
 	w.created = append(w.created, stored.State)
 	w.afterCommit = append(w.afterCommit, func() {

@@ -357,9 +357,11 @@ type ShardState struct {
 	// Set by a snapshot: every leader of this term or a later one has the applied entries. No earlier one may be acknowledged.
 	MinTerm uint64 `protobuf:"varint,8,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	// The log entries of the shard's most recent splits, oldest first. A snapshot's receiver applies those that it has logged.
-	Splits        []*EntryID `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Splits []*EntryID `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"`
+	// The right half of the last split, until the next membership change; else 0. Both halves have had the same members since.
+	SplitOffShardId uint64 `protobuf:"varint,10,opt,name=split_off_shard_id,json=splitOffShardId,proto3" json:"split_off_shard_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -446,6 +448,13 @@ func (x *ShardState) GetSplits() []*EntryID {
 		return x.Splits
 	}
 	return nil
+}
+
+func (x *ShardState) GetSplitOffShardId() uint64 {
+	if x != nil {
+		return x.SplitOffShardId
+	}
+	return 0
 }
 
 // EntryID identifies an entry of a shard's Raft log.
@@ -934,7 +943,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xd1\x02\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xfe\x02\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -944,7 +953,9 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\twatermark\x18\x06 \x01(\x06R\twatermark\x123\n" +
 	"\x05merge\x18\a \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12\x19\n" +
 	"\bmin_term\x18\b \x01(\x04R\aminTerm\x127\n" +
-	"\x06splits\x18\t \x03(\v2\x1f.driftproof.internal.v1.EntryIDR\x06splitsJ\x04\b\x05\x10\x06\"3\n" +
+	"\x06splits\x18\t \x03(\v2\x1f.driftproof.internal.v1.EntryIDR\x06splits\x12+\n" +
+	"\x12split_off_shard_id\x18\n" +
+	" \x01(\x04R\x0fsplitOffShardIdJ\x04\b\x05\x10\x06\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +

@@ -88,6 +88,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Watermark = m.Watermark
 	r.Merge = m.Merge.CloneVT()
 	r.MinTerm = m.MinTerm
+	r.SplitOffShardId = m.SplitOffShardId
 	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*EntryID, len(rhs))
 		for k, v := range rhs {
@@ -411,6 +412,11 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitOffShardId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitOffShardId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Splits) > 0 {
 		for iNdEx := len(m.Splits) - 1; iNdEx >= 0; iNdEx-- {
@@ -982,6 +988,9 @@ func (m *ShardState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SplitOffShardId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitOffShardId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1700,6 +1709,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitOffShardId", wireType)
+			}
+			m.SplitOffShardId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitOffShardId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3281,6 +3309,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitOffShardId", wireType)
+			}
+			m.SplitOffShardId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitOffShardId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
