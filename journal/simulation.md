@@ -71,9 +71,25 @@ Each has a scenario in `regression_test.go` that fails without its fix.
 | long run | A shard stayed without a leader after the leader of a replacement was lost. Only the departing replica knew the commit index, and its longer log refused the vote that the others needed. | Share the commit index during such an election. |
 | long run | Two clocks stepped an hour ahead in turn, 2 ms apart. A stale measurement made the second look right, and one blocked read left a demand that moved the whole cluster an hour. | Keep no demand that the clock covers. |
 | long run | A controller whose clock had just stepped an hour ahead gave a snapshot an expiry by that clock, which stopped cleanup for an hour. | Bound the expiry by the transaction's timestamp. |
+| seed 48029 | A replica stayed in a merge, and nothing asked the controller about it. | The agent asks about such a replica. |
+| seed 406670 | A crash between a learner's snapshot and the background write of the directory's fingerprint left the learner on a suspected copy, where it waited for the dead voter that it was to replace. | Accept a directory without replicas before it receives a snapshot. |
+| seed 431459 | A route with an old span and a newer term displaced other cached routes, and requests for their keys timed out. | Clip such a route before it displaces any. |
+| seed 449198 | **Acknowledged writes were lost.** A snapshot of a split's left half cleared the right half's keys on a replica that had acknowledged the split. The right half was then on one disk, which was lost. | See [splits and merges](splits-and-merges.md#the-right-half-on-one-disk). |
 
 Two failures were errors in the checks. The checker expected a tenant's snapshot from before the tenant's creation to hold that tenant,
 whereas it holds the one that had the name then. And the recovery check sent a put before the nodes had polled their free space.
+
+## Long runs
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 6add22d | 104,000, of which two parts were cut short | about 12 |
+| 98ae98e | 104,000 | 0 |
+| cab0cf1 | 102,000 | 0 |
+| 4825429 | 101,500 | 3 |
+| 2400828 | 104,000 | 0 |
+
+The data loss appeared only in the fourth run, after two clean ones. A clean run of this size bounds the rate of a bug, and no more.
 
 ## What it does not reach
 

@@ -12,6 +12,17 @@ It has one consequence. After a split, two replicas of the left shard can skip t
 state on one node, where it can never be elected. Any replica may therefore send a snapshot, not only a leader. Committed state is safe to install
 from anywhere.
 
+## The right half on one disk
+
+That consequence was first taken for a question of liveness. Seed 449198 showed that it also loses data: the replicas that skip the split clear
+the right half's keys, and the loss of one disk then loses the shard. Two rules prevent it.
+
+- The state lists the entries of its last splits. A snapshot's receiver that has logged one of them applies it first.
+- The left half neither splits again nor changes its members until the right half has committed an entry. Either could discard a copy.
+  A leader that skipped the split, and so cannot tell, hands over when a membership change is waiting.
+
+The Spin models do not cover these rules.
+
 ## Merges
 
 The first design froze the right shard and proposed the merge once all its replicas had flushed the freeze. The hard part is giving up.

@@ -21,10 +21,11 @@ const maxRecordedSplits = 16
 type Establishment int
 
 const (
-	// EstablishmentUnknown: the node has never had state for the shard.
+	// EstablishmentUnknown means that the node has never had state for the shard.
 	EstablishmentUnknown Establishment = iota
+	// EstablishmentPending means that the node's replica has applied no entry yet.
 	EstablishmentPending
-	// Established: the shard has committed an entry, so a majority of its replicas had state.
+	// Established means that the shard has committed an entry, so a majority of its replicas had state.
 	Established
 )
 
