@@ -300,3 +300,13 @@ func TestReserveScalesWithVolume(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, space.IsFull(true))
 }
+
+// A killed process or an operator's mkdir leaves directories whose entries are not yet durable.
+func TestOpenSyncsExistingAncestors(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	require.NoError(t, fileSystem.MkdirAll(testPath, 0o700))
+	require.NoError(t, createMember(t, fileSystem).Close())
+
+	_, err := fileSystem.CrashClone(vfs.CrashCloneCfg{}).Stat(testPath)
+	require.NoError(t, err, "the data directory survives a power loss")
+}

@@ -79,16 +79,20 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 	return nil
 }
 
-// createDirectory durably creates path and its missing parents.
+// createDirectory creates path and its missing ancestors, and makes the existing ones durable too.
 func createDirectory(fileSystem vfs.FS, path string) error {
-	if exists, err := checkExists(fileSystem, path); exists || err != nil {
+	exists, err := checkExists(fileSystem, path)
+	parent := fileSystem.PathDir(path)
+	if err != nil || parent == path {
 		return err
 	}
-	parent := fileSystem.PathDir(path)
-	if parent != path {
-		if err := createDirectory(fileSystem, parent); err != nil {
-			return err
-		}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if exists {
+		// Whoever created path may not have synced it. An unreadable or read-only parent cannot be synced.
+		_ = syncDirectory(fileSystem, parent)
+		return nil
 	}
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
