@@ -54,11 +54,6 @@ func findRole(descriptor *wire.Descriptor, role wire.Role) *wire.Replica {
 	return nil
 }
 
-// isStable reports whether no membership change is in progress.
-func isStable(descriptor *wire.Descriptor) bool {
-	return !slices.ContainsFunc(descriptor.Replicas, func(member *wire.Replica) bool { return member.Role != wire.Role_ROLE_VOTER })
-}
-
 func isJoint(descriptor *wire.Descriptor) bool {
 	return findRole(descriptor, wire.Role_ROLE_INCOMING) != nil || findRole(descriptor, wire.Role_ROLE_OUTGOING) != nil
 }
@@ -149,7 +144,7 @@ func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descri
 // continueMembershipChange proposes the next of steps 2 to 4, if one is due.
 func (r *Replica) continueMembershipChange() {
 	current := r.state.Shard
-	if isStable(current) || r.leader.hasPendingDescriptor() {
+	if current.IsStable() || r.leader.hasPendingDescriptor() {
 		return
 	}
 	if current.FindByID(r.id).Role == wire.Role_ROLE_OUTGOING {
@@ -200,7 +195,7 @@ func (r *Replica) applyMembershipChange(next *wire.Descriptor, change *raftpb.Co
 // The replica with the longest log may have applied that it no longer votes, or not yet that it
 // does, while the others wait for its vote under another configuration. No leader could then emerge to tell them.
 func (r *Replica) sendCommitted(to keyspace.ReplicaID, limit uint64) {
-	if isStable(r.state.Shard) {
+	if r.state.Shard.IsStable() {
 		return
 	}
 	index := min(r.state.AppliedIndex, limit)

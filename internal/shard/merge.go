@@ -47,7 +47,7 @@ func (r *Replica) findMergeProblem(right *wire.Descriptor) string {
 	switch {
 	case right == nil || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey):
 		return "other_shard_id is not its right neighbour on this node"
-	case !isStable(right) || len(left.Replicas) != len(right.Replicas) ||
+	case !right.IsStable() || len(left.Replicas) != len(right.Replicas) ||
 		slices.ContainsFunc(left.Replicas, func(member *wire.Replica) bool { return right.FindByNode(member.Node()) == nil || !r.isAlive(member) }):
 		return "the two shards are not on the same live nodes"
 	}

@@ -227,7 +227,7 @@ func (r *Replica) IsIdle() bool {
 		return false
 	}
 	if l := r.leader; l != nil {
-		return l.phase == phaseServing && r.isFitToLead() && l.quorumLostAt == 0 && !l.hasCalls() && r.isSettled() && isStable(r.state.Shard)
+		return l.phase == phaseServing && r.isFitToLead() && l.quorumLostAt == 0 && !l.hasCalls() && r.isSettled() && r.state.Shard.IsStable()
 	}
 	return len(r.parked) == 0 && r.election.deferredVote == nil && r.isBound() && r.isLeaderAlive()
 }

@@ -41,7 +41,7 @@ func (r *Replica) evaluateReshape(call *Call, p *proposal) {
 	case problem != "":
 	case current.ID() == keyspace.CatalogShard:
 		problem = "the catalog neither splits nor merges"
-	case !isStable(current):
+	case !current.IsStable():
 		problem = "a membership change is in progress"
 	case request.Operation == wire.Operation_OPERATION_MERGE:
 		right := r.host.FindDescriptor(keyspace.ShardID(request.OtherShardId))

@@ -97,7 +97,7 @@ func (c *Cluster) checkResponse(server *instance, request *wire.Request, respons
 		c.Errorf("T8: %s served a current read of shard %d in term %d, after term %d had a leader", server.node, id, replica.Route.Term, arrived.leaderTerm)
 	}
 	// During a membership change the timestamp may have been issued under another configuration.
-	if isFound && isStable(replica.Route.Shard) {
+	if isFound && replica.Route.Shard.IsStable() {
 		c.checkCeiling(server, replica.Route.Shard, request, response)
 	}
 }
@@ -118,10 +118,6 @@ func (c *Cluster) checkCeiling(server *instance, descriptor *wire.Descriptor, re
 		c.Errorf("T2: %s answered %s on shard %d with timestamp %d, above the durable max_granted of a majority (error: %v)",
 			server.node, request.Operation, request.ShardId, response.Timestamp, err)
 	}
-}
-
-func isStable(descriptor *wire.Descriptor) bool {
-	return !slices.ContainsFunc(descriptor.Replicas, func(member *wire.Replica) bool { return member.Role != wire.Role_ROLE_VOTER })
 }
 
 func (c *Cluster) monitorReplicas() {

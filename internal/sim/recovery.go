@@ -72,7 +72,7 @@ func (c *Cluster) checkReplicated(descriptor *wire.Descriptor) error {
 	if descriptor.ID() == keyspace.CatalogShard && len(c.Nodes) >= 5 {
 		expectedCount = 5
 	}
-	if len(descriptor.Replicas) != expectedCount || !isStable(descriptor) {
+	if len(descriptor.Replicas) != expectedCount || !descriptor.IsStable() {
 		return fmt.Errorf("expected exactly %d voters", expectedCount)
 	}
 	for _, member := range descriptor.Replicas {

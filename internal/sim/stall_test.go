@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/kv"
 )
 
 func sumConsensusCounters(c *Cluster) (entryCount, electionCount uint64) {
@@ -22,14 +24,13 @@ func TestStallOfAllDisksCostsNoElection(t *testing.T) {
 	const shardCount, tenantCount, stallDuration = 400, 16, 2 * time.Second
 	runScenario(t, Config{NodeCount: 3, ShardCount: shardCount, GCInterval: 10 * time.Second}, func(c *Cluster) {
 		client := c.NewClient()
-		var putFunctions []func()
+		var tenants []kv.TenantInfo
 		for index := range tenantCount {
-			tenant := client.MustCreateTenant(fmt.Sprint("tenant-", index))
-			putFunctions = append(putFunctions, func() { client.MustPut(tenant, "key") })
+			tenants = append(tenants, client.MustCreateTenant(fmt.Sprint("tenant-", index)))
 		}
 		putToAll := func() {
-			for _, put := range putFunctions {
-				put()
+			for _, tenant := range tenants {
+				client.MustPut(tenant, "key")
 			}
 		}
 		putToAll()

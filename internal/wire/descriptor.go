@@ -1,7 +1,11 @@
 // Package wire holds the messages that nodes and the Go client exchange, and that nodes store.
 package wire
 
-import "github.com/driftproof/driftproof/internal/keyspace"
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
 
 // ID returns the shard's ID.
 func (d *Descriptor) ID() keyspace.ShardID { return keyspace.ShardID(d.ShardId) }
@@ -43,6 +47,11 @@ func (r *Replica) Node() keyspace.NodeID { return keyspace.NodeID(r.GetNodeId())
 // IsVoter reports whether the replica votes in either half of its configuration.
 func (r *Replica) IsVoter() bool {
 	return r != nil && r.Role != Role_ROLE_LEARNER && r.Role != Role_ROLE_DEPARTING
+}
+
+// IsStable reports whether no membership change is in progress.
+func (d *Descriptor) IsStable() bool {
+	return !slices.ContainsFunc(d.Replicas, func(member *Replica) bool { return member.Role != Role_ROLE_VOTER })
 }
 
 // HasQuorum reports whether the replicas that satisfy predicate are a majority
