@@ -58,7 +58,7 @@ overlapped any cleanup. A warm-up of 3 s restored that, at 0.29 CPU-seconds a se
 
 ## Bugs found
 
-Each has a scenario in `regression_test.go` that fails without its fix.
+Each has a test that fails without its fix. `regression_test.go` holds most of them, and names the others beside their seeds.
 
 | Rate | Bug | Fix |
 | --- | --- | --- |
