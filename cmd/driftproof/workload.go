@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +14,7 @@ import (
 )
 
 func newWorkloadCommand() *cobra.Command {
-	return newGroupCommand("workload", "Generate load, check every answer, and record a history", newParcelCommand(), newKVCommand())
+	return newGroupCommand("workload", "Generate load, check every answer, and record a history", newParcelCommand(), newKVCommand(), newMergeCommand())
 }
 
 func newParcelCommand() *cobra.Command {
@@ -72,6 +76,9 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 	flags.SortFlags = false
 	endpoints, output := addEndpointsFlag(command), addOutputFlag(command)
 	flags.StringVar(&target.HistoryPath, "history", "", "file to record the history to, for verify")
+	flags.BoolVar(&target.IsHistoryStandalone, "standalone-history", false, "record only the keys that no other process writes, so that verify needs only this file")
+	measurementsPath := flags.String("measurements", "", "file to write each run's histograms and timeline to, for 'workload merge'")
+	runsPath := flags.String("runs", "", "file or named pipe with a line 'RATE WARMUP DURATION' for each run on the same loaded keys")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "measured time")
 	flags.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured time before it")
 	flags.Float64Var(&c.Rate, "rate", c.Rate, "this process's arrivals a second (open loop); 0 is a closed loop")
@@ -101,11 +108,79 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 			c.Seed = *seed
 		}
 		c.Progress = command.ErrOrStderr()
+		if *measurementsPath != "" {
+			file, err := os.Create(*measurementsPath)
+			if err != nil {
+				return fmt.Errorf("--measurements: %w", err)
+			}
+			defer func() { _ = file.Close() }() // Each write is unbuffered and checked.
+			c.OnMeasurement = func(measurement *workload.Measurement) error { return json.NewEncoder(file).Encode(measurement) }
+		}
+		report := func(summary *workload.Summary) error {
+			return errors.Join(printReport(command, *output, summary), summary.Err())
+		}
+		if *runsPath != "" {
+			return runSchedule(command, *runsPath, c, report, func() (*workload.Summary, error) { return run(command.Context(), target) })
+		}
 		result, err := run(command.Context(), target)
 		if err = describeInterruption(command, err); result == nil {
 			return err
 		}
-		return errors.Join(printReport(command, *output, result), result.Err(), err)
+		return errors.Join(report(result), err)
+	}
+	return command
+}
+
+// runSchedule calls run with c set to measure each line of the file at path, and reports each summary as it ends.
+func runSchedule(command *cobra.Command, path string, c *workload.Config, report func(*workload.Summary) error, run func() (*workload.Summary, error)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("--runs: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	// Closing a pipe ends a wait for its next line.
+	defer context.AfterFunc(command.Context(), func() { _ = file.Close() })()
+	lines := bufio.NewScanner(file)
+	var reported *workload.Summary
+	var errs []error
+	reportOnce := func(summary *workload.Summary) {
+		if summary != reported {
+			reported, errs = summary, append(errs, report(summary))
+		}
+	}
+	c.AreRunsAligned = true
+	c.PlanRun = func(previous *workload.Summary, next *workload.Config) bool {
+		reportOnce(previous)
+		hasLine, err := lines.Scan(), lines.Err()
+		if hasLine {
+			err = next.ParseRun(lines.Text())
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("--runs: %w", err))
+		}
+		return hasLine && err == nil
+	}
+	last, err := run()
+	if last != nil {
+		reportOnce(last)
+	}
+	return errors.Join(append(errs, describeInterruption(command, err))...)
+}
+
+func newMergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge FILE...", Short: "Summarize the --measurements files of all processes of a run", Args: requireArguments}
+	hasTimeline := command.Flags().Bool("timeline", false, "also print the counts and latencies of each second")
+	output := addOutputFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		runs, err := workload.MergeMeasurements(paths)
+		for _, run := range runs {
+			summary := run.Summarize()
+			if *hasTimeline {
+				summary.Timeline = run.BuildTimeline()
+			}
+			err = errors.Join(err, printReport(command, *output, summary), summary.Err())
+		}
+		return err
 	}
 	return command
 }

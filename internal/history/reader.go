@@ -48,6 +48,10 @@ func Load(paths ...string) *History {
 				merged.Defects = append(merged.Defects, fmt.Errorf("history %q repeats process %d of run %q", paths[i], id.index, id.runID))
 				continue
 			}
+			if header.IsStandalone && len(paths) > 1 {
+				merged.Defects = append(merged.Defects, fmt.Errorf("history %q is standalone, so it must be checked without other files", paths[i]))
+				continue
+			}
 			isLoaded[id] = true
 			merged.Headers = append(merged.Headers, header)
 			merged.Records = append(merged.Records, part.Records...)
@@ -55,7 +59,7 @@ func Load(paths ...string) *History {
 	}
 	isReported := map[string]bool{}
 	for _, header := range merged.Headers {
-		for index := 0; index < header.ProcessCount && !isReported[header.RunID]; index++ {
+		for index := 0; index < header.ProcessCount && !header.IsStandalone && !isReported[header.RunID]; index++ {
 			if !isLoaded[process{header.RunID, index}] {
 				isReported[header.RunID] = true
 				merged.Defects = append(merged.Defects,

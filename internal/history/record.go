@@ -197,6 +197,8 @@ type Header struct {
 	RunID        string `json:"run_id"`
 	ProcessIndex int    `json:"process_index"`
 	ProcessCount int    `json:"process_count"`
+	// IsStandalone says that the file covers only keys that no other process writes, so it is checked alone: its scan pages omit all other keys.
+	IsStandalone bool `json:"is_standalone,omitempty"`
 	// Host names the clock that the file's times come from.
 	Host     string `json:"host"`
 	Workload string `json:"workload"`
@@ -209,7 +211,7 @@ type Header struct {
 	Origin Time `json:"origin_ns"`
 }
 
-// History holds every write to the tenants that it mentions, and any reads, in any order.
+// History holds every write to the keys that it covers, and any reads, in any order.
 type History struct {
 	Headers []Header
 	Records []*Record

@@ -85,8 +85,10 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 		router: r, request: request, class: class, now: now, startedAt: now, backoff: minBackoff,
 		deadline: now.Add(timeout - min(responseMargin, timeout/2)),
 	}
+	if class == classDeduplicated || request.Operation == wire.Operation_OPERATION_GET {
+		d.receipt = GetReceipt(ctx)
+	}
 	if class == classDeduplicated {
-		d.receipt, _ = ctx.Value(receiptKey{}).(*Receipt)
 		request.FirstAttempt = max(request.After, uint64(r.clock.estimate(now)))
 		if d.ownsRequestID = len(request.RequestId) == 0; d.ownsRequestID {
 			request.RequestId = r.newRequestID()
@@ -123,6 +125,9 @@ func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response 
 		d.callError = fmt.Errorf("the address of node %d is unknown", node)
 		d.router.refresher.start(minRefreshInterval)
 		return nil, false
+	}
+	if d.receipt != nil {
+		d.receipt.address = address
 	}
 	request := d.request
 	request.TimeoutMs = uint32(min(d.deadline.Sub(d.now), maxAttemptTimeout).Milliseconds()) + 1

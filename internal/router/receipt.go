@@ -6,19 +6,29 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// Receipt tells a history recorder which shard stamped one write. The shard that answers is
+// Receipt tells a load generator where one request went, and which shard stamped it if it is a write. The shard that answers is
 // not always that one: after a split or a merge, another shard recognizes a retry.
 type Receipt struct {
 	shard       keyspace.ShardID
 	isAmbiguous bool
+	address     string
 }
 
 type receiptKey struct{}
 
-// WithReceipt makes a put or delete under the returned context fill receipt. The write must have no idempotency key.
+// WithReceipt makes a get, put or delete under the returned context fill receipt. The write must have no idempotency key.
 func WithReceipt(ctx context.Context, receipt *Receipt) context.Context {
 	return context.WithValue(ctx, receiptKey{}, receipt)
 }
+
+// GetReceipt returns the receipt of WithReceipt, or nil.
+func GetReceipt(ctx context.Context) *Receipt {
+	receipt, _ := ctx.Value(receiptKey{}).(*Receipt)
+	return receipt
+}
+
+// Address returns the node of the last attempt, or "" if there was none.
+func (r *Receipt) Address() string { return r.address }
 
 // Shard returns the only shard that can have applied the write, or 0 if there are none or several.
 func (r *Receipt) Shard() keyspace.ShardID {

@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/history"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -26,6 +25,8 @@ type Target struct {
 	RunID string
 	// HistoryPath is the file to record to, or empty.
 	HistoryPath string
+	// IsHistoryStandalone limits the history to the keys that only this process writes, so that it can be checked without the others.
+	IsHistoryStandalone bool
 	// Retention is the cluster's setting. It goes into the history, for the checker.
 	Retention time.Duration
 	// ClockOffset, if not zero, makes process 0 spread the nodes' clocks over [-ClockOffset, ClockOffset].
@@ -45,15 +46,17 @@ const (
 )
 
 func (t *Target) validate(config *Config) error {
-	var runIDError error
+	var flagError error
 	switch {
 	case t.RunID == "" && config.ProcessCount > 1:
-		runIDError = fmt.Errorf("--process-count is %d, so every process needs the same, unused --run-id", config.ProcessCount)
+		flagError = fmt.Errorf("--process-count is %d, so every process needs the same, unused --run-id", config.ProcessCount)
+	case t.IsHistoryStandalone && t.HistoryPath == "":
+		flagError = errors.New("--standalone-history needs --history")
 	case t.RunID != "" && (len(t.RunID) > maxRunIDLength || wire.ValidateTenantName(t.RunID) != nil):
-		runIDError = fmt.Errorf("--run-id is %.80q, expected at most %d characters of A-Za-z0-9._-", t.RunID, maxRunIDLength)
+		flagError = fmt.Errorf("--run-id is %.80q, expected at most %d characters of A-Za-z0-9._-", t.RunID, maxRunIDLength)
 	}
 	return errors.Join(
-		runIDError,
+		flagError,
 		checkRange("retention", t.Retention, time.Millisecond, maxDuration),
 		checkRange("clock-offset", t.ClockOffset, 0, time.Hour),
 		checkRange("barrier-timeout", t.BarrierTimeout, time.Millisecond, maxDuration),
@@ -66,7 +69,6 @@ type clusterRun struct {
 	target     *Target
 	session    *session
 	namePrefix string
-	shards     shardSet
 	// barriers is a tenant outside the history, with one key for each process and phase.
 	barriers *client.Tenant
 }
@@ -82,7 +84,7 @@ func runOnCluster(ctx context.Context, workload string, target Target, config *C
 	config.logf("%s: seed %d, run ID %s", workload, config.Seed, target.RunID)
 	c := &clusterRun{
 		runner: newRunner(config), target: &target, session: &session{origin: time.Now()},
-		namePrefix: workload + "-" + target.RunID + "-", shards: shardSet{byID: map[keyspace.ShardID]*shard{}},
+		namePrefix: workload + "-" + target.RunID + "-",
 	}
 	err = c.callWithTimeout(ctx, func(ctx context.Context) (err error) {
 		c.session.client, err = client.Connect(ctx, target.Endpoints, client.WithTLS(target.Credentials.TLS), client.WithToken(target.Credentials.Token))
@@ -118,7 +120,7 @@ func (c *clusterRun) createHistory(workload string) error {
 	}
 	c.session.writer, err = history.Create(c.target.HistoryPath, history.Header{
 		RunID: c.target.RunID, ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount, Host: host, Workload: workload, Seed: c.Seed,
-		Retention: c.target.Retention, ClockOffset: c.target.ClockOffset, Origin: c.session.readTime(),
+		Retention: c.target.Retention, ClockOffset: c.target.ClockOffset, Origin: c.session.readTime(), IsStandalone: c.target.IsHistoryStandalone,
 	})
 	return err
 }

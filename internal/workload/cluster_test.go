@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"errors"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -18,20 +19,24 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// runProcesses runs two processes' parts of one run, and checks their merged history.
+// runProcesses runs two processes' parts of one run, and checks their merged history and each file alone.
 func runProcesses(t *testing.T, target workload.Target, run func(workload.Target, workload.Config) (*workload.Summary, error)) {
 	var group errgroup.Group
 	paths, directory := make([]string, 2), t.TempDir()
 	for index := range paths {
 		config, target := workload.DefaultKVConfig().Config, target
 		config.ProcessIndex, config.ProcessCount = index, len(paths)
-		config.Duration, config.Warmup, config.Rate, config.Concurrency, config.LoadConcurrency = 2*time.Second, 0, 300, 8, 8
+		config.Duration, config.Warmup, config.Rate, config.Concurrency, config.LoadConcurrency = 2*time.Second, 0, 500, 8, 8
+		config.AreRunsAligned = true
 		paths[index] = filepath.Join(directory, strconv.Itoa(index))
 		target.HistoryPath = paths[index]
 		group.Go(func() error {
 			summary, err := run(target, config)
 			if err != nil {
 				return err
+			}
+			if summary.Classes["current_read"].WorstNode == "" {
+				return errors.New("no read was attributed to a node")
 			}
 			return summary.Err()
 		})
@@ -41,8 +46,11 @@ func runProcesses(t *testing.T, target workload.Target, run func(workload.Target
 	options := checker.DefaultOptions()
 	options.NotExercised, options.LinearizabilityTimeout = []checker.Promise{checker.Cleanup}, time.Minute
 	report := checker.Check(history.Load(paths...), options)
-	require.True(t, report.IsPassed, report.String())
-	require.False(t, checker.Check(history.Load(paths[0]), options).IsPassed)
+	require.Equal(t, !target.IsHistoryStandalone, report.IsPassed, report.String())
+	for _, path := range paths {
+		report := checker.Check(history.Load(path), options)
+		require.Equal(t, target.IsHistoryStandalone, report.IsPassed, report.String())
+	}
 }
 
 func TestProcessesShareACluster(t *testing.T) {
@@ -67,4 +75,7 @@ func TestProcessesShareACluster(t *testing.T) {
 
 	_, err := runKV(target, workload.DefaultKVConfig().Config)
 	require.ErrorContains(t, err, `--run-id "first" was already used`)
+
+	target.RunID, target.IsHistoryStandalone = "second", true
+	runProcesses(t, target, runParcel)
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -36,6 +38,10 @@ type Config struct {
 	// PlanRun, if not nil, repeats the measurement on the same loaded keys until it returns false. It precedes each run,
 	// and may change Rate, Concurrency, Warmup and Duration in next. previous is nil before the first run.
 	PlanRun func(previous *Summary, next *Config) bool
+	// AreRunsAligned makes the processes wait for each other before each run.
+	AreRunsAligned bool
+	// OnMeasurement, if not nil, receives each run's counts, with a timeline.
+	OnMeasurement func(*Measurement) error
 }
 
 func newDefaultConfig() Config {
@@ -77,6 +83,22 @@ func (c *Config) validate() error {
 
 // isOwner reports whether this process loads and reads back the item with this index.
 func (c *Config) isOwner(index int) bool { return index%c.ProcessCount == c.ProcessIndex }
+
+// ParseRun sets Rate, Warmup and Duration from a line such as "10000 5s 1m".
+func (c *Config) ParseRun(line string) error {
+	fields := strings.Fields(line)
+	if len(fields) != 3 {
+		return fmt.Errorf("line %.80q has %d fields, expected a rate, a warm-up and a duration", line, len(fields))
+	}
+	var errs [3]error
+	c.Rate, errs[0] = strconv.ParseFloat(fields[0], 64)
+	c.Warmup, errs[1] = time.ParseDuration(fields[1])
+	c.Duration, errs[2] = time.ParseDuration(fields[2])
+	if err := errors.Join(errs[:]...); err != nil {
+		return fmt.Errorf("line %.80q: %w", line, err)
+	}
+	return c.validate()
+}
 
 func (c *Config) logf(format string, arguments ...any) {
 	if c.Progress != nil {

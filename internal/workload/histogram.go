@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"maps"
 	"math"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -24,20 +26,34 @@ func (h *histogram) record(latency time.Duration) {
 	h[shift<<precisionBits+int(microseconds>>shift)].Add(1)
 }
 
-func (h *histogram) countSamples() (count uint64) {
-	for i := range h {
-		count += h[i].Load()
+func (h *histogram) export() bucketCounts {
+	counts := bucketCounts{}
+	for index := range h {
+		if count := h[index].Load(); count > 0 {
+			counts[uint16(index)] = count
+		}
 	}
-	return count
+	return counts
+}
+
+// bucketCounts holds the buckets of a histogram that are not empty.
+type bucketCounts map[uint16]uint64
+
+func (b bucketCounts) countSamples() (total uint64) {
+	for _, count := range b {
+		total += count
+	}
+	return total
 }
 
 // computeQuantile returns the upper bound of the quantile's bucket, so it never understates. It is 0 without samples.
-func (h *histogram) computeQuantile(quantile float64) time.Duration {
-	rank, count := uint64(math.Ceil(quantile*float64(h.countSamples()))), uint64(0)
-	for i := 0; rank > 0 && i < bucketCount; i++ {
-		if count += h[i].Load(); count >= rank {
-			shift := max(i>>precisionBits-1, 0)
-			return time.Duration(i-shift<<precisionBits+1) << shift * time.Microsecond
+func (b bucketCounts) computeQuantile(quantile float64) time.Duration {
+	rank, count := uint64(math.Ceil(quantile*float64(b.countSamples()))), uint64(0)
+	for _, bucket := range slices.Sorted(maps.Keys(b)) {
+		if count += b[bucket]; count >= rank {
+			index := int(bucket)
+			shift := max(index>>precisionBits-1, 0)
+			return time.Duration(index-shift<<precisionBits+1) << shift * time.Microsecond
 		}
 	}
 	return 0

@@ -19,11 +19,6 @@ type Store interface {
 	Get(ctx context.Context, key []byte) (value []byte, version uint64, err error)
 }
 
-// NodeLocator is implemented by a Store that can name the node serving a key, for the worst node's p99.
-type NodeLocator interface {
-	LocateNode(key []byte) (address string)
-}
-
 // Coordinator is implemented by a Store that can synchronize the processes of one run.
 // Without it, every process loads all keys.
 type Coordinator interface {
@@ -68,19 +63,17 @@ func RunKV(ctx context.Context, store Store, config KVConfig) (*Summary, error) 
 }
 
 type kvWorkload struct {
-	runner  *runner
-	config  *KVConfig
-	store   Store
-	locator NodeLocator // may be nil
-	ranks   zipf
+	runner *runner
+	config *KVConfig
+	store  Store
+	ranks  zipf
 	// versions holds the newest version of each key that this process has written or read.
 	versions []atomic.Uint64
 }
 
 func newKVWorkload(r *runner, store Store, config *KVConfig) *kvWorkload {
-	locator, _ := store.(NodeLocator)
 	return &kvWorkload{
-		runner: r, config: config, store: store, locator: locator,
+		runner: r, config: config, store: store,
 		ranks: newZipf(config.KeyCount, config.KeyExponent), versions: make([]atomic.Uint64, config.KeyCount),
 	}
 }
@@ -99,9 +92,9 @@ func (w *kvWorkload) run(ctx context.Context) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.runner.repeatRuns(func() (*Summary, error) {
+	return w.runner.repeatRuns(ctx, coordinator, func() (*Measurement, error) {
 		elapsed := w.runner.measure(ctx, w.execute)
-		return w.runner.stats.summarize("kv", w.runner.Config, elapsed), ctx.Err()
+		return w.runner.stats.export("kv", w.runner.Config, elapsed), ctx.Err()
 	})
 }
 
@@ -109,9 +102,6 @@ func (w *kvWorkload) execute(ctx context.Context, random *rand.Rand) outcome {
 	index := w.ranks.drawRank(random)
 	key := formatKey("key-", uint64(index))
 	var result outcome
-	if w.locator != nil {
-		result.node = w.locator.LocateNode(key)
-	}
 	if random.Float64() < w.config.WriteFraction {
 		result.class, result.err = classWrite, w.put(ctx, random, index, key)
 	} else {

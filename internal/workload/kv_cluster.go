@@ -18,21 +18,26 @@ func RunKVOnCluster(ctx context.Context, target Target, config KVConfig, tenantC
 	if err := errors.Join(config.validate(), checkRange("tenants", tenantCount, 1, maxTenantCount)); err != nil {
 		return nil, err
 	}
+	if target.IsHistoryStandalone {
+		return nil, errors.New("--standalone-history applies only to parcel, because the processes of kv share all keys")
+	}
 	return runOnCluster(ctx, "kv", target, &config.Config, func(c *clusterRun) (*Summary, error) {
 		tenants, err := c.openTenants(ctx, tenantCount)
 		if err != nil {
 			return nil, err
 		}
-		defer startPeriodic(ctx, leaderRefreshInterval, c.shards.refreshNextLeader)()
 		summary, err := newKVWorkload(c.runner, &clusterStore{c, tenants}, &config).run(ctx)
+		if err == nil {
+			err = c.finishWrites(ctx)
+		}
 		if err != nil {
 			return summary, err
 		}
-		return summary, c.finishTenants(ctx, tenants, nil)
+		return summary, c.readBackTenants(ctx, tenants, nil)
 	})
 }
 
-// clusterStore implements Store, NodeLocator and Coordinator.
+// clusterStore implements Store and Coordinator.
 type clusterStore struct {
 	*clusterRun
 	tenants []*tenant
@@ -51,5 +56,3 @@ func (s *clusterStore) Get(ctx context.Context, key []byte) ([]byte, uint64, err
 	result, err := s.session.get(ctx, s.findTenant(key), key, 0)
 	return result.Value, uint64(result.Version), err
 }
-
-func (s *clusterStore) LocateNode(key []byte) string { return s.findTenant(key).shard.getLeader() }

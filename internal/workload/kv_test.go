@@ -151,9 +151,9 @@ func TestQuantileIsAnUpperBoundWithinTwoPercent(t *testing.T) {
 			latencies.record(latency)
 		}
 		latencies.record(100 * time.Hour)
-		require.Greater(t, latencies.computeQuantile(0.99), latency)
-		require.InEpsilon(t, latency, latencies.computeQuantile(0.99), 0.02)
-		require.Greater(t, latencies.computeQuantile(0.999), time.Hour)
+		require.Greater(t, latencies.export().computeQuantile(0.99), latency)
+		require.InEpsilon(t, latency, latencies.export().computeQuantile(0.99), 0.02)
+		require.Greater(t, latencies.export().computeQuantile(0.999), time.Hour)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -21,6 +22,9 @@ func RunParcel(ctx context.Context, target Target, config ParcelConfig) (*Summar
 	}
 	return runOnCluster(ctx, "parcel", target, &config.Config, func(c *clusterRun) (*Summary, error) {
 		p := &parcelWorkload{clusterRun: c, config: &config, tenantRanks: newZipf(config.TenantCount, config.TenantExponent)}
+		if target.IsHistoryStandalone {
+			c.session.isOwnKey = func(key []byte) bool { return isOwnKey(key, c.Config) }
+		}
 		return p.run(ctx)
 	})
 }
@@ -46,9 +50,23 @@ func (p *parcelWorkload) run(ctx context.Context) (*Summary, error) {
 		return nil, err
 	}
 
-	summary, churnError := p.repeatRuns(func() (*Summary, error) { return p.measureWithBackground(ctx) })
+	summary, churnError := p.repeatRuns(ctx, p, func() (*Measurement, error) { return p.measureWithBackground(ctx) })
 	if ctx.Err() != nil {
 		return summary, ctx.Err()
+	}
+	return summary, errors.Join(churnError, p.finish(ctx, tenants))
+}
+
+// finish reads back what the history covers, after the last write of every process.
+func (p *parcelWorkload) finish(ctx context.Context, shared []*tenant) error {
+	if err := p.finishWrites(ctx); err != nil {
+		return err
+	}
+	if p.target.IsHistoryStandalone {
+		if err := p.readBackParcels(ctx); err != nil {
+			return err
+		}
+		shared = nil
 	}
 	var private []*tenant
 	for i := range p.churned {
@@ -56,11 +74,43 @@ func (p *parcelWorkload) run(ctx context.Context) (*Summary, error) {
 			private = append(private, s.tenant)
 		}
 	}
-	return summary, errors.Join(churnError, p.finishTenants(ctx, tenants, private))
+	return p.readBackTenants(ctx, shared, private)
+}
+
+// readBackParcels gets each parcel that this process has written. A scan would also return those of every other process.
+func (p *parcelWorkload) readBackParcels(ctx context.Context) error {
+	countParcels := func(rank int) int { return int(p.shippers[rank].oldest) + len(p.shippers[rank].parcels) }
+	return p.forEachKey(ctx, "read back", countParcels, func(ctx context.Context, _ *rand.Rand, s *shipper, index int) error {
+		key := keyChoice{number: uint64(index)}.format(p.Config)
+		return p.retry(ctx, func(ctx context.Context) error {
+			_, err := p.session.sendGet(ctx, s.tenant, key, history.Record{IsFinal: true})
+			return err
+		})
+	})
+}
+
+// forEachKey visits countKeys indexes of each shipper, in an order that uses all shards at once.
+func (p *parcelWorkload) forEachKey(ctx context.Context, phase string, countKeys func(rank int) int,
+	visit func(ctx context.Context, random *rand.Rand, s *shipper, index int) error,
+) error {
+	ends := make([]int, len(p.shippers)) // ends[i] keys belong to the tenants through i
+	keyCount := 0
+	for rank := range ends {
+		keyCount += countKeys(rank)
+		ends[rank] = keyCount
+	}
+	return p.forEach(ctx, phase, keyCount, func(ctx context.Context, random *rand.Rand, index int) error {
+		index = int(uint64(index) * loadStride % uint64(keyCount))
+		rank, _ := slices.BinarySearch(ends, index+1)
+		if rank > 0 {
+			index -= ends[rank-1]
+		}
+		return visit(ctx, random, p.shippers[rank], index)
+	})
 }
 
 // measureWithBackground measures one run beside churn, billing and audits. The error is that of the churn.
-func (p *parcelWorkload) measureWithBackground(ctx context.Context) (*Summary, error) {
+func (p *parcelWorkload) measureWithBackground(ctx context.Context) (*Measurement, error) {
 	p.billedBytes.Store(0)
 	p.recreationCount.Store(0)
 	// Background calls use ctx, so that the end of the run does not abandon one halfway.
@@ -71,16 +121,13 @@ func (p *parcelWorkload) measureWithBackground(ctx context.Context) (*Summary, e
 	background.Go(func() { p.runBilling(ctx, running) })
 	background.Go(func() { p.runAudits(ctx, running) })
 	background.Go(func() { p.runSnapshotAudits(ctx, running) })
-	stopRefresh := startPeriodic(ctx, leaderRefreshInterval, p.shards.refreshNextLeader)
 	elapsed := p.measure(ctx, p.execute)
 	stop()
-	stopRefresh()
 	background.Wait()
 
-	summary := p.stats.summarize("parcel", p.Config, elapsed)
-	summary.BillingBytesPerOperation = float64(p.billedBytes.Load()) / float64(max(p.stats.completedCount.Load(), 1))
-	summary.TenantRecreationCount = p.recreationCount.Load()
-	return summary, churnError
+	measurement := p.stats.export("parcel", p.Config, elapsed)
+	measurement.BilledBytes, measurement.TenantRecreationCount = p.billedBytes.Load(), p.recreationCount.Load()
+	return measurement, churnError
 }
 
 func (p *parcelWorkload) newShipper(t *tenant, keyCount float64, processCount int) *shipper {
@@ -90,25 +137,20 @@ func (p *parcelWorkload) newShipper(t *tenant, keyCount float64, processCount in
 	return &shipper{tenant: t, hot: make([]hlc.Timestamp, hotCount), parcels: make([]hlc.Timestamp, parcelCount)}
 }
 
-// load writes this process's parcels, and the hot keys of the tenants that it owns.
+// load writes this process's parcels and its part of the hot keys.
 func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
-	ends := make([]int, len(tenants)) // ends[i] keys belong to the tenants through i
-	keyCount := 0
 	for rank, t := range tenants {
-		s := p.newShipper(t, float64(p.config.KeyCount)*p.tenantRanks.computeProbability(rank), p.ProcessCount)
-		if keyCount += len(s.parcels); p.isOwner(rank) {
-			keyCount += len(s.hot)
-		}
-		p.shippers, ends[rank] = append(p.shippers, s), keyCount
+		p.shippers = append(p.shippers, p.newShipper(t, float64(p.config.KeyCount)*p.tenantRanks.computeProbability(rank), p.ProcessCount))
 	}
 	p.hotRanks = newZipf(max(len(p.shippers[0].hot), churnKeyCount), p.config.HotExponent)
-	err := p.forEach(ctx, "load keys", keyCount, func(ctx context.Context, random *rand.Rand, index int) error {
-		index = int(uint64(index) * loadStride % uint64(keyCount))
-		rank, _ := slices.BinarySearch(ends, index+1)
-		if rank > 0 {
-			index -= ends[rank-1]
+	err := p.forEachKey(ctx, "load keys", func(rank int) int {
+		s := p.shippers[rank]
+		return len(s.parcels) + (len(s.hot)+p.ProcessCount-1-p.ProcessIndex)/p.ProcessCount
+	}, func(ctx context.Context, random *rand.Rand, s *shipper, index int) error {
+		if hotIndex := index - len(s.parcels); hotIndex >= 0 {
+			index = len(s.parcels) + hotIndex*p.ProcessCount + p.ProcessIndex
 		}
-		return p.loadKey(ctx, random, p.shippers[rank], index)
+		return p.loadKey(ctx, random, s, index)
 	})
 	if err != nil {
 		return err
@@ -140,7 +182,7 @@ func (p *parcelWorkload) chooseShipper(random *rand.Rand) *shipper {
 
 func (p *parcelWorkload) execute(ctx context.Context, random *rand.Rand) outcome {
 	s, config := p.chooseShipper(random), p.config
-	result := outcome{class: classCurrentRead, node: s.shard.getLeader()}
+	result := outcome{class: classCurrentRead}
 	isWrite, draw := random.Float64() < config.WriteFraction, random.Float64()
 	switch {
 	case isWrite:

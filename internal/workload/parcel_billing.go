@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -52,7 +51,14 @@ func (p *parcelWorkload) scanSnapshotPage(ctx context.Context, held *snapshot, p
 }
 
 // runBilling scans whole tenants at a cluster snapshot that it replaces each BillingInterval.
+// Each tenant is billed by one process, or else every process would scan the largest ones at once.
 func (p *parcelWorkload) runBilling(ctx, running context.Context) {
+	var tenants []*tenant
+	var weights zipf
+	for rank, total := p.ProcessIndex%len(p.shippers), 0.0; rank < len(p.shippers); rank += p.ProcessCount {
+		total += p.tenantRanks.computeProbability(rank)
+		tenants, weights = append(tenants, p.shippers[rank].tenant), append(weights, total)
+	}
 	for p.config.BillingBytes > 0 && running.Err() == nil {
 		p.holdSnapshot(ctx, nil, p.config.BillingInterval, func(held *snapshot) {
 			starting, cancel := context.WithTimeout(running, p.config.BillingInterval)
@@ -62,7 +68,7 @@ func (p *parcelWorkload) runBilling(ctx, running context.Context) {
 				random := p.newRandom()
 				scanners.Go(func() {
 					for p.waitForBillingBudget(starting) {
-						p.billTenant(ctx, running, random, held)
+						p.billTenant(ctx, running, tenants[weights.drawRank(random)], held)
 					}
 				})
 			}
@@ -71,9 +77,9 @@ func (p *parcelWorkload) runBilling(ctx, running context.Context) {
 	}
 }
 
-func (p *parcelWorkload) billTenant(ctx, running context.Context, random *rand.Rand, held *snapshot) {
+func (p *parcelWorkload) billTenant(ctx, running context.Context, t *tenant, held *snapshot) {
 	position := &cursor{
-		tenant: p.shippers[p.tenantRanks.drawRank(random)].tenant, at: held.Timestamp, limit: p.config.BillingPageItems, replicas: client.AllowFollower(),
+		tenant: t, at: held.Timestamp, limit: p.config.BillingPageItems, replicas: client.AllowFollower(),
 	}
 	for !position.isDone && p.waitForBillingBudget(running) {
 		byteCount, isRead := p.scanSnapshotPage(ctx, held, position)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -28,7 +27,7 @@ func (p *parcelWorkload) createChurnedTenants(ctx context.Context) error {
 }
 
 func (p *parcelWorkload) createChurnedTenant(ctx context.Context, slot int) (*shipper, error) {
-	t, err := p.openTenant(ctx, history.KindCreateTenant, fmt.Sprintf("churn-%d-%d", p.ProcessIndex, slot))
+	t, err := p.createTenant(ctx, fmt.Sprintf("churn-%d-%d", p.ProcessIndex, slot))
 	if err != nil {
 		return nil, err
 	}

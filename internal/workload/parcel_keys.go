@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +47,16 @@ func (k keyChoice) format(config *Config) []byte {
 		return formatKey(hotPrefix, k.number)
 	}
 	return formatKey(parcelPrefix, k.number*uint64(config.ProcessCount)+uint64(config.ProcessIndex))
+}
+
+// isOwnKey reports whether no other process writes key.
+func isOwnKey(key []byte, config *Config) bool {
+	digits, isParcel := bytes.CutPrefix(key, []byte(parcelPrefix))
+	if !isParcel {
+		return !bytes.HasPrefix(key, []byte(hotPrefix))
+	}
+	number, err := strconv.Atoi(string(digits))
+	return err != nil || config.isOwner(number) // The checker reports a malformed key.
 }
 
 // chooseExisting draws from the hot set or from the recent parcels.

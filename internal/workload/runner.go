@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 )
 
@@ -120,10 +122,13 @@ type worker struct {
 	callContext context.Context
 	cancel      context.CancelFunc
 	renewal     time.Time
+	// receipt describes the current call, if the store is Driftproof.
+	receipt router.Receipt
 }
 
 func (w *worker) run(ctx context.Context, arrivals <-chan time.Time, end time.Time) {
 	defer func() { w.cancel() }()
+	ctx = router.WithReceipt(ctx, &w.receipt)
 	if arrivals == nil {
 		for now := time.Now(); now.Before(end) && ctx.Err() == nil; {
 			now = w.call(ctx, now)
@@ -143,13 +148,17 @@ func (w *worker) call(ctx context.Context, scheduled time.Time) (returned time.T
 		w.callContext, w.cancel = context.WithDeadline(ctx, scheduled.Add(w.Timeout))
 		w.renewal = scheduled.Add(w.Timeout / 10)
 	}
+	w.receipt = router.Receipt{}
 	result := w.execute(w.callContext, w.random)
 	returned = time.Now()
 	w.stats.completedCount.Add(1)
 	if scheduled.Before(w.start) {
 		w.stats.recordBackground(result.err)
 	} else {
-		w.stats.record(result, returned.Sub(scheduled))
+		w.stats.record(result, w.receipt.Address(), returned.Sub(scheduled))
+	}
+	if w.OnMeasurement != nil {
+		w.stats.recordSecond(scheduled, returned.Sub(scheduled), result.err)
 	}
 	return returned
 }
@@ -233,13 +242,23 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 }
 
 // repeatRuns calls run once, or as often as PlanRun requests with new statistics each time. It returns the last summary.
-func (r *runner) repeatRuns(run func() (*Summary, error)) (summary *Summary, err error) {
-	if r.PlanRun == nil {
-		return run()
-	}
-	for err == nil && r.PlanRun(summary, r.Config) {
+// coordinator may be nil.
+func (r *runner) repeatRuns(ctx context.Context, coordinator Coordinator, run func() (*Measurement, error)) (summary *Summary, err error) {
+	for index := 0; err == nil; index++ {
+		if isDone := (r.PlanRun == nil && index > 0) || (r.PlanRun != nil && !r.PlanRun(summary, r.Config)); isDone {
+			break
+		}
+		if r.AreRunsAligned && coordinator != nil {
+			if err := coordinator.WaitForProcesses(ctx, "run-"+strconv.Itoa(index)); err != nil {
+				return summary, err
+			}
+		}
 		r.stats = newStats()
-		summary, err = run()
+		var measurement *Measurement
+		measurement, err = run()
+		if summary = measurement.Summarize(); r.OnMeasurement != nil {
+			err = errors.Join(err, r.OnMeasurement(measurement))
+		}
 	}
 	return summary, err
 }

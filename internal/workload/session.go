@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,6 +22,8 @@ type session struct {
 	client *client.Client
 	// writer is nil if no history is recorded.
 	writer *history.Writer
+	// isOwnKey selects the keys that the history covers. It is nil for all keys.
+	isOwnKey func(key []byte) bool
 	// origin carries a monotonic reading, so a step of the wall clock does not reorder the history.
 	origin time.Time
 }
@@ -29,10 +32,22 @@ func (s *session) readTime() history.Time {
 	return history.Time(s.origin.UnixNano()).Add(time.Since(s.origin))
 }
 
+func (s *session) isKeyRecorded(key []byte) bool {
+	return s.writer != nil && (s.isOwnKey == nil || s.isOwnKey(key))
+}
+
+// isCallRecorded leaves out a call on one key that the history does not cover.
+func (s *session) isCallRecorded(kind history.Kind, key []byte) bool {
+	if kind.IsWrite() || kind == history.KindGet || kind == history.KindHistory {
+		return s.isKeyRecorded(key)
+	}
+	return s.writer != nil
+}
+
 // begin stamps r before its call. A call that changes something is recorded at once, in case it never returns.
 func (s *session) begin(r *history.Record, key []byte) history.CallID {
 	r.After = s.client.SessionTimestamp()
-	if s.writer == nil {
+	if !s.isCallRecorded(r.Kind, key) {
 		return 0
 	}
 	r.Key, r.Invoked = string(key), s.readTime()
@@ -45,7 +60,7 @@ func (s *session) begin(r *history.Record, key []byte) history.CallID {
 // finish records r. It returns err, unless the answer's timestamp is wrong.
 func (s *session) finish(id history.CallID, r *history.Record, key []byte, err error) error {
 	r.Code = wire.CodeOf(err)
-	if s.writer != nil {
+	if r.Invoked != 0 {
 		r.Returned = s.readTime()
 		s.writer.Finish(id, r)
 	}
@@ -70,8 +85,8 @@ func (s *session) computeDigest(value []byte) uint64 {
 // write puts value, or deletes key if value is nil. expected applies to CONDITION_MATCH.
 func (s *session) write(ctx context.Context, t *tenant, key, value []byte, condition wire.Condition, expected hlc.Timestamp) (hlc.Timestamp, error) {
 	r := history.Record{Kind: history.KindPut, Tenant: t.id, Digest: s.computeDigest(value), Condition: condition, Expected: expected}
-	var receipt *router.Receipt
-	if s.writer != nil {
+	receipt := router.GetReceipt(ctx)
+	if receipt == nil && s.writer != nil {
 		receipt = &router.Receipt{}
 		ctx = router.WithReceipt(ctx, receipt)
 	}
@@ -108,9 +123,14 @@ func listReadOptions(at hlc.Timestamp) []client.ReadOption {
 
 // get makes a current read if at is zero. An absent key is not an error. The caller checks the value.
 func (s *session) get(ctx context.Context, t *tenant, key []byte, at hlc.Timestamp) (client.Result, error) {
-	r := history.Record{Kind: history.KindGet, Tenant: t.id, At: at}
+	return s.sendGet(ctx, t, key, history.Record{At: at})
+}
+
+// sendGet takes At and IsFinal from r.
+func (s *session) sendGet(ctx context.Context, t *tenant, key []byte, r history.Record) (client.Result, error) {
+	r.Kind, r.Tenant = history.KindGet, t.id
 	id := s.begin(&r, key)
-	result, err := t.handle.Get(ctx, key, listReadOptions(at)...)
+	result, err := t.handle.Get(ctx, key, listReadOptions(r.At)...)
 	r.Timestamp, r.Version, r.Digest = result.Timestamp, result.Version, s.computeDigest(result.Value)
 	if err = s.finish(id, &r, key, err); wire.CodeOf(err) == wire.Code_CODE_KEY_NOT_FOUND {
 		return result, nil
@@ -194,13 +214,37 @@ func (s *session) describePage(r *history.Record, page client.Page) {
 	if s.writer == nil {
 		return
 	}
-	r.Items = make([]history.Item, len(page.Items))
-	for i, item := range page.Items {
-		r.Items[i] = history.Item{Timestamp: item.Timestamp, Digest: s.computeDigest(item.Value), IsDeleted: item.IsDeleted}
+	r.Items = make([]history.Item, 0, len(page.Items))
+	for _, item := range page.Items {
+		if !s.isKeyRecorded(item.Key) {
+			continue
+		}
+		recorded := history.Item{Timestamp: item.Timestamp, Digest: s.computeDigest(item.Value), IsDeleted: item.IsDeleted}
 		if r.Kind == history.KindScan {
-			r.Items[i].Key = string(item.Key)
+			recorded.Key = string(item.Key)
+		}
+		r.Items = append(r.Items, recorded)
+	}
+}
+
+// listTenants returns the tenants whose names start with prefix, and records each as resolved.
+func (s *session) listTenants(ctx context.Context, prefix string) (map[string]*client.Tenant, error) {
+	listing := history.Record{Kind: history.KindResolveTenant}
+	s.begin(&listing, nil)
+	infos, err := s.client.ListTenants(ctx)
+	if err != nil {
+		return nil, err
+	}
+	handles := map[string]*client.Tenant{}
+	for _, info := range infos {
+		if strings.HasPrefix(info.Name, prefix) {
+			r := listing
+			r.Tenant, r.Timestamp, r.Detail = info.ID, info.CreatedAt, &history.Detail{Name: info.Name}
+			handles[info.Name] = s.client.OpenTenant(info)
+			_ = s.finish(0, &r, nil, nil) // Only the timestamp of a read or a write can be wrong.
 		}
 	}
+	return handles, nil
 }
 
 // openTenant creates the tenant or resolves its name, as kind says.

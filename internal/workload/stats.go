@@ -43,8 +43,6 @@ func isWrongAnswer(err error) bool {
 // outcome is the result of one foreground operation.
 type outcome struct {
 	class class
-	// node is the address of the shard's leader, or empty if unknown.
-	node string
 	// err is nil for a correct answer, which includes an absent key and a failed condition.
 	err error
 }
@@ -57,6 +55,7 @@ type stats struct {
 	completedCount atomic.Uint64
 	latencies      [classCount]histogram
 	nodeLatencies  sync.Map // address -> *[classCount]histogram
+	seconds        sync.Map // Unix time -> *secondStats
 
 	mutex            sync.Mutex
 	failureCount     uint64
@@ -71,18 +70,35 @@ func newStats() *stats {
 	return &stats{errors: map[string]uint64{}, backgroundErrors: map[string]uint64{}}
 }
 
-// record counts a measured operation. A failure's latency counts too.
-func (s *stats) record(result outcome, latency time.Duration) {
+// record counts a measured operation. A failure's latency counts too. node is the address that answered, or empty.
+func (s *stats) record(result outcome, node string, latency time.Duration) {
 	s.latencies[result.class].record(latency)
-	if result.node != "" {
-		latencies, isFound := s.nodeLatencies.Load(result.node)
+	if node != "" {
+		latencies, isFound := s.nodeLatencies.Load(node)
 		if !isFound {
-			latencies, _ = s.nodeLatencies.LoadOrStore(result.node, new([classCount]histogram))
+			latencies, _ = s.nodeLatencies.LoadOrStore(node, new([classCount]histogram))
 		}
 		latencies.(*[classCount]histogram)[result.class].record(latency)
 	}
 	if result.err != nil {
 		s.recordFailure(result.err)
+	}
+}
+
+type secondStats struct {
+	latencies    histogram
+	failureCount atomic.Uint64
+}
+
+// recordSecond adds an operation, measured or not, to the timeline.
+func (s *stats) recordSecond(scheduled time.Time, latency time.Duration, err error) {
+	found, isFound := s.seconds.Load(scheduled.Unix())
+	if !isFound {
+		found, _ = s.seconds.LoadOrStore(scheduled.Unix(), &secondStats{})
+	}
+	second := found.(*secondStats)
+	if second.latencies.record(latency); err != nil {
+		second.failureCount.Add(1)
 	}
 }
 

@@ -27,7 +27,17 @@ type ClassSummary struct {
 	WorstNodeP99 float64 `json:"worst_node_p99_ms,omitempty"`
 }
 
-// Summary describes the measured part of one process's run.
+// SecondSummary describes the operations of all classes that were scheduled in one second. Latencies are in milliseconds.
+type SecondSummary struct {
+	Time         time.Time `json:"time"`
+	Count        uint64    `json:"count"`
+	FailureCount uint64    `json:"failure_count"`
+	P50          float64   `json:"p50_ms"`
+	P99          float64   `json:"p99_ms"`
+	Max          float64   `json:"max_ms"`
+}
+
+// Summary describes the measured part of a run.
 type Summary struct {
 	Workload string  `json:"workload"`
 	Seed     uint64  `json:"seed,string"`
@@ -49,6 +59,8 @@ type Summary struct {
 	WrongAnswers             []string          `json:"wrong_answers,omitempty"`
 	AreLimitsMet             bool              `json:"limits_met"`
 	MissedLimits             []string          `json:"missed_limits,omitempty"`
+	// Timeline is set only by the caller, from Measurement.BuildTimeline.
+	Timeline []SecondSummary `json:"timeline,omitempty"`
 
 	hasLimits bool
 }
@@ -58,17 +70,18 @@ const minNodeSamples = 100
 
 func toMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
-// summarize is called after every worker has returned.
-func (s *stats) summarize(workload string, config *Config, elapsed time.Duration) *Summary {
+// Summarize computes the percentiles and judges the limits.
+func (m *Measurement) Summarize() *Summary {
 	summary := &Summary{
-		Workload: workload, Seed: config.Seed, Seconds: elapsed.Seconds(), OfferedRate: config.Rate,
-		OperationCount: s.droppedCount, Classes: map[string]ClassSummary{},
-		Errors: s.errors, BackgroundErrors: s.backgroundErrors, WrongAnswerCount: s.wrongAnswerCount, WrongAnswers: s.wrongAnswers,
+		Workload: m.Workload, Seed: m.Seed, Seconds: m.Elapsed.Seconds(), OfferedRate: m.OfferedRate,
+		OperationCount: m.DroppedCount, Classes: map[string]ClassSummary{},
+		Errors: m.Errors, BackgroundErrors: m.BackgroundErrors, WrongAnswerCount: m.WrongAnswerCount, WrongAnswers: m.WrongAnswers,
+		BillingBytesPerOperation: float64(m.BilledBytes) / float64(max(m.CompletedCount, 1)), TenantRecreationCount: m.TenantRecreationCount,
 	}
-	limits := config.Limits
+	limits := m.Limits
 	summary.hasLimits = limits != Limits{}
 	for class, p99Limit := range [classCount]time.Duration{limits.WriteP99, limits.CurrentReadP99, limits.PastReadP99} {
-		result := s.summarizeClass(class)
+		result := m.summarizeClass(class)
 		if result.Count == 0 {
 			continue
 		}
@@ -77,8 +90,8 @@ func (s *stats) summarize(workload string, config *Config, elapsed time.Duration
 		summary.checkLatency(classNames[class]+" p99", result.P99, p99Limit)
 		summary.checkLatency(classNames[class]+" p99.9", result.P999, limits.P999)
 	}
-	if successCount := float64(summary.OperationCount - s.failureCount); successCount > 0 {
-		summary.Throughput, summary.SuccessRate = successCount/elapsed.Seconds(), successCount/float64(summary.OperationCount)
+	if successCount := float64(summary.OperationCount - m.FailureCount); successCount > 0 {
+		summary.Throughput, summary.SuccessRate = successCount/m.Elapsed.Seconds(), successCount/float64(summary.OperationCount)
 	}
 	if summary.SuccessRate < limits.SuccessRate || summary.SuccessRate == 0 {
 		summary.MissedLimits = append(summary.MissedLimits, fmt.Sprintf("success rate %.4f%% < %g%%", 100*summary.SuccessRate, 100*limits.SuccessRate))
@@ -90,21 +103,34 @@ func (s *stats) summarize(workload string, config *Config, elapsed time.Duration
 	return summary
 }
 
-func (s *stats) summarizeClass(class int) ClassSummary {
-	latencies := &s.latencies[class]
+func (m *Measurement) summarizeClass(class int) ClassSummary {
+	latencies := m.Latencies[class]
 	result := ClassSummary{
 		Count: latencies.countSamples(),
 		P50:   toMilliseconds(latencies.computeQuantile(0.5)),
 		P99:   toMilliseconds(latencies.computeQuantile(0.99)),
 		P999:  toMilliseconds(latencies.computeQuantile(0.999)),
 	}
-	for address, value := range s.nodeLatencies.Range {
-		node := &value.(*[classCount]histogram)[class]
+	for address, classes := range m.NodeLatencies {
+		node := classes[class]
 		if p99 := toMilliseconds(node.computeQuantile(0.99)); p99 > result.WorstNodeP99 && node.countSamples() >= minNodeSamples {
-			result.WorstNode, result.WorstNodeP99 = address.(string), p99
+			result.WorstNode, result.WorstNodeP99 = address, p99
 		}
 	}
 	return result
+}
+
+// BuildTimeline returns each second of the warm-up and the measured period, in order.
+func (m *Measurement) BuildTimeline() (timeline []SecondSummary) {
+	for _, unixTime := range slices.Sorted(maps.Keys(m.Seconds)) {
+		second := m.Seconds[unixTime]
+		timeline = append(timeline, SecondSummary{
+			Time: time.Unix(unixTime, 0).UTC(), Count: second.Latencies.countSamples(), FailureCount: second.FailureCount,
+			P50: toMilliseconds(second.Latencies.computeQuantile(0.5)), P99: toMilliseconds(second.Latencies.computeQuantile(0.99)),
+			Max: toMilliseconds(second.Latencies.computeQuantile(1)),
+		})
+	}
+	return timeline
 }
 
 func (s *Summary) checkLatency(name string, milliseconds float64, limit time.Duration) {
@@ -145,6 +171,13 @@ func (s *Summary) String() string {
 		text.WriteString("limits: met\n")
 	default:
 		fmt.Fprintf(&text, "limits: missed (%s)\n", strings.Join(s.MissedLimits, "; "))
+	}
+	if len(s.Timeline) > 0 {
+		fmt.Fprintf(&text, "\n%-8s %10s %9s %9s %9s %9s\n", "UTC", "COUNT", "FAILED", "P50 MS", "P99 MS", "MAX MS")
+	}
+	for _, second := range s.Timeline {
+		fmt.Fprintf(&text, "%-8s %10d %9d %9.2f %9.2f %9.2f\n",
+			second.Time.Format(time.TimeOnly), second.Count, second.FailureCount, second.P50, second.P99, second.Max)
 	}
 	return text.String()
 }

@@ -2,11 +2,9 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/history"
@@ -15,12 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// leaderRefreshInterval separates two Locate calls, each for the next shard.
-const leaderRefreshInterval = 50 * time.Millisecond
-
-// lowestKey is below every key of a workload.
-var lowestKey = []byte{0}
-
 // tenant is one incarnation.
 type tenant struct {
 	handle    *client.Tenant
@@ -28,8 +20,6 @@ type tenant struct {
 	createdAt hlc.Timestamp
 	// scope is covered by the checksum of each of the tenant's values.
 	scope uint64
-	// shard holds lowestKey.
-	shard *shard
 }
 
 // checkVersion checks one value that a read at timestamp at returned.
@@ -43,89 +33,62 @@ func (t *tenant) checkVersion(key, value []byte, version, at hlc.Timestamp) erro
 	return nil
 }
 
-// shard attributes latencies to a node.
-type shard struct {
-	id     keyspace.ShardID
-	leader atomic.Pointer[string]
-	// tenant is the first that was opened in the shard.
-	tenant *client.Tenant
-}
-
-func (s *shard) getLeader() string { return *s.leader.Load() }
-
-// shardSet holds the shards of the opened tenants. It is safe for concurrent use.
-type shardSet struct {
-	mutex   sync.Mutex
-	byID    map[keyspace.ShardID]*shard
-	ordered []*shard
-	next    int
-}
-
-func (s *shardSet) update(location client.Location, handle *client.Tenant) *shard {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	id := keyspace.ShardID(location.ShardID)
-	found := s.byID[id]
-	if found == nil {
-		found = &shard{id: id, tenant: handle}
-		s.byID[found.id], s.ordered = found, append(s.ordered, found)
-	}
-	found.leader.Store(&location.Leader)
-	return found
-}
-
-// refreshNextLeader keeps the old leader after an error.
-func (s *shardSet) refreshNextLeader(ctx context.Context) {
-	s.mutex.Lock()
-	s.next = (s.next + 1) % len(s.ordered)
-	handle := s.ordered[s.next].tenant
-	s.mutex.Unlock()
-	if location, err := handle.Locate(ctx, lowestKey); err == nil {
-		s.update(location, handle)
-	}
+func newTenant(handle *client.Tenant) *tenant {
+	return &tenant{handle: handle, id: handle.Info().ID, createdAt: handle.Info().CreatedAt}
 }
 
 // openTenants returns the tenants that all processes share. Each process creates its part.
 func (c *clusterRun) openTenants(ctx context.Context, count int) ([]*tenant, error) {
 	tenants := make([]*tenant, count)
-	open := func(phase string, kind history.Kind, isOwned bool) error {
-		return c.forEach(ctx, phase, count, func(ctx context.Context, _ *rand.Rand, index int) (err error) {
-			if c.isOwner(index) == isOwned {
-				tenants[index], err = c.openTenant(ctx, kind, strconv.Itoa(index))
-			}
-			return err
-		})
-	}
-	if err := open("create tenants", history.KindCreateTenant, true); err != nil {
-		return nil, err
+	err := c.forEach(ctx, "create tenants", count, func(ctx context.Context, _ *rand.Rand, index int) (err error) {
+		if c.isOwner(index) {
+			tenants[index], err = c.createTenant(ctx, strconv.Itoa(index))
+		}
+		return err
+	})
+	if err != nil || c.ProcessCount == 1 {
+		return tenants, err
 	}
 	if err := c.WaitForProcesses(ctx, "created"); err != nil {
 		return nil, err
 	}
-	return tenants, open("resolve tenants", history.KindResolveTenant, false)
+	return tenants, c.resolveTenants(ctx, tenants)
 }
 
-// openTenant retries through failures. Its name is unique to the run, so an existing tenant is from an earlier attempt.
-func (c *clusterRun) openTenant(ctx context.Context, kind history.Kind, suffix string) (*tenant, error) {
-	t := &tenant{}
+// resolveTenants fills tenants from one listing, where a lookup of each would cost the catalog tenants times processes reads.
+func (c *clusterRun) resolveTenants(ctx context.Context, tenants []*tenant) error {
+	var handles map[string]*client.Tenant
 	err := c.retry(ctx, func(ctx context.Context) (err error) {
-		t.handle, err = c.session.openTenant(ctx, kind, c.namePrefix+suffix)
+		handles, err = c.session.listTenants(ctx, c.namePrefix)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("list the tenants: %w", err)
+	}
+	for index := range tenants {
+		name := c.namePrefix + strconv.Itoa(index)
+		if handles[name] == nil {
+			return fmt.Errorf("tenant %q is not listed; every process needs the same --tenants", name)
+		}
+		tenants[index] = newTenant(handles[name])
+	}
+	return nil
+}
+
+// createTenant retries through failures. Its name is unique to the run, so an existing tenant is from an earlier attempt.
+func (c *clusterRun) createTenant(ctx context.Context, suffix string) (*tenant, error) {
+	var handle *client.Tenant
+	err := c.retry(ctx, func(ctx context.Context) (err error) {
+		handle, err = c.session.openTenant(ctx, history.KindCreateTenant, c.namePrefix+suffix)
 		if wire.CodeOf(err) == wire.Code_CODE_TENANT_EXISTS {
-			t.handle, err = c.session.openTenant(ctx, history.KindResolveTenant, c.namePrefix+suffix)
+			handle, err = c.session.openTenant(ctx, history.KindResolveTenant, c.namePrefix+suffix)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	t.id, t.createdAt = t.handle.Info().ID, t.handle.Info().CreatedAt
-	return t, c.retry(ctx, func(ctx context.Context) error {
-		first, err := t.handle.Locate(ctx, lowestKey)
-		if err == nil {
-			t.shard = c.shards.update(first, t.handle)
-		}
-		return err
-	})
+	return newTenant(handle), nil
 }
 
 // readBack scans all of t for the durability check. After a failure it continues at a fresh timestamp.
@@ -146,13 +109,18 @@ func (c *clusterRun) readBack(ctx context.Context, t *tenant) error {
 	return nil
 }
 
-// finishTenants waits for the last write of every process, and then reads back this process's tenants.
-func (c *clusterRun) finishTenants(ctx context.Context, shared, private []*tenant) error {
+// finishWrites waits for the last write of every process.
+func (c *clusterRun) finishWrites(ctx context.Context) error {
 	if c.OnStop != nil {
 		c.OnStop()
 	}
-	if err := c.WaitForProcesses(ctx, "finished"); err != nil || c.session.writer == nil {
-		return err
+	return c.WaitForProcesses(ctx, "finished")
+}
+
+// readBackTenants scans the private tenants and this process's part of the shared ones, if a history is recorded.
+func (c *clusterRun) readBackTenants(ctx context.Context, shared, private []*tenant) error {
+	if c.session.writer == nil {
+		return nil
 	}
 	owned := private
 	for index, t := range shared {
