@@ -21,7 +21,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			return
 		}
 		r.state.AppliedIndex, r.state.AppliedTerm = entry.GetIndex(), entry.GetTerm()
-		if r.isRemoved {
+		if r.state.Shard.HasRemoved(r.id) {
 			break
 		}
 	}

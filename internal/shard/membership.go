@@ -187,7 +187,6 @@ func (r *Replica) applyMembershipChange(next *wire.Descriptor, change *raftpb.Co
 	}
 	clear(r.newMembers)
 	r.raft.ApplyConfChange(change)
-	r.ObserveDescriptor(next)
 	r.logger.Debug("replicas changed", "descriptor", next)
 }
 

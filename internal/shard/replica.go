@@ -125,8 +125,19 @@ func (r *Replica) ID() keyspace.ReplicaID { return r.id }
 // State returns the applied state, which the caller must neither keep nor modify.
 func (r *Replica) State() *wire.ShardState { return r.state }
 
-// IsRemoved reports whether the shard has removed this replica. The host then closes and destroys it.
-func (r *Replica) IsRemoved() bool { return r.isRemoved }
+// IsRemoved reports whether the host must now close and destroy the replica. One that learns of its
+// removal from outside first applies what is committed: a split among that keeps the right half's keys.
+func (r *Replica) IsRemoved() bool {
+	return r.state.Shard.HasRemoved(r.id) || (r.isRemoved && !r.HasUnappliedEntries())
+}
+
+// HasUnappliedEntries reports whether the replica knows of a committed entry that it has not applied, as after a restart.
+func (r *Replica) HasUnappliedEntries() bool {
+	return r.raft.BasicStatus().GetCommit() > r.state.AppliedIndex
+}
+
+// MarkRemoved records that the shard has committed the replica's removal.
+func (r *Replica) MarkRemoved() { r.isRemoved = true }
 
 // ObserveDescriptor learns of a removal from a committed descriptor of this shard.
 func (r *Replica) ObserveDescriptor(descriptor *wire.Descriptor) {

@@ -46,6 +46,8 @@ func (r *Replica) evaluateReshape(call *Call, p *proposal) {
 	case request.Operation == wire.Operation_OPERATION_MERGE:
 		right := r.host.FindDescriptor(keyspace.ShardID(request.OtherShardId))
 		reshape.Merge, problem = &wire.Merge{Partner: right}, r.findMergeProblem(right)
+	case r.mayHaveStatelessMember():
+		problem = "a member has not acknowledged an entry of this leader, and may have no state"
 	default:
 		key := keyspace.MakeKey(call.tenant(), request.Key)
 		reshape.Created = reshape.Shard.CloneVT()

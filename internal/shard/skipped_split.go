@@ -3,7 +3,9 @@ package shard
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
@@ -12,7 +14,8 @@ import (
 
 // Until the right half of a split has committed an entry, its keys may be on a majority only as the left half's
 // unsplit data and a logged split entry. No replica may discard those. A snapshot's receiver therefore applies a
-// logged split first, and the left half neither removes a replica nor splits again until then.
+// logged split first, and the left half neither removes a replica nor splits again until then. Even then an acknowledging
+// node may have applied the split only in memory. Its log has the commit index, so no replica is destroyed or replaced below that.
 
 // maxRecordedSplits bounds ShardState.Splits, which is written with every applied batch. Safety needs only the last one.
 const maxRecordedSplits = 16
@@ -38,13 +41,28 @@ func (r *Replica) getSplitOffEstablishment() Establishment {
 
 func (r *Replica) awaitsSplitOffShard() bool { return r.getSplitOffEstablishment() != Established }
 
-// handOverIfUninformed covers a leader that skipped the split by a snapshot, and may never get the right half.
-func (r *Replica) handOverIfUninformed() {
-	isChangeWaiting := slices.ContainsFunc(r.leader.writes, func(call *Call) bool {
-		return call.Request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS
+// dependsOnSplitOffShard reports whether call must wait while awaitsSplitOffShard holds.
+func dependsOnSplitOffShard(call *Call) bool {
+	return call.Request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS || call.Request.Operation == wire.Operation_OPERATION_SPLIT
+}
+
+// mayHaveStatelessMember reports whether a member may still wait for the first snapshot of this shard. After a further
+// split it could get the newest shard first, and then overlap a node that has yet to apply that split. Each would refuse the other's snapshot.
+func (r *Replica) mayHaveStatelessMember() (isFound bool) {
+	r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isFound = isFound || progress.Match == 0
 	})
-	if isChangeWaiting && r.leader.phase == phaseServing && r.getSplitOffEstablishment() == EstablishmentUnknown {
-		r.handOverIfPossible("it cannot tell whether its last split is complete")
+	return isFound
+}
+
+// handOverIfUninformed covers a leader that skipped a split by a snapshot, and may never get the right half.
+// It can learn neither that this half is established, nor how it decided a merge.
+func (r *Replica) handOverIfUninformed() {
+	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
+	merge := r.state.Merge
+	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown
+	if r.leader.phase == phaseServing && (awaitsSplit || awaitsMerge) {
+		r.handOverIfPossible("its node has no replica of the right neighbour that it waits for")
 	}
 }
 

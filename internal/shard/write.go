@@ -61,7 +61,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 	case !r.holdsKey(call):
 		r.host.Redirect(call)
 		return nil
-	case (request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS || request.Operation == wire.Operation_OPERATION_SPLIT) && r.awaitsSplitOffShard():
+	case dependsOnSplitOffShard(call) && r.awaitsSplitOffShard():
 		r.leader.blocked = append(r.leader.blocked, blockedCall{call: call})
 		return nil
 	case request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS:

@@ -187,7 +187,8 @@ func (w *worker) deliver(received envelope) {
 		w.deliverEarly(slot, received)
 	case to > slot.replica.ID():
 		// A node holds one replica of a shard, so a newer one means that this one was removed.
-		w.destroyReplica(slot)
+		slot.replica.MarkRemoved()
+		w.activate(slot)
 	case to == slot.replica.ID():
 		// A leader's heartbeat commits only entries that this replica has acknowledged.
 		if lastIndex, _ := slot.log.LastIndex(); message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {

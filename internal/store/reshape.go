@@ -122,8 +122,9 @@ func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
 			continue
 		}
 		w := s.findWorker(id)
-		w.postForReplica(id, func(*shard.Replica) {
-			if slot := w.slots[id]; !s.claims.isAwaited(id) {
+		w.postForReplica(id, func(replica *shard.Replica) {
+			// An unapplied split would give keys to another shard. The caller repeats the observation.
+			if slot := w.slots[id]; !s.claims.isAwaited(id) && !replica.HasUnappliedEntries() {
 				slot.minReplica = mergedTombstone
 				w.destroyReplica(slot)
 			}

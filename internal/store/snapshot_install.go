@@ -69,6 +69,9 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 		return plan, nil
 	case slot.replica != nil && slot.replica.HasDataOf(state):
 		plan.isStateOnly = true
+	case slot.replica != nil && slot.replica.HasUnappliedEntries():
+		w.activate(slot)
+		return plan, fmt.Errorf("replica %d of shard %d must first apply its committed entries", to, slot.id)
 	case slot.replica != nil && slot.replica.FindUnappliedSplit(state) != 0:
 		w.commitSplit(slot, state)
 		return plan, fmt.Errorf("replica %d of shard %d must first apply a split in its log", to, slot.id)
