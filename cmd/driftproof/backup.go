@@ -43,7 +43,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIR",
 		Short: "Write a backup into a new, empty cluster",
 		Long: "Verify a backup in DIR, then write it into a cluster that has never had a tenant.\n" +
-			"Tenant names, tenant IDs, keys and values are kept. Values get new timestamps, above the backup's.",
+			"Tenant names and IDs, keys, values, rate limits and the retention are kept.\n" +
+			"Values get new timestamps, above the backup's.",
 		Args: requireArguments,
 	}
 	flags := addClientFlags(command, bulkTimeout)

@@ -47,7 +47,14 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 	if info.IsRestoring {
 		return Summary{}, errors.New("the cluster has an incomplete restore, so its data is partial")
 	}
-	backup := entry{Summary: Summary{Number: len(output.entries) + 1, ClusterID: info.ClusterID, Timestamp: hold.Timestamp}, LastTenantID: info.LastTenantID}
+	settings, err := bulk.Fetch(ctx, job, job.Cluster.GetSettings)
+	if err != nil {
+		return Summary{}, err
+	}
+	backup := entry{
+		Summary:      Summary{Number: len(output.entries) + 1, ClusterID: info.ClusterID, Timestamp: hold.Timestamp},
+		LastTenantID: info.LastTenantID, Retention: settings.Retention, TenantLimits: settings.TenantLimits,
+	}
 	var previous entry
 	if len(output.entries) > 0 {
 		previous = output.entries[len(output.entries)-1]

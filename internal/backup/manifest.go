@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/bulk"
@@ -44,6 +45,9 @@ type Summary struct {
 type entry struct {
 	Summary
 	LastTenantID client.TenantID `json:"last_tenant_id,string"`
+	// Retention and TenantLimits are read when the backup starts. Only a build that predates them leaves Retention 0.
+	Retention    time.Duration               `json:"retention_ns"`
+	TenantLimits map[client.TenantID]float64 `json:"tenant_limits"`
 	// TenantsFile lists all tenants at Timestamp. No key is in two of DataFiles.
 	TenantsFile fileEntry   `json:"tenants_file"`
 	DataFiles   []fileEntry `json:"data_files"`

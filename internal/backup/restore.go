@@ -94,6 +94,29 @@ func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
 	if err != nil {
 		return fmt.Errorf("%w\nThe restore did not complete. %s", err, newClusterAdvice)
 	}
+	if err := s.applySettings(ctx, job, names); err != nil {
+		return fmt.Errorf("%w\nAll data is restored, but not all settings. Set retention_ns and tenant_limits of backup %d in %s with "+
+			"'driftproof cluster set-retention' and 'driftproof tenant set-limit'", err, s.Number, manifestName)
+	}
+	return nil
+}
+
+// applySettings follows publishNames, because only a named tenant can have a limit.
+func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.RestoreRequest_Name) error {
+	backup := s.chain[len(s.chain)-1]
+	if backup.Retention != 0 {
+		if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetRetention(ctx, backup.Retention) }); err != nil {
+			return err
+		}
+	}
+	for _, tenant := range names {
+		id := client.TenantID(tenant.TenantId)
+		if rate, isLimited := backup.TenantLimits[id]; isLimited {
+			if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, id, rate) }); err != nil {
+				return fmt.Errorf("tenant %s: %w", tenant.Name, err)
+			}
+		}
+	}
 	return nil
 }
 

@@ -80,6 +80,9 @@ func TestIncrementalBackupsRestoreOneTimestamp(t *testing.T) {
 	f.put(kept, "revived", "3")
 	newest := f.createTenant("newest")
 	f.deleteTenant(newest)
+	settings := client.Settings{Retention: 48 * time.Hour, TenantLimits: map[client.TenantID]float64{kept.Info().ID: 250_000}}
+	require.NoError(t, f.store.SetRetention(t.Context(), settings.Retention))
+	require.NoError(t, f.store.SetTenantLimit(t.Context(), kept.Info().ID, settings.TenantLimits[kept.Info().ID]))
 	third := f.runBackup(directory)
 	stopWriters()
 	require.NoError(t, writers.Wait())
@@ -89,6 +92,9 @@ func TestIncrementalBackupsRestoreOneTimestamp(t *testing.T) {
 	target := startFixture(t, localcluster.Config{ShardCount: 3})
 	target.requireSuccess("", "restore", directory)
 	require.Equal(t, f.readCluster(client.At(third.Timestamp)), target.readCluster())
+	restoredSettings, err := target.store.GetSettings(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, settings, restoredSettings)
 	require.Greater(t, target.createTenant("next").Info().ID, newest.Info().ID)
 	require.Contains(t, target.requireFailure("", "backup", directory), "use --full")
 
