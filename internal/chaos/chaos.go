@@ -144,6 +144,7 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, result *Result) {
 			scheduled, cancel := context.WithTimeout(ctx, c.config.Duration)
 			defer cancel()
 			background.Go(func() { p.run(scheduled, c.config.Seed) })
+			background.Go(func() { result.Intervals = c.measureIntervals(scheduled) })
 			c.injectFaults(scheduled)
 		})
 	}
@@ -155,6 +156,7 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, result *Result) {
 		err = errors.Join(err, summary.Err())
 	}
 	background.Wait()
+	result.Trends = computeTrends(result.Intervals)
 	if ctx.Err() != nil {
 		if summary != nil && summary.Err() != nil {
 			result.addCheck("workload", summary.Err())

@@ -32,6 +32,15 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	for _, name := range []string{"kill", "pause", "transfer", "split", "merge"} {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
 	}
+	require.Len(t, result.Intervals, 6)
+	operationCount := 0
+	for _, interval := range result.Intervals {
+		operationCount += interval.Count
+	}
+	require.Greater(t, operationCount, int(result.Summary.OperationCount)/2)
+	for _, trend := range result.Trends[:len(resources)] {
+		require.Positive(t, trend.Early+trend.Late, trend.Figure)
+	}
 }
 
 func TestNodeThatExitsByItselfFailsTheRun(t *testing.T) {

@@ -70,22 +70,6 @@ func formatNames(nodes []*node) string {
 	return strings.Join(names, ",")
 }
 
-// pollUntilNil repeats check until it returns nil. When ctx is done it returns the last complete check's error.
-func pollUntilNil(ctx context.Context, check func(context.Context) error) error {
-	for reason := errors.New("no check has completed"); ; {
-		err := check(ctx)
-		if err == nil {
-			return nil
-		}
-		if ctx.Err() == nil {
-			reason = err
-		}
-		if !sleep(ctx, pollInterval) {
-			return reason
-		}
-	}
-}
-
 func (c *cluster) readStatus(ctx context.Context) (client.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -112,7 +96,7 @@ func (c *cluster) waitForRecovery(ctx context.Context) error {
 	defer cancel()
 	err := c.WaitUntilServing(ctx)
 	if err == nil {
-		err = pollUntilNil(ctx, func(ctx context.Context) error {
+		err = localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
 			status, err := c.readStatus(ctx)
 			if err != nil {
 				return err

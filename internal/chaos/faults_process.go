@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/localcluster"
 )
 
 // repairTimeout bounds the repair after a disk loss, while the other faults continue.
@@ -126,7 +127,7 @@ func (c *cluster) rollBackDisk(ctx context.Context, e *event) bool {
 
 // waitForNodeID returns false if ctx ended first.
 func (c *cluster) waitForNodeID(ctx context.Context, n *node) (id uint64, isFound bool) {
-	err := pollUntilNil(ctx, func(ctx context.Context) error {
+	err := localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
 		status, err := c.readStatus(ctx)
 		if err != nil {
 			return err
@@ -154,7 +155,7 @@ func (c *cluster) waitForRepair(ctx context.Context, n *node, checkReplaced func
 	start := time.Now()
 	repairing, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	err := pollUntilNil(repairing, func(ctx context.Context) error {
+	err := localcluster.PollUntilNil(repairing, func(ctx context.Context) error {
 		status, err := c.readStatus(ctx)
 		if err == nil {
 			err = c.checkReplication(status)

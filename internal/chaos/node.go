@@ -78,7 +78,7 @@ func (n *node) start() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
-	err := pollUntilNil(ctx, func(ctx context.Context) error {
+	err := localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
 		if !n.IsRunning() {
 			cancel()
 		}

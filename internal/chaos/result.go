@@ -40,6 +40,10 @@ type Result struct {
 	Summary *workload.Summary `json:"summary"`
 	Report  *checker.Report   `json:"report"`
 	Checks  []Check           `json:"checks"`
+	// Intervals divide the time under faults.
+	Intervals []Interval `json:"intervals"`
+	// Trends is empty if there are too few intervals.
+	Trends []Trend `json:"trends"`
 }
 
 func (r *Result) addCheck(name string, err error) {
@@ -75,7 +79,7 @@ func (r *Result) Err() error {
 	return fmt.Errorf("check %q failed with --seed %d; the data, logs and histories are in %s", r.Checks[index].Name, r.Seed, r.Directory)
 }
 
-// String formats the fault counts, the workload's summary and the verdicts.
+// String formats the fault counts, the workload's summary, the trends and the verdicts.
 func (r *Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\n%-17s %9s %12s\n", "FAULT", "ATTEMPTS", "TOOK EFFECT")
@@ -87,6 +91,7 @@ func (r *Result) String() string {
 	if r.Summary != nil {
 		fmt.Fprintf(&text, "\n%s", r.Summary)
 	}
+	text.WriteString(formatTrends(r.Trends))
 	fmt.Fprintf(&text, "\n%s\n%-17s VERDICT\n", r.Report, "CHECK")
 	for _, check := range r.Checks {
 		verdict := "pass"

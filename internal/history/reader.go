@@ -76,45 +76,70 @@ func (h *History) readFile(path string) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	blocks := blockReader{input: bufio.NewReader(file)}
-	header, err := blocks.readHeader()
+	reader, err := NewReader(file)
 	if err != nil {
 		return err
 	}
-	h.Headers = []Header{header}
+	h.Headers = []Header{reader.Header}
 
-	decoder := codec{origin: header.Origin, base: header.Origin.Timestamp(), isDecoding: true, interned: map[string]string{}}
 	pending := map[CallID]*Record{}
 	var slab []Record
+	err = reader.VisitEntries(func(id CallID, record Record) {
+		if begun := pending[id]; begun != nil {
+			*begun = record
+			delete(pending, id)
+			return
+		}
+		if len(slab) == 0 {
+			slab = make([]Record, slabRecords)
+		}
+		slab[0] = record
+		h.Records = append(h.Records, &slab[0])
+		if id != 0 {
+			pending[id] = &slab[0]
+		}
+		slab = slab[1:]
+	})
+	if err != nil {
+		return fmt.Errorf("after %d records: %w", len(h.Records), err)
+	}
+	return nil
+}
+
+// Reader decodes one history file sequentially.
+type Reader struct {
+	Header Header
+	blocks blockReader
+}
+
+// NewReader reads the header from input.
+func NewReader(input io.Reader) (_ *Reader, err error) {
+	r := &Reader{blocks: blockReader{input: bufio.NewReader(input)}}
+	if r.Header, err = r.blocks.readHeader(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// VisitEntries calls visit for each Writer.Begin and Writer.Finish in order, up to the end marker.
+func (r *Reader) VisitEntries(visit func(CallID, Record)) (err error) {
+	decoder := codec{origin: r.Header.Origin, base: r.Header.Origin.Timestamp(), isDecoding: true, interned: map[string]string{}}
 	for {
-		if decoder.data, err = blocks.readBlock(); err != nil {
-			return fmt.Errorf("after %d records: %w", len(h.Records), err)
+		if decoder.data, err = r.blocks.readBlock(); err != nil {
+			return err
 		}
 		if len(decoder.data) == 0 {
-			return blocks.expectEnd()
+			return r.blocks.expectEnd()
 		}
 		for len(decoder.data) > 0 {
 			var id CallID
-			record := Record{Process: uint16(header.ProcessIndex)}
+			record := Record{Process: uint16(r.Header.ProcessIndex)}
 			codeInteger(&decoder, &id)
 			decoder.codeRecord(&record)
 			if decoder.isMalformed || !record.Kind.IsValid() {
-				return fmt.Errorf("record %d is malformed", len(h.Records))
+				return errors.New("a record is malformed")
 			}
-			if begun := pending[id]; begun != nil {
-				*begun = record
-				delete(pending, id)
-				continue
-			}
-			if len(slab) == 0 {
-				slab = make([]Record, slabRecords)
-			}
-			slab[0] = record
-			h.Records = append(h.Records, &slab[0])
-			if id != 0 {
-				pending[id] = &slab[0]
-			}
-			slab = slab[1:]
+			visit(id, record)
 		}
 	}
 }

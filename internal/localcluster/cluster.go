@@ -18,6 +18,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/faults"
 )
 
 // ManifestName is the file in Config.Directory that lists the nodes. It is removed when a cluster
@@ -101,6 +103,11 @@ func (c *Cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
+	if c.config.ClockOffset != 0 {
+		if err := PollUntilNil(ctx, c.setClockOffsets); err != nil {
+			return fmt.Errorf("set the clock offset: %w", err)
+		}
+	}
 	if err := c.initialize(ctx); err != nil {
 		return err
 	}
@@ -111,6 +118,15 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	return c.writeManifest()
+}
+
+func (c *Cluster) setClockOffsets(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		if err := node.SetFaults(ctx, faults.Settings{ClockOffsetMS: new(c.config.ClockOffset.Milliseconds())}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // startWatched starts node, and calls cancel with the reason if it exits before ctx is done.
@@ -159,9 +175,17 @@ func (c *Cluster) initialize(ctx context.Context) error {
 // WaitUntilServing returns once every running node is ready and live, and every shard serves. No
 // node may be paused or blocked.
 func (c *Cluster) WaitUntilServing(ctx context.Context) error {
-	reason := errors.New("no status was received")
+	if err := PollUntilNil(ctx, c.checkServing); err != nil {
+		return fmt.Errorf("cluster is not serving: %w", err)
+	}
+	return nil
+}
+
+// PollUntilNil repeats check until it returns nil. When ctx is done, it returns the last complete check's error and the cause.
+func PollUntilNil(ctx context.Context, check func(context.Context) error) error {
+	reason := errors.New("no check has completed")
 	for {
-		err := c.checkServing(ctx)
+		err := check(ctx)
 		if err == nil {
 			return nil
 		}
@@ -171,7 +195,7 @@ func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
-			return fmt.Errorf("cluster is not serving (%w): %w", reason, context.Cause(ctx))
+			return fmt.Errorf("%w: %w", reason, context.Cause(ctx))
 		}
 	}
 }

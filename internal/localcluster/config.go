@@ -34,6 +34,8 @@ type Config struct {
 
 	Retention, GCInterval time.Duration
 	FaultInjection        bool
+	// ClockOffset is injected into each node before a new cluster is initialized. It requires FaultInjection.
+	ClockOffset time.Duration
 	// IsSecure makes the nodes require TLS and tokens. See Cluster.Security.
 	IsSecure bool
 	// Memory is each node's --memory, such as "256MiB".
