@@ -1,0 +1,201 @@
+// Package compatibility opens the data directories and backups that earlier versions wrote.
+//
+// Each archive in testdata holds the three data directories of a secured cluster that was killed, a backup directory,
+// and expected.json. An archive never changes. After a change of format, add one:
+//
+//	go test ./test/compatibility -run TestGenerateFixture -generate v2
+package compatibility
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+const (
+	expectationName, backupName = "expected.json", "backup"
+	// A node dials the addresses in its data, so every fixture uses these ports. They are below those of clustertest.ReservePorts.
+	basePort, lockPort = 2010, 2009
+	lockTimeout        = 5 * time.Minute
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// expectation is what the generator sent and was acknowledged. Its JSON form is in the archives, so it can only gain fields.
+type expectation struct {
+	// Formats is data_formats of `driftproof version -o json`.
+	Formats   json.RawMessage `json:"formats"`
+	Retention time.Duration   `json:"retention_ns"`
+	// Tenants is in the order of creation, and includes the deleted ones.
+	Tenants []*tenantRecord `json:"tenants"`
+	// CollectedAt is below the watermark. Snapshots are above it, and oldest first; the first holds the whole cluster.
+	CollectedAt client.Timestamp `json:"collected_at"`
+	Snapshots   []snapshotRecord `json:"snapshots"`
+	// BackupTimestamps has backup number 1 first.
+	BackupTimestamps []client.Timestamp `json:"backup_timestamps"`
+}
+
+type tenantRecord struct {
+	Name      string           `json:"name"`
+	ID        client.TenantID  `json:"id"`
+	CreatedAt client.Timestamp `json:"created_at"`
+	DeletedAt client.Timestamp `json:"deleted_at,omitempty"`
+	RateLimit float64          `json:"rate_limit,omitempty"`
+	// Token is a read-only token that only this fixture's cluster accepts.
+	Token string `json:"token,omitempty"`
+	// Writes is in timestamp order, without the versions that were collected.
+	Writes []writeRecord `json:"writes"`
+	// ShardIDs maps some keys to their shards.
+	ShardIDs map[string]uint64 `json:"shard_ids,omitempty"`
+}
+
+type writeRecord struct {
+	Key            []byte           `json:"key"`
+	Value          []byte           `json:"value,omitempty"`
+	IsDeleted      bool             `json:"deleted,omitempty"`
+	Timestamp      client.Timestamp `json:"timestamp"`
+	IdempotencyKey string           `json:"idempotency_key,omitempty"`
+}
+
+type snapshotRecord struct {
+	ID        uint64           `json:"id"`
+	TenantID  client.TenantID  `json:"tenant_id"`
+	Timestamp client.Timestamp `json:"timestamp"`
+	ExpiresAt client.Timestamp `json:"expires_at"`
+}
+
+func (r *tenantRecord) getInfo() client.TenantInfo {
+	return client.TenantInfo{ID: r.ID, Name: r.Name, CreatedAt: r.CreatedAt}
+}
+
+func (r *tenantRecord) existsAt(at client.Timestamp) bool {
+	return r.CreatedAt <= at && (r.DeletedAt == 0 || at < r.DeletedAt)
+}
+
+// listVisible returns what a scan at timestamp at must show.
+func (r *tenantRecord) listVisible(at client.Timestamp) (items []client.Item) {
+	for _, write := range r.Writes {
+		if write.Timestamp > at {
+			break
+		}
+		items = slices.DeleteFunc(items, func(item client.Item) bool { return bytes.Equal(item.Key, write.Key) })
+		if !write.IsDeleted {
+			items = append(items, write.getItem())
+		}
+	}
+	slices.SortFunc(items, func(a, b client.Item) int { return bytes.Compare(a.Key, b.Key) })
+	return items
+}
+
+// listVersions returns what the history of key must show.
+func (r *tenantRecord) listVersions(key []byte) (items []client.Item) {
+	for _, write := range slices.Backward(r.Writes) {
+		if bytes.Equal(write.Key, key) {
+			items = append(items, write.getItem())
+		}
+	}
+	return items
+}
+
+func (w writeRecord) getItem() client.Item {
+	return client.Item{Key: w.Key, Value: w.Value, Timestamp: w.Timestamp, IsDeleted: w.IsDeleted}
+}
+
+// forEachFixture runs test on a fresh copy of each archive.
+func forEachFixture(t *testing.T, test func(t *testing.T, directory string, expected *expectation)) {
+	paths, err := filepath.Glob(filepath.Join("testdata", "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, err := zip.OpenReader(path)
+			require.NoError(t, err)
+			defer archive.Close()
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, archive))
+			data, err := os.ReadFile(filepath.Join(directory, expectationName))
+			require.NoError(t, err)
+			var expected expectation
+			require.NoError(t, json.Unmarshal(data, &expected))
+			test(t, directory, &expected)
+		})
+	}
+}
+
+// startCluster starts a secured cluster on the fixtures' ports, once no other test process uses them.
+func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
+	var lock io.Closer
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		var err error
+		lock, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(lockPort)))
+		require.NoError(collect, err)
+	}, lockTimeout, harness.PollInterval)
+	t.Cleanup(func() { _ = lock.Close() })
+	config.BasePort, config.IsSecure, config.GCInterval = basePort, true, harness.ShortGCInterval
+	config.ExtraFlags = []string{"--merge-delay", "24h"}
+	cluster := clustertest.Start(t, config)
+	return cluster, connectClient(t, cluster, client.WithTokenFile(cluster.Security.AdminTokenFile))
+}
+
+func connectClient(t *testing.T, cluster *localcluster.Cluster, token client.ConnectOption) *client.Client {
+	store, err := client.Connect(t.Context(), cluster.Endpoints(), client.WithCAFile(cluster.Security.CAFile), token)
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	return store
+}
+
+// runCommand returns the standard output of driftproof, decoded from JSON.
+func runCommand[T any](t *testing.T, arguments ...string) (result T) {
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "-o", "json")...)
+	var diagnostics bytes.Buffer
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	require.NoError(t, err, diagnostics.String())
+	require.NoError(t, json.Unmarshal(output, &result))
+	return result
+}
+
+// runOnBackup runs the backup or restore command, and returns the backup's timestamp.
+func runOnBackup(t *testing.T, cluster *localcluster.Cluster, arguments ...string) client.Timestamp {
+	return runCommand[struct{ Timestamp client.Timestamp }](t, append(arguments, "--endpoints", cluster.Nodes[0].Address,
+		"--ca-file", cluster.Security.CAFile, "--token-file", cluster.Security.AdminTokenFile)...).Timestamp
+}
+
+func readFormats(t *testing.T) json.RawMessage {
+	return runCommand[map[string]json.RawMessage](t, "version")["data_formats"]
+}
+
+// waitForCollection returns once cleanup has left versionCount versions of key.
+func waitForCollection(t *testing.T, tenant *client.Tenant, key []byte, versionCount int) {
+	harness.WaitUntil(t, "cleanup removes the old versions of key "+strconv.Quote(string(key)), func() bool {
+		page, err := tenant.History(t.Context(), client.HistoryQuery{Key: key})
+		return err == nil && len(page.Items) == versionCount
+	})
+}
+
+// sendWrite returns the timestamp that the cluster acknowledges for write.
+func sendWrite(t *testing.T, tenant *client.Tenant, write writeRecord) client.Timestamp {
+	results, err := tenant.WriteBatch(t.Context(), []client.Write{{
+		Key: write.Key, Value: write.Value, IsDelete: write.IsDeleted, Options: []client.WriteOption{client.IdempotencyKey(write.IdempotencyKey)},
+	}})
+	require.NoError(t, err)
+	require.NoError(t, results[0].Err)
+	return results[0].Timestamp
+}
