@@ -37,10 +37,11 @@ linters:
             - github.com/driftproof/driftproof/internal/task
         io:
           list-mode: lax
-          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/faults/*.go", "**/internal/transport/*.go", "**/internal/router/*.go",
+          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/faults/*.go", "**/internal/framing/*.go", "**/internal/transport/*.go", "**/internal/router/*.go",
             "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/framing
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task
@@ -87,6 +88,7 @@ linters:
             - github.com/driftproof/driftproof/internal/auth
             - github.com/driftproof/driftproof/internal/batchconn
             - github.com/driftproof/driftproof/internal/certs
+            - github.com/driftproof/driftproof/internal/framing
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/kv

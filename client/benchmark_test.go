@@ -11,13 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -37,8 +36,7 @@ func startInstantNode(b *testing.B) string {
 	require.NoError(b, err)
 	var clock atomic.Uint64
 	clock.Store(uint64(hlc.FromTime(time.Now())))
-	server := grpc.NewServer(transport.ServerOptions()...)
-	wire.RegisterShardsServer(server, batchconn.NewServer(func(requests []*wire.Request, respond func(*wire.Response)) {
+	framingtest.Serve(b, listener, batchconn.ServiceName, batchconn.NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			response := &wire.Response{Id: request.Id, Timestamp: clock.Add(1)}
 			switch request.Operation {
@@ -50,8 +48,6 @@ func startInstantNode(b *testing.B) string {
 			respond(response)
 		}
 	}))
-	go func() { _ = server.Serve(listener) }()
-	b.Cleanup(server.Stop)
 	return address
 }
 

@@ -29,8 +29,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -77,7 +75,7 @@ type Client struct {
 type ConnectOption func(*connectConfig)
 
 type connectConfig struct {
-	batchconn.Config
+	dial        func(ctx context.Context, address string) (net.Conn, error)
 	zone        string
 	credentials auth.CredentialSource
 	tls         *tls.Config
@@ -108,9 +106,9 @@ func WithZone(zone string) ConnectOption {
 	return func(config *connectConfig) { config.zone = zone }
 }
 
-// WithDialOptions adds gRPC options to every connection. The default transport is plaintext.
-func WithDialOptions(options ...grpc.DialOption) ConnectOption {
-	return func(config *connectConfig) { config.DialOptions = append(config.DialOptions, options...) }
+// WithDialer replaces the TCP dial of every connection, for example with one through a tunnel. TLS runs on top of its result.
+func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) ConnectOption {
+	return func(config *connectConfig) { config.dial = dial }
 }
 
 // Connect returns once a node has answered. endpoints are the gRPC addresses (host:port) of
@@ -136,9 +134,9 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 	}
 	credentials.TLS = cmp.Or(config.tls, credentials.TLS)
 	var shardRouter *router.Router
-	sendClusterID := batchconn.SendClusterID(func() string { return shardRouter.GetClusterID() })
-	config.DialOptions = append(append(credentials.DialOptions(), sendClusterID), config.DialOptions...)
-	pool := batchconn.NewPool(config.Config)
+	dialer := credentials.NewDialer()
+	dialer.Connect = config.dial
+	pool := batchconn.NewPool(batchconn.Config{Dialer: dialer, GetClusterID: func() string { return shardRouter.GetClusterID() }})
 	shardRouter = router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints, Zone: config.zone})
 	if err := shardRouter.Refresh(ctx); err != nil {
 		pool.Close()

@@ -12,8 +12,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/framing"
 )
 
 // Credentials are a client's. The zero value is for an unsecured cluster.
@@ -70,6 +72,17 @@ func (c Credentials) DialOptions() (options []grpc.DialOption) {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.Token)))
 	}
 	return options
+}
+
+// NewDialer is DialOptions for streams.
+func (c Credentials) NewDialer() (dialer framing.Dialer) {
+	if c.IsSecure() {
+		dialer.Credentials = credentials.NewTLS(c.TLS)
+	}
+	if c.Token != "" {
+		dialer.Headers = metadata.Pairs("authorization", "Bearer "+c.Token)
+	}
+	return dialer
 }
 
 // FormatURL returns the URL of path on the node with an HTTP address.

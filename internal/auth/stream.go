@@ -11,7 +11,7 @@ import (
 // maxControlBytes bounds the control request of a token, which is decoded before it is authorized.
 const maxControlBytes = 1 << 20
 
-// guard authorizes the requests of one Shards stream.
+// guard authorizes the requests of one stream of package batchconn.
 type guard struct {
 	// ctx ends with the stream.
 	ctx           context.Context

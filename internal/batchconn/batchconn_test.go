@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -14,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -32,17 +31,13 @@ func echoValues(requests []*wire.Request, respond func(*wire.Response)) {
 	}
 }
 
-func startServer(t testing.TB, address string, service wire.ShardsServer) (string, *grpc.Server) {
+func startServer(t testing.TB, address string, service framing.Handler) (actualAddress string, stop func()) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	grpcServer := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}), grpc.MaxRecvMsgSize(wire.MaxMessageBytes))
-	wire.RegisterShardsServer(grpcServer, service)
-	go func() { _ = grpcServer.Serve(listener) }()
-	t.Cleanup(grpcServer.Stop)
-	return listener.Addr().String(), grpcServer
+	return listener.Addr().String(), framingtest.Serve(t, listener, ServiceName, service)
 }
 
-func startPool(t testing.TB, service wire.ShardsServer) (*Pool, string) {
+func startPool(t testing.TB, service framing.Handler) (*Pool, string) {
 	address, _ := startServer(t, "127.0.0.1:0", service)
 	pool := NewPool(Config{})
 	t.Cleanup(pool.Close)
@@ -85,7 +80,7 @@ func startCall(ctx context.Context, pool *Pool, address string, request *wire.Re
 
 func TestConcurrentCallsGetTheirOwnResponsesInBatches(t *testing.T) {
 	var batchCount atomic.Int64
-	pool, address := startPool(t, NewServer(func(requests []*wire.Request, respond func(*wire.Response)) {
+	pool, address := startPool(t, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		batchCount.Add(1)
 		echoValues(requests, respond)
 	}))
@@ -106,7 +101,7 @@ func TestConcurrentCallsGetTheirOwnResponsesInBatches(t *testing.T) {
 }
 
 func TestCallsBeyondTheQueueLimitWait(t *testing.T) {
-	pool, address := startPool(t, NewServer(echoValues))
+	pool, address := startPool(t, NewHandler(echoValues))
 	value := make([]byte, maxBatchBytes+1)
 	var callers sync.WaitGroup
 	for range 3 * maxQueuedBatches {
@@ -121,7 +116,7 @@ func TestCallsBeyondTheQueueLimitWait(t *testing.T) {
 
 func TestCallerMayReuseBuffersAfterCancellation(t *testing.T) {
 	held := make(chan heldRequest, 1)
-	remote, address := startPool(t, NewServer(holdRequests(held)))
+	remote, address := startPool(t, NewHandler(holdRequests(held)))
 	local := NewPool(Config{LocalAddress: address, Local: holdRequests(held)})
 	defer local.Close()
 	for _, pool := range []*Pool{remote, local} {
@@ -138,7 +133,7 @@ func TestCallerMayReuseBuffersAfterCancellation(t *testing.T) {
 }
 
 func TestUnansweredCallExpiresWithoutContextDeadline(t *testing.T) {
-	pool, address := startPool(t, NewServer(holdRequests(make(chan heldRequest, 1))))
+	pool, address := startPool(t, NewHandler(holdRequests(make(chan heldRequest, 1))))
 	// The timeout exceeds the silence limit, so only answered pings keep the call from failing as silent.
 	_, err := pool.Call(context.Background(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TimeoutMs: 600})
 	require.ErrorIs(t, err, errExpired)
@@ -147,18 +142,18 @@ func TestUnansweredCallExpiresWithoutContextDeadline(t *testing.T) {
 
 func TestRestartedServerIsUnresolvedThenNotSentThenReachable(t *testing.T) {
 	held := make(chan heldRequest, 1)
-	address, grpcServer := startServer(t, "127.0.0.1:0", NewServer(holdRequests(held)))
+	address, stop := startServer(t, "127.0.0.1:0", NewHandler(holdRequests(held)))
 	pool := NewPool(Config{})
 	defer pool.Close()
 	outstanding := startCall(t.Context(), pool, address, newPut(nil))
 	<-held
-	grpcServer.Stop()
+	stop()
 	err := (<-outstanding).err
 	require.Error(t, err)
 	require.NotErrorIs(t, err, router.ErrNotSent)
 	_, err = pool.Call(t.Context(), address, newPut(nil))
 	require.ErrorIs(t, err, router.ErrNotSent)
-	startServer(t, address, NewServer(echoValues))
+	startServer(t, address, NewHandler(echoValues))
 	awaitSuccess(t, pool, address)
 }
 
@@ -191,14 +186,11 @@ func (l gatedListener) Accept() (net.Conn, error) {
 func startGatedPool(t *testing.T, gate func([]byte) []byte) (*Pool, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	grpcServer := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}))
-	wire.RegisterShardsServer(grpcServer, NewServer(func(requests []*wire.Request, respond func(*wire.Response)) {
+	framingtest.Serve(t, gatedListener{listener, gate}, ServiceName, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			respond(&wire.Response{Id: request.Id, Value: make([]byte, request.Limit)})
 		}
 	}))
-	go func() { _ = grpcServer.Serve(gatedListener{listener, gate}) }()
-	t.Cleanup(grpcServer.Stop)
 	pool := NewPool(Config{})
 	t.Cleanup(pool.Close)
 	awaitSuccess(t, pool, listener.Addr().String())
@@ -236,10 +228,11 @@ func TestSlowResponseIsNotSilence(t *testing.T) {
 }
 
 func TestSlowRoundTripExtendsTheSilenceLimitUntilItEnds(t *testing.T) {
-	target := newConnection("node", nil)
+	target := newConnection("node", Config{})
 	startHeldCall := func() *call {
 		pending := &call{result: make(chan callResult, 1)}
-		require.NoError(t, target.enqueueCall(t.Context(), newPut(nil), pending))
+		_, err := target.enqueueCall(t.Context(), newPut(nil), pending)
+		require.NoError(t, err)
 		return pending
 	}
 	answerPing := func(delay time.Duration) {
@@ -261,9 +254,10 @@ func TestSlowRoundTripExtendsTheSilenceLimitUntilItEnds(t *testing.T) {
 }
 
 func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
-	target := newConnection("node", nil)
+	target := newConnection("node", Config{})
 	pending := &call{result: make(chan callResult, 1)}
-	require.NoError(t, target.enqueueCall(t.Context(), newPut(make([]byte, 10*uploadBytesPerTick)), pending))
+	_, err := target.enqueueCall(t.Context(), newPut(make([]byte, 10*uploadBytesPerTick)), pending)
+	require.NoError(t, err)
 	_, _ = target.checkCalls(failTicks + 9)
 	require.Empty(t, pending.result)
 	_, _ = target.checkCalls(failTicks + 10)
@@ -272,7 +266,7 @@ func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
 
 func TestCloseFailsOutstandingAndLaterCalls(t *testing.T) {
 	held := make(chan heldRequest, 1)
-	pool, address := startPool(t, NewServer(holdRequests(held)))
+	pool, address := startPool(t, NewHandler(holdRequests(held)))
 	outstanding := startCall(t.Context(), pool, address, newPut(nil))
 	<-held
 	pool.Close()
@@ -287,7 +281,7 @@ func TestCloseFailsOutstandingAndLaterCalls(t *testing.T) {
 func TestServerShedsRequestsBeyondItsLimit(t *testing.T) {
 	held, limits := make(chan heldRequest, 1), defaultLimits
 	limits.activeCount = 1
-	pool, address := startPool(t, &server{submit: holdRequests(held), limits: limits})
+	pool, address := startPool(t, newHandler(holdRequests(held), limits))
 	for range 2 {
 		admitted := startCall(t.Context(), pool, address, newPut(nil))
 		first := <-held
@@ -299,13 +293,18 @@ func TestServerShedsRequestsBeyondItsLimit(t *testing.T) {
 	}
 }
 
+type stalledWriter struct{}
+
+func (stalledWriter) Wake()     {}
+func (stalledWriter) WriteNow() {}
+
 func TestServerBoundsUnsentResponses(t *testing.T) {
-	stream := &serverStream{limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000}}
+	stream := &serverStream{writer: stalledWriter{}, limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000}}
 	batch := &wire.RequestBatch{}
 	for range 10 {
 		batch.Requests = append(batch.Requests, newPut(make([]byte, 2000)))
 	}
-	stream.submitBatch(batch, echoValues)
+	stream.submitBatch(batch.Requests, batch.SizeVT(), echoValues)
 	require.Zero(t, stream.activeBytes)
 	require.Len(t, stream.queue, 10)
 	require.Len(t, stream.queue[2].response.Value, 2000)
@@ -313,38 +312,18 @@ func TestServerBoundsUnsentResponses(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.False(t, stream.awaitCapacity(ctx))
-	stream.releaseBytes(stream.unsentBytes)
+	_, hasMore := stream.takeResponses(nil)
+	require.False(t, hasMore)
 	require.True(t, stream.awaitCapacity(ctx))
 }
 
-func openRawStream(t *testing.T, service wire.ShardsServer) wire.Shards_StreamClient {
-	address, _ := startServer(t, "127.0.0.1:0", service)
-	channel, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = channel.Close() })
-	stream, err := wire.NewShardsClient(channel).Stream(t.Context())
-	require.NoError(t, err)
-	return stream
-}
-
-func TestServerAnswersAfterTheClientClosesItsSide(t *testing.T) {
-	held := make(chan heldRequest, 1)
-	stream := openRawStream(t, NewServer(holdRequests(held)))
-	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{Id: 7}}}))
-	require.NoError(t, stream.CloseSend())
-	(<-held).respond(&wire.Response{Id: 7})
-	batch, err := stream.Recv()
-	require.NoError(t, err)
-	require.EqualValues(t, 7, batch.Responses[0].Id)
-	_, err = stream.Recv()
-	require.ErrorIs(t, err, io.EOF)
-}
-
 func TestServerRefusesAnOversizedBatch(t *testing.T) {
-	stream := openRawStream(t, NewServer(echoValues))
+	address, _ := startServer(t, "127.0.0.1:0", NewHandler(echoValues))
+	stream, err := framingtest.Open(t.Context(), t, framing.Dialer{}, address, ServiceName)
+	require.NoError(t, err)
 	large := newPut(make([]byte, maxBatchBytes))
-	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{large, large, large}}))
-	_, err := stream.Recv()
+	stream.SendMessage(t, &wire.RequestBatch{Requests: []*wire.Request{large, large, large}})
+	_, err = stream.ReadFrame(nil)
 	require.ErrorContains(t, err, "a batch of several requests")
 }
 
@@ -354,7 +333,8 @@ func TestBatchDecodingLimitsSteps(t *testing.T) {
 		for _, requests := range [][]*wire.Request{{request}, {newPut(nil), request}} {
 			data, err := (&wire.RequestBatch{Requests: requests}).MarshalVT()
 			require.NoError(t, err)
-			require.Equal(t, isAccepted, (&boundedBatch{}).UnmarshalVTUnsafe(data) == nil, "%d steps", stepCount)
+			_, err = decodeBatch(data)
+			require.Equal(t, isAccepted, err == nil, "%d steps", stepCount)
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -52,18 +52,20 @@ var batchPool = sync.Pool{New: func() any { return &encodedBatch{} }}
 
 // connection holds the calls to one address, across the streams that run opens in turn.
 type connection struct {
-	address     string
-	dialOptions []grpc.DialOption
-	// senderWake and watchdogWake have capacity 1.
-	senderWake, watchdogWake chan struct{}
+	address string
+	config  Config
+	// watchdogWake has capacity 1.
+	watchdogWake chan struct{}
 	// hasReceived is set by any bytes from the node, and cleared by each watchdog tick.
 	hasReceived atomic.Bool
 	// isInDemand is set by a call that failed fast, and cleared by run.
 	isInDemand atomic.Bool
 
 	mutex sync.Mutex
-	calls map[uint64]*call
-	queue []*encodedBatch
+	// stream is nil unless the node has accepted one.
+	stream *framing.Stream
+	calls  map[uint64]*call
+	queue  []*encodedBatch
 	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to wake them.
 	queueSpace chan struct{}
 	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
@@ -78,11 +80,10 @@ type connection struct {
 	failure error
 }
 
-func newConnection(address string, dialOptions []grpc.DialOption) *connection {
-	return &connection{
-		address: address, dialOptions: dialOptions, calls: map[uint64]*call{},
-		senderWake: make(chan struct{}, 1), watchdogWake: make(chan struct{}, 1),
-	}
+func newConnection(address string, config Config) *connection {
+	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogWake: make(chan struct{}, 1)}
+	c.config.Dialer.OnReceive = func() { c.hasReceived.Store(true) }
+	return c
 }
 
 func notify(channel chan struct{}) {
@@ -95,8 +96,12 @@ func notify(channel chan struct{}) {
 func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	pending := callPool.Get().(*call)
 	defer callPool.Put(pending)
-	if err := c.enqueueCall(ctx, request, pending); err != nil {
+	idleStream, err := c.enqueueCall(ctx, request, pending)
+	if err != nil {
 		return nil, err
+	}
+	if idleStream != nil {
+		idleStream.WriteNow()
 	}
 	if done := ctx.Done(); done != nil {
 		select {
@@ -110,30 +115,42 @@ func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Res
 	return result.response, result.err
 }
 
-func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pending *call) error {
+// enqueueCall returns the stream if the call is its only one. The caller then writes it, and saves a wake-up.
+func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pending *call) (idleStream *framing.Stream, err error) {
 	timeout := time.Duration(request.TimeoutMs) * time.Millisecond
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) >= maxQueuedBatches {
-		var err error
 		if timeout, err = c.awaitQueueSpace(ctx, timeout); err != nil {
-			return err
+			return nil, err
 		}
 		request.TimeoutMs = uint32(timeout.Milliseconds()) + 1
 	}
 	if c.failure != nil {
 		c.isInDemand.Store(true)
-		return c.failure
+		return nil, c.failure
 	}
 	c.lastID++
 	request.Id = c.lastID
+	wasEmpty := len(c.queue) == 0
 	pending.size = c.appendRequest(request)
 	pending.expiryTick = c.tick + countTicks(timeout+expiryGrace)
 	c.calls[request.Id] = pending
 	if len(c.calls) == 1 {
 		notify(c.watchdogWake)
+		return c.stream, nil
 	}
-	return nil
+	if wasEmpty {
+		c.wakeWriter()
+	}
+	return nil, nil
+}
+
+// wakeWriter requires c.mutex.
+func (c *connection) wakeWriter() {
+	if c.stream != nil {
+		c.stream.Wake()
+	}
 }
 
 // awaitQueueSpace requires c.mutex and releases it while waiting. It returns what is left of timeout.
@@ -172,14 +189,18 @@ func (c *connection) appendRequest(request *wire.Request) int {
 	size := request.SizeVT()
 	if count := len(c.queue); count == 0 || len(c.queue[count-1].data)+size > maxBatchBytes {
 		c.queue = append(c.queue, batchPool.Get().(*encodedBatch))
-		notify(c.senderWake)
 	}
 	batch := c.queue[len(c.queue)-1]
 	data := protowire.AppendVarint(protowire.AppendTag(batch.data, requestsField, protowire.BytesType), uint64(size))
-	data = slices.Grow(data, size)[:len(data)+size]
-	_, _ = request.MarshalToSizedBufferVT(data[len(data)-size:]) // Generated marshalers of proto3 messages never fail.
-	batch.data, batch.lastID = data, c.lastID
+	batch.data, batch.lastID = appendMessage(data, request, size), c.lastID
 	return size
+}
+
+// appendMessage encodes a message whose SizeVT is size.
+func appendMessage(buffer []byte, message interface{ MarshalToSizedBufferVT([]byte) (int, error) }, size int) []byte {
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	_, _ = message.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // Generated marshalers of proto3 messages never fail.
+	return buffer
 }
 
 // appendPing times the ping unless an earlier one is being timed. It requires c.mutex.
@@ -190,19 +211,26 @@ func (c *connection) appendPing() {
 		ping.Id, c.timedPingID, c.timedPingAt = c.lastID, c.lastID, time.Now()
 	}
 	c.appendRequest(ping)
+	c.wakeWriter()
 }
 
-// takeBatch returns the oldest unsent batch, or nil.
-func (c *connection) takeBatch() *encodedBatch {
+// takeBatch is the stream's framing.Source.
+func (c *connection) takeBatch(buffer []byte) (extended []byte, hasMore bool) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if len(c.queue) == 0 {
-		return nil
+		c.mutex.Unlock()
+		return buffer, false
 	}
 	batch := c.queue[0]
 	c.queue, c.sentID = slices.Delete(c.queue, 0, 1), batch.lastID
+	hasMore = len(c.queue) > 0
 	c.releaseQueueSpace()
-	return batch
+	c.mutex.Unlock()
+	buffer = framing.AppendFrame(buffer, batch.data)
+	if batch.data = batch.data[:0]; cap(batch.data) <= 2*maxBatchBytes {
+		batchPool.Put(batch)
+	}
+	return buffer, hasMore
 }
 
 func (c *connection) deliverResult(id uint64, result callResult) {
@@ -248,9 +276,8 @@ func (c *connection) failCalls(cause error) {
 	if len(c.calls) > 0 {
 		c.isInDemand.Store(true)
 	}
-	isRefused := isStreamRefused(cause)
 	for id := range c.calls {
-		if id > c.sentID || isRefused {
+		if id > c.sentID {
 			c.finishCall(id, callResult{err: c.failure})
 		} else {
 			c.finishCall(id, callResult{err: unresolved})

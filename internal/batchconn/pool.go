@@ -1,4 +1,4 @@
-// Package batchconn carries concurrent calls to a node in batches on one gRPC stream.
+// Package batchconn carries concurrent calls to a node in batches on one stream of package framing.
 //
 // Batching adds no wait: a batch is whatever was queued while the previous one
 // was being sent. A call costs no timer and no goroutine. One watchdog for each
@@ -12,16 +12,17 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
-
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Config holds a Pool's settings. The zero value is valid.
 type Config struct {
-	// DialOptions are applied after the defaults, which include plaintext credentials.
-	DialOptions []grpc.DialOption
+	// Dialer opens the streams. The pool replaces its OnReceive.
+	Dialer framing.Dialer
+	// GetClusterID, unless it is nil, returns the cluster that a new stream is for, or "" for any.
+	GetClusterID func() string
 	// Calls to LocalAddress go to Local without a socket, if Local is not nil.
 	LocalAddress string
 	Local        SubmitFunction
@@ -91,7 +92,7 @@ func (p *Pool) addConnection(address string) *connection {
 	if existing := (*p.connections.Load())[address]; existing != nil {
 		return existing
 	}
-	added := newConnection(address, p.config.DialOptions)
+	added := newConnection(address, p.config)
 	p.updateConnections(func(connections map[string]*connection) { connections[address] = added })
 	p.tasks.Go(func() {
 		added.run(p.ctx)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -13,40 +12,28 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A node ends a stream with FAILED_PRECONDITION or UNAUTHENTICATED only before it has read any request.
-
 // clusterHeader carries the cluster ID that a stream's opener expects. A saved address may
 // now belong to a node of another cluster, whose shard and tenant IDs look the same.
 const clusterHeader = "driftproof-router-cluster-id"
 
-// SendClusterID marks each outgoing stream with the result of getClusterID, unless that is empty.
-func SendClusterID(getClusterID func() string) grpc.DialOption {
-	return grpc.WithChainStreamInterceptor(func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
-		method string, open grpc.Streamer, options ...grpc.CallOption,
-	) (grpc.ClientStream, error) {
+// attachClusterID marks a new stream with the result of getClusterID, unless that is empty.
+func attachClusterID(ctx context.Context, getClusterID func() string) context.Context {
+	if getClusterID != nil {
 		if id := getClusterID(); id != "" {
-			ctx = metadata.AppendToOutgoingContext(ctx, clusterHeader, id)
+			return metadata.AppendToOutgoingContext(ctx, clusterHeader, id)
 		}
-		return open(ctx, description, connection, method, options...)
-	})
+	}
+	return ctx
 }
 
-// CheckClusterID refuses a stream that SendClusterID marked with another cluster.
-func CheckClusterID(getClusterID func() string) grpc.ServerOption {
-	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		for _, expected := range metadata.ValueFromIncomingContext(stream.Context(), clusterHeader) {
-			if actual := getClusterID(); actual != expected {
-				return status.Errorf(codes.FailedPrecondition, "the sender expects cluster ID %.64q, but this node has %q", expected, actual)
-			}
+// CheckClusterID refuses the hello of a stream that is for another cluster than actual.
+func CheckClusterID(ctx context.Context, actual string) error {
+	for _, expected := range metadata.ValueFromIncomingContext(ctx, clusterHeader) {
+		if actual != expected {
+			return status.Errorf(codes.FailedPrecondition, "the sender expects cluster ID %.64q, but this node has %q", expected, actual)
 		}
-		return handle(server, stream)
-	})
-}
-
-// isStreamRefused reports whether cause ended a stream of which the node read nothing.
-func isStreamRefused(cause error) bool {
-	code := status.Code(cause)
-	return code == codes.FailedPrecondition || code == codes.Unauthenticated
+	}
+	return nil
 }
 
 // convertCallError turns a refusal of the credentials into a response, because no retry can cure it.

@@ -2,17 +2,18 @@ package batchconn
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"runtime"
+	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
+
+// ServiceName is the framing service that Pool calls. Each frame is a RequestBatch or a ResponseBatch.
+const ServiceName = "shards"
 
 // streamLimits bounds the memory of one stream.
 type streamLimits struct {
@@ -29,30 +30,49 @@ var defaultLimits = streamLimits{activeCount: 1 << 16, activeBytes: 256 << 20, p
 // responseOverheadBytes approximates the memory of a wire.Response beyond its encoded size.
 const responseOverheadBytes = 256
 
-type server struct {
-	wire.UnimplementedShardsServer
-	submit SubmitFunction
-	limits streamLimits
+// NewHandler serves streams of ServiceName. It answers OPERATION_PING itself and passes the rest to submit.
+func NewHandler(submit SubmitFunction) framing.Handler { return newHandler(submit, defaultLimits) }
+
+func newHandler(submit SubmitFunction, limits streamLimits) framing.Handler {
+	return func(stream *framing.Stream) error {
+		state := &serverStream{writer: stream, limits: limits, receiverWake: make(chan struct{}, 1)}
+		stream.StartWriter(state.takeResponses)
+		for state.awaitCapacity(stream.Context()) {
+			frame, err := stream.ReadFrame(nil)
+			if err != nil {
+				return err
+			}
+			requests, err := decodeBatch(frame)
+			if err != nil {
+				return err
+			}
+			state.submitBatch(requests, len(frame), submit)
+		}
+		return nil
+	}
 }
 
-// NewServer returns the service that Pool calls. It answers OPERATION_PING itself and passes the rest to submit.
-func NewServer(submit SubmitFunction) wire.ShardsServer {
-	return &server{submit: submit, limits: defaultLimits}
+// streamWriter is the sending side of a framing.Stream.
+type streamWriter interface {
+	Wake()
+	WriteNow()
 }
 
 // serverStream is the state of one client's stream.
 type serverStream struct {
+	writer streamWriter
 	limits streamLimits
-	// senderWake and receiverWake have capacity 1.
-	senderWake, receiverWake chan struct{}
+	// receiverWake has capacity 1.
+	receiverWake chan struct{}
 
 	mutex                    sync.Mutex
 	activeCount, activeBytes int
 	queue                    []queuedResponse
-	// unsentBytes is the cost of queue and of the responses that the sender has taken but not sent.
+	// unsentBytes is the cost of queue.
 	unsentBytes int
-	// isInputClosed is set when no more requests will arrive.
-	isInputClosed bool
+
+	// batch belongs to takeResponses.
+	batch wire.ResponseBatch
 }
 
 type queuedResponse struct {
@@ -60,57 +80,30 @@ type queuedResponse struct {
 	cost     int
 }
 
-// Stream implements wire.ShardsServer.
-func (s *server) Stream(stream grpc.BidiStreamingServer[wire.RequestBatch, wire.ResponseBatch]) error {
-	state := &serverStream{limits: s.limits, senderWake: make(chan struct{}, 1), receiverWake: make(chan struct{}, 1)}
-	ctx, cancel := context.WithCancel(stream.Context())
-	var sender sync.WaitGroup
-	defer cancel()
-	defer sender.Wait()
-	sender.Go(func() {
-		defer cancel()
-		state.sendResponses(ctx, stream)
-	})
-	for state.awaitCapacity(ctx) {
-		batch := &boundedBatch{}
-		err := stream.RecvMsg(batch)
-		if errors.Is(err, io.EOF) {
-			state.closeInput()
-			return nil
-		}
-		if err != nil {
-			cancel()
-			return err
-		}
-		state.submitBatch(&batch.RequestBatch, s.submit)
-	}
-	return ctx.Err()
-}
-
 // maxRequestFields is above the step count of the catalog's largest transaction.
 const maxRequestFields = 1 << 16
 
-// boundedBatch refuses a large batch of small requests, or a request of many small steps, which would take a hundred times its size to decode.
-type boundedBatch struct{ wire.RequestBatch }
-
-// UnmarshalVTUnsafe is what wire.Codec calls.
-func (b *boundedBatch) UnmarshalVTUnsafe(data []byte) error {
+// decodeBatch refuses a large batch of small requests, or a request of many small steps, which would
+// take a hundred times its size to decode. The requests alias data.
+func decodeBatch(data []byte) ([]*wire.Request, error) {
 	if _, _, firstLength := protowire.ConsumeField(data); len(data) > 2*maxBatchBytes && firstLength != len(data) {
-		return fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
+		return nil, fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
 	}
 	// A field has at least 2 bytes, so only a long request can exceed maxRequestFields.
 	for rest := data; len(rest) > 2*maxRequestFields; {
 		_, _, tagLength := protowire.ConsumeTag(rest)
 		_, _, length := protowire.ConsumeField(rest)
 		if length < 0 {
-			return protowire.ParseError(length)
+			return nil, protowire.ParseError(length)
 		}
 		if request, _ := protowire.ConsumeBytes(rest[tagLength:length]); len(request) > 2*maxRequestFields && wire.CountFields(request) > maxRequestFields {
-			return fmt.Errorf("a request has more than %d fields and steps, which is the limit", maxRequestFields)
+			return nil, fmt.Errorf("a request has more than %d fields and steps, which is the limit", maxRequestFields)
 		}
 		rest = rest[length:]
 	}
-	return b.RequestBatch.UnmarshalVTUnsafe(data)
+	var batch wire.RequestBatch
+	err := batch.UnmarshalVTUnsafe(data)
+	return batch.Requests, err
 }
 
 // awaitCapacity blocks while the client does not read its responses. It returns false once ctx is done.
@@ -130,18 +123,11 @@ func (s *serverStream) awaitCapacity(ctx context.Context) bool {
 	}
 }
 
-func (s *serverStream) closeInput() {
+// submitBatch keeps size active until the last request is answered, because they share one buffer.
+func (s *serverStream) submitBatch(requests []*wire.Request, size int, submit SubmitFunction) {
+	admitted := requests[:0]
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isInputClosed = true
-	notify(s.senderWake)
-}
-
-func (s *serverStream) submitBatch(batch *wire.RequestBatch, submit SubmitFunction) {
-	// The requests share one buffer, so its bytes stay active until the last is answered.
-	size, admitted := batch.SizeVT(), batch.Requests[:0]
-	s.mutex.Lock()
-	for _, request := range batch.Requests {
+	for _, request := range requests {
 		switch {
 		case request.Operation == wire.Operation_OPERATION_PING:
 			s.enqueueResponse(&wire.Response{Id: request.Id})
@@ -156,6 +142,9 @@ func (s *serverStream) submitBatch(batch *wire.RequestBatch, submit SubmitFuncti
 		}
 	}
 	unansweredCount := len(admitted)
+	if unansweredCount < len(requests) {
+		s.writer.Wake()
+	}
 	if unansweredCount == 0 {
 		s.mutex.Unlock()
 		return
@@ -164,12 +153,18 @@ func (s *serverStream) submitBatch(batch *wire.RequestBatch, submit SubmitFuncti
 	s.mutex.Unlock()
 	submit(admitted, func(response *wire.Response) {
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.activeCount--
 		if unansweredCount--; unansweredCount == 0 {
 			s.activeBytes -= size
 		}
 		s.enqueueResponse(response)
+		isFirst, isLast := len(s.queue) == 1, s.activeCount == 0
+		s.mutex.Unlock()
+		if isFirst && isLast && len(response.Items) == 0 { // No other response can join it, and it is not a page.
+			s.writer.WriteNow()
+		} else if isFirst {
+			s.writer.Wake()
+		}
 	})
 }
 
@@ -183,50 +178,35 @@ func (s *serverStream) enqueueResponse(response *wire.Response) {
 	}
 	cost := response.SizeVT() + responseOverheadBytes
 	s.unsentBytes += cost
-	if s.queue = append(s.queue, queuedResponse{response, cost}); len(s.queue) == 1 {
-		notify(s.senderWake)
-	}
+	s.queue = append(s.queue, queuedResponse{response, cost})
 }
 
-// sendResponses returns when the stream fails, or the client has closed its side and has every response.
-func (s *serverStream) sendResponses(ctx context.Context, stream grpc.ServerStream) {
-	var taken []queuedResponse
-	batch := &wire.ResponseBatch{}
-	for {
-		s.mutex.Lock()
-		taken, s.queue = s.queue, taken[:0]
-		isFinished := s.isInputClosed && s.activeCount == 0
-		s.mutex.Unlock()
-		for rest := taken; len(rest) > 0; {
-			cost := 0
-			for ; len(rest) > 0 && (cost == 0 || cost+rest[0].cost <= maxBatchBytes); rest = rest[1:] {
-				batch.Responses, cost = append(batch.Responses, rest[0].response), cost+rest[0].cost
-			}
-			if stream.SendMsg(batch) != nil {
-				return // gRPC ends the stream with the cause.
-			}
-			clear(batch.Responses)
-			batch.Responses = batch.Responses[:0]
-			s.releaseBytes(cost)
-		}
-		clear(taken)
-		if isFinished {
-			return
-		}
-		select {
-		case <-s.senderWake:
-			runtime.Gosched() // Lets the other runnable responders join the batch.
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *serverStream) releaseBytes(cost int) {
+// takeResponses is the stream's framing.Source.
+func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bool) {
+	responses, cost := s.batch.Responses[:0], 0
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	for _, queued := range s.queue {
+		if cost > 0 && cost+queued.cost > maxBatchBytes {
+			break
+		}
+		responses, cost = append(responses, queued.response), cost+queued.cost
+	}
+	if hasMore = len(responses) < len(s.queue); hasMore {
+		clear(s.queue[:len(responses)])
+		s.queue = s.queue[len(responses):]
+	} else {
+		s.queue = slices.Delete(s.queue, 0, len(responses))
+	}
 	if s.unsentBytes > s.limits.pauseBytes {
 		notify(s.receiverWake)
 	}
 	s.unsentBytes -= cost
+	s.mutex.Unlock()
+	if len(responses) == 0 {
+		return buffer, false
+	}
+	s.batch.Responses = responses
+	defer clear(responses)
+	size := s.batch.SizeVT()
+	return appendMessage(framing.AppendHeader(buffer, size), &s.batch, size), hasMore
 }

@@ -1,183 +1,150 @@
 package faults
 
 import (
-	"slices"
+	"bytes"
+	"context"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/framing"
 )
 
-// The limits of one direction of a delayed stream. Beyond them it applies backpressure.
+// The limits of one direction of a delayed socket, 128 MiB in all. Beyond them it applies backpressure.
 const (
-	maxDelayedMessages = 1 << 11
-	maxDelayedBytes    = 128 << 20
+	maxDelayedChunks = 1 << 11
+	maxChunkBytes    = 64 << 10
 )
 
-// messageStream is what grpc.ClientStream and grpc.ServerStream have in common.
-type messageStream interface {
-	SendMsg(message any) error
-	RecvMsg(message any) error
+// chunk is the bytes of one read or write, which pass at due.
+type chunk struct {
+	data []byte
+	// err follows data at the end of the incoming bytes.
+	err error
+	due time.Time
 }
 
-type delayedMessage struct {
-	message proto.Message
-	// err replaces message at the end of an incoming stream.
-	err      error
-	due      time.Time
-	sizeCost int64
-}
-
-// delayQueue holds messages in order until each is due. It has one producer and one consumer.
-type delayQueue struct {
+// delayedSocket applies an exchange's faults to a socket. While the delay is zero it calls the
+// socket directly, with no copy and no goroutine, so that benchmarks can run with fault injection on.
+type delayedSocket struct {
+	framing.Socket
 	*exchange
-	messages chan delayedMessage
-	capacity *semaphore.Weighted
+
+	// outgoing is nil until the first delayed write, which starts the goroutine that sends from it. Only the writer uses the field.
+	outgoing chan chunk
+	// unsentCount is the number of chunks in outgoing or being written.
+	unsentCount atomic.Int64
+
+	// incoming is not nil while a goroutine reads ahead into it, and unread is what is left of
+	// its last chunk. Only the reader uses these fields.
+	incoming  chan chunk
+	unread    chunk
+	readTimer *time.Timer
 }
 
-func newDelayQueue(owner *exchange) *delayQueue {
-	return &delayQueue{owner, make(chan delayedMessage, maxDelayedMessages), semaphore.NewWeighted(maxDelayedBytes)}
+func newDelayedSocket(owner *exchange, socket framing.Socket) *delayedSocket {
+	context.AfterFunc(owner.ctx, func() { _ = socket.Close() })
+	return &delayedSocket{Socket: socket, exchange: owner, readTimer: time.NewTimer(0)}
 }
 
-// push returns false if the exchange has ended.
-func (q *delayQueue) push(message proto.Message, err error) bool {
-	item := delayedMessage{message: message, err: err, due: time.Now().Add(q.getDelay())}
-	item.sizeCost = min(max(int64(proto.Size(message)), maxDelayedBytes/maxDelayedMessages), maxDelayedBytes)
-	if q.capacity.Acquire(q.ctx, item.sizeCost) != nil {
-		return false
-	}
-	q.messages <- item // The minimum sizeCost leaves a free slot.
-	return true
-}
+func (s *delayedSocket) TryWrite(data []byte) (int, error) { return s.write(data, false) }
+func (s *delayedSocket) Write(data []byte) (int, error)    { return s.write(data, true) }
 
-// pop waits until the next message is due. ok is false once the producer has closed an empty queue.
-func (q *delayQueue) pop() (message proto.Message, ok bool, err error) {
-	select {
-	case item, ok := <-q.messages:
-		if !ok {
-			return nil, false, nil
-		}
-		defer q.capacity.Release(item.sizeCost)
-		if err := q.sleep(time.Until(item.due)); err != nil {
-			return nil, true, err
-		}
-		return item.message, true, item.err
-	case <-q.ctx.Done():
-		return nil, true, q.getError()
-	}
-}
-
-// delayedStream applies an exchange's faults to a stream. While the delay is zero it calls the
-// stream directly, with no copy and no goroutine, so that benchmarks can run with fault injection on.
-type delayedStream struct {
-	*exchange
-	stream messageStream
-
-	// outgoing is not nil while a goroutine sends from it, and that goroutine closes senderDone when
-	// it ends. Only the caller of send and flush uses these two fields.
-	outgoing   *delayQueue
-	senderDone chan struct{}
-	// incoming is not nil while a goroutine reads ahead into it. Only the caller of receive uses it.
-	incoming *delayQueue
-}
-
-func newDelayedStream(owner *exchange, stream messageStream) *delayedStream {
-	return &delayedStream{exchange: owner, stream: stream}
-}
-
-func (s *delayedStream) send(message any) error {
-	isDelayed := s.getDelay() > 0
-	if !isDelayed {
-		s.flush()
-	}
+func (s *delayedSocket) write(data []byte, mayBlock bool) (count int, err error) {
 	if err := s.getError(); err != nil {
-		return err
+		return 0, err
 	}
-	if !isDelayed {
-		return s.stream.SendMsg(message)
+	delay := s.injector.getSendDelay()
+	if delay == 0 && s.unsentCount.Load() == 0 {
+		if mayBlock {
+			return s.Socket.Write(data)
+		}
+		return s.Socket.TryWrite(data)
 	}
 	if s.outgoing == nil {
-		s.outgoing, s.senderDone = newDelayQueue(s.exchange), make(chan struct{})
-		go s.sendDelayed(s.outgoing, s.senderDone)
+		s.outgoing = make(chan chunk, maxDelayedChunks)
+		go s.sendDelayed(s.outgoing)
 	}
-	s.outgoing.push(cloneMessage(message.(proto.Message)), nil)
-	return s.getError()
-}
-
-// cloneMessage copies a message that its sender may reuse. Frames are immutable, so that a
-// benchmark with delayed links does not measure copies that a real link would not make.
-func cloneMessage(message proto.Message) proto.Message {
-	if batch, isFrames := message.(*wire.FrameBatch); isFrames {
-		return &wire.FrameBatch{Frames: slices.Clone(batch.Frames)}
+	for count < len(data) && (mayBlock || len(s.outgoing) < maxDelayedChunks) {
+		end := min(count+maxChunkBytes, len(data))
+		s.unsentCount.Add(1)
+		select {
+		case s.outgoing <- chunk{data: bytes.Clone(data[count:end]), due: time.Now().Add(delay)}:
+			count = end
+		case <-s.ctx.Done():
+			return count, s.getError()
+		}
 	}
-	return proto.Clone(message)
+	return count, nil
 }
 
-// moveMessage makes destination share the fields of source.
-func moveMessage(destination, source proto.Message) {
-	proto.Reset(destination)
-	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		destination.ProtoReflect().Set(field, value)
-		return true
-	})
+// takeWhenDue returns the next chunk of queue once it is due. isOpen is false if the producer has closed an empty queue.
+func (s *delayedSocket) takeWhenDue(queue <-chan chunk, timer *time.Timer) (next chunk, isOpen bool, err error) {
+	select {
+	case next, isOpen = <-queue:
+	case <-s.ctx.Done():
+	}
+	return next, isOpen, s.sleep(timer, time.Until(next.due))
 }
 
-func (s *delayedStream) sendDelayed(queue *delayQueue, done chan<- struct{}) {
-	defer close(done)
-	for {
-		message, ok, err := queue.pop()
-		if !ok || err != nil {
+func (s *delayedSocket) sendDelayed(queue <-chan chunk) {
+	for timer := time.NewTimer(0); ; s.unsentCount.Add(-1) {
+		next, _, err := s.takeWhenDue(queue, timer)
+		if err != nil {
 			return
 		}
-		// gRPC ends the stream on a failed send and reports the status to the receiving side.
-		_ = s.stream.SendMsg(message)
-	}
-}
-
-// flush returns once every delayed message has been sent or the exchange has ended.
-func (s *delayedStream) flush() {
-	if s.outgoing != nil {
-		close(s.outgoing.messages)
-		<-s.senderDone
-		s.outgoing = nil
-	}
-}
-
-func (s *delayedStream) receive(destination any) error {
-	if s.incoming != nil {
-		message, ok, err := s.incoming.pop()
+		count, err := s.Socket.TryWrite(next.data)
+		if err == nil && count < len(next.data) {
+			_, err = s.Socket.Write(next.data[count:])
+		}
 		if err != nil {
-			return err
+			s.cancel(err)
 		}
-		if ok {
-			moveMessage(destination.(proto.Message), message)
-			return nil
-		}
-		s.incoming = nil
 	}
-	err := s.stream.RecvMsg(destination)
-	delay := s.getDelay()
-	if delay > 0 && err == nil {
-		s.incoming = newDelayQueue(s.exchange)
-		go s.readAhead(s.incoming, destination.(proto.Message).ProtoReflect().Type())
-	}
-	if err := s.sleep(delay); err != nil {
-		return err
-	}
-	return err
 }
 
-// readAhead records when each message arrives, so that the delays of consecutive messages overlap.
-// It ends after the first message that has no delay.
-func (s *delayedStream) readAhead(queue *delayQueue, messageType protoreflect.MessageType) {
-	defer close(queue.messages)
-	for {
-		message := messageType.New().Interface()
-		err := s.stream.RecvMsg(message)
-		if !queue.push(message, err) || err != nil || s.getDelay() == 0 {
+func (s *delayedSocket) Read(buffer []byte) (int, error) {
+	for len(s.unread.data) == 0 && s.unread.err == nil && s.incoming != nil {
+		next, isOpen, err := s.takeWhenDue(s.incoming, s.readTimer)
+		if err != nil {
+			return 0, err
+		}
+		if s.unread = next; !isOpen {
+			s.incoming = nil
+		}
+	}
+	if len(s.unread.data) > 0 {
+		count := copy(buffer, s.unread.data)
+		s.unread.data = s.unread.data[count:]
+		return count, nil
+	}
+	if s.unread.err != nil {
+		return 0, s.unread.err
+	}
+	count, err := s.Socket.Read(buffer)
+	delay := s.injector.getReceiveDelay()
+	if delay > 0 && err == nil {
+		s.incoming = make(chan chunk, maxDelayedChunks)
+		go s.readAhead(s.incoming)
+	}
+	if err := s.sleep(s.readTimer, delay); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
+// readAhead records when bytes arrive, so that the delays of consecutive reads overlap.
+// It ends after the first read that has no delay.
+func (s *delayedSocket) readAhead(queue chan<- chunk) {
+	defer close(queue)
+	for buffer := make([]byte, maxChunkBytes); ; {
+		count, err := s.Socket.Read(buffer)
+		delay := s.injector.getReceiveDelay()
+		select {
+		case queue <- chunk{data: bytes.Clone(buffer[:count]), err: err, due: time.Now().Add(delay)}:
+		case <-s.ctx.Done():
+			return
+		}
+		if err != nil || delay == 0 {
 			return
 		}
 	}

@@ -30,6 +30,8 @@ type Settings struct {
 	DiskStallMS *int64 `json:"disk_stall_ms,omitempty"`
 	// PeerDelayMS delays each message to and from another node, so a round trip grows by twice this.
 	PeerDelayMS *int64 `json:"peer_delay_ms,omitempty"`
+	// PeerSendDelayMS delays only the messages to other nodes, in addition to PeerDelayMS.
+	PeerSendDelayMS *int64 `json:"peer_send_delay_ms,omitempty"`
 	// BlockedPeers lists the advertised addresses to exchange no traffic with. An empty list ends the block.
 	BlockedPeers *[]string `json:"blocked_peers,omitempty"`
 }
@@ -38,12 +40,12 @@ type Settings struct {
 type Injector struct {
 	clock *hlc.SystemClock
 	// stall is nil until the first disk stall.
-	stall     atomic.Pointer[diskStall]
-	peerDelay atomic.Int64
+	stall                    atomic.Pointer[diskStall]
+	peerDelay, peerSendDelay atomic.Int64
 
 	mutex        sync.Mutex
 	blockedPeers map[string]bool
-	// exchanges holds the open RPCs with peers. None has a blocked address and a live context.
+	// exchanges holds the open RPCs and streams with peers. None has a blocked address and a live context.
 	exchanges map[*exchange]struct{}
 }
 
@@ -72,6 +74,9 @@ func (i *Injector) Apply(settings Settings) error {
 	if settings.PeerDelayMS != nil {
 		i.peerDelay.Store(*settings.PeerDelayMS * int64(time.Millisecond))
 	}
+	if settings.PeerSendDelayMS != nil {
+		i.peerSendDelay.Store(*settings.PeerSendDelayMS * int64(time.Millisecond))
+	}
 	if settings.BlockedPeers != nil {
 		i.blockPeers(*settings.BlockedPeers)
 	}
@@ -87,6 +92,7 @@ func (s Settings) validate() error {
 		{"clock_offset_ms", s.ClockOffsetMS, -maxClockOffset, maxClockOffset},
 		{"disk_stall_ms", s.DiskStallMS, 0, maxDiskStall},
 		{"peer_delay_ms", s.PeerDelayMS, 0, maxPeerDelay},
+		{"peer_send_delay_ms", s.PeerSendDelayMS, 0, maxPeerDelay},
 	} {
 		minimum, maximum := field.minimum.Milliseconds(), field.maximum.Milliseconds()
 		if field.value != nil && (*field.value < minimum || *field.value > maximum) {

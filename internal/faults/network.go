@@ -9,17 +9,19 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/driftproof/driftproof/internal/framing"
 )
 
 // peerAddressHeader carries the calling node's advertised address. Outside clients do not send it,
 // so no network fault applies to them.
 const peerAddressHeader = "driftproof-peer-address"
 
-// exchange is one RPC, unary or streaming, between this node and a peer.
+// exchange is one unary RPC or one stream between this node and a peer.
 type exchange struct {
 	injector *Injector
 	address  string
-	// ctx is canceled when the RPC ends or the peer is blocked. A block breaks the RPC for good, so
+	// ctx is canceled when the exchange ends or the peer is blocked. A block breaks it for good, so
 	// no stream continues after a lost message.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -71,13 +73,16 @@ func (e *exchange) getError() error {
 	return status.FromContextError(e.ctx.Err()).Err()
 }
 
-func (e *exchange) getDelay() time.Duration { return time.Duration(e.injector.peerDelay.Load()) }
+func (i *Injector) getReceiveDelay() time.Duration { return time.Duration(i.peerDelay.Load()) }
+
+func (i *Injector) getSendDelay() time.Duration {
+	return time.Duration(i.peerDelay.Load() + i.peerSendDelay.Load())
+}
 
 // sleep waits for duration or the end of the exchange, then returns getError.
-func (e *exchange) sleep(duration time.Duration) error {
+func (e *exchange) sleep(timer *time.Timer, duration time.Duration) error {
 	if duration > 0 {
-		timer := time.NewTimer(duration)
-		defer timer.Stop()
+		timer.Reset(duration)
 		select {
 		case <-timer.C:
 		case <-e.ctx.Done():
@@ -87,23 +92,24 @@ func (e *exchange) sleep(duration time.Duration) error {
 }
 
 // runUnary applies the faults to the request and to the response of call.
-func (i *Injector) runUnary(ctx context.Context, address string, call func(context.Context) error) error {
+func (i *Injector) runUnary(ctx context.Context, address string, getRequestDelay, getResponseDelay func() time.Duration, call func(context.Context) error) error {
 	started, err := i.startExchange(ctx, address)
 	if err != nil {
 		return err
 	}
 	defer started.cancel(nil)
-	if err := started.sleep(started.getDelay()); err != nil {
+	timer := time.NewTimer(0)
+	if err := started.sleep(timer, getRequestDelay()); err != nil {
 		return err
 	}
 	callError := call(started.ctx)
-	if err := started.sleep(started.getDelay()); err != nil {
+	if err := started.sleep(timer, getResponseDelay()); err != nil {
 		return err
 	}
 	return callError
 }
 
-// DialOptions applies the network faults to a connection that this node opens to another node, and
+// DialOptions applies the network faults to the unary RPCs that this node sends to another node, and
 // identifies this node to the other's ServerOptions. The target must end in the advertised address.
 func (i *Injector) DialOptions(selfAddress string) []grpc.DialOption {
 	interceptUnary := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
@@ -114,34 +120,16 @@ func (i *Injector) DialOptions(selfAddress string) []grpc.DialOption {
 			return invoke(ctx, method, request, response, connection, options...)
 		}
 		ctx = metadata.AppendToOutgoingContext(ctx, peerAddressHeader, selfAddress)
-		return i.runUnary(ctx, address, func(ctx context.Context) error {
+		return i.runUnary(ctx, address, i.getSendDelay, i.getReceiveDelay, func(ctx context.Context) error {
 			return invoke(ctx, method, request, response, connection, options...)
 		})
 	}
-	interceptStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
-		open grpc.Streamer, options ...grpc.CallOption,
-	) (grpc.ClientStream, error) {
-		address := path.Base(connection.Target())
-		if address == selfAddress {
-			return open(ctx, description, connection, method, options...)
-		}
-		started, err := i.startExchange(metadata.AppendToOutgoingContext(ctx, peerAddressHeader, selfAddress), address)
-		if err != nil {
-			return nil, err
-		}
-		stream, err := open(started.ctx, description, connection, method, options...)
-		if err != nil {
-			started.cancel(nil)
-			return nil, err
-		}
-		return &clientStream{stream, newDelayedStream(started, stream), !description.ServerStreams}, nil
-	}
-	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary), grpc.WithChainStreamInterceptor(interceptStream)}
+	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary)}
 }
 
-// ServerOptions applies the network faults to RPCs from nodes that use DialOptions.
+// ServerOptions applies the network faults to the unary RPCs from nodes that use DialOptions.
 func (i *Injector) ServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(i.serveUnary), grpc.ChainStreamInterceptor(i.serveStream)}
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(i.serveUnary)}
 }
 
 func (i *Injector) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
@@ -149,68 +137,34 @@ func (i *Injector) serveUnary(ctx context.Context, request any, _ *grpc.UnarySer
 	if len(addresses) == 0 {
 		return handle(ctx, request)
 	}
-	err = i.runUnary(ctx, addresses[0], func(ctx context.Context) (err error) {
+	err = i.runUnary(ctx, addresses[0], i.getReceiveDelay, i.getSendDelay, func(ctx context.Context) (err error) {
 		response, err = handle(ctx, request)
 		return err
 	})
 	return response, err
 }
 
-func (i *Injector) serveStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	addresses := metadata.ValueFromIncomingContext(stream.Context(), peerAddressHeader)
+// NewDialer is DialOptions for streams. It identifies this node to the other's WrapAccepted.
+func (i *Injector) NewDialer(selfAddress string) framing.Dialer {
+	return framing.Dialer{
+		Headers: metadata.Pairs(peerAddressHeader, selfAddress),
+		Wrap:    i.wrapSocket,
+	}
+}
+
+// WrapAccepted applies the network faults to a stream from a node that uses NewDialer.
+func (i *Injector) WrapAccepted(ctx context.Context, socket framing.Socket) (framing.Socket, error) {
+	addresses := metadata.ValueFromIncomingContext(ctx, peerAddressHeader)
 	if len(addresses) == 0 {
-		return handle(service, stream)
+		return socket, nil
 	}
-	started, err := i.startExchange(stream.Context(), addresses[0])
+	return i.wrapSocket(ctx, addresses[0], socket)
+}
+
+func (i *Injector) wrapSocket(ctx context.Context, address string, socket framing.Socket) (framing.Socket, error) {
+	started, err := i.startExchange(ctx, address)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer started.cancel(nil)
-	delayed := newDelayedStream(started, stream)
-	// Only returning from here ends a server stream, and the handler may be blocked in RecvMsg.
-	result := make(chan error, 1)
-	go func() {
-		err := handle(service, &serverStream{ServerStream: stream, delayed: delayed})
-		delayed.flush()
-		result <- err
-	}()
-	select {
-	case err = <-result:
-		return err
-	case <-started.ctx.Done():
-		if stream.Context().Err() != nil { // Not a block: RecvMsg fails by itself, and Server.Stop waits for the handler.
-			return <-result
-		}
-		return started.getError()
-	}
+	return newDelayedSocket(started, socket), nil
 }
-
-type clientStream struct {
-	grpc.ClientStream
-	delayed           *delayedStream
-	hasSingleResponse bool
-}
-
-func (s *clientStream) SendMsg(message any) error { return s.delayed.send(message) }
-
-func (s *clientStream) RecvMsg(message any) error {
-	err := s.delayed.receive(message)
-	if err != nil || s.hasSingleResponse {
-		s.delayed.cancel(err)
-	}
-	return err
-}
-
-func (s *clientStream) CloseSend() error {
-	s.delayed.flush()
-	return s.ClientStream.CloseSend()
-}
-
-type serverStream struct {
-	grpc.ServerStream
-	delayed *delayedStream
-}
-
-func (s *serverStream) Context() context.Context  { return s.delayed.ctx }
-func (s *serverStream) SendMsg(message any) error { return s.delayed.send(message) }
-func (s *serverStream) RecvMsg(message any) error { return s.delayed.receive(message) }

@@ -23,7 +23,7 @@ type Operator struct {
 
 // NewOperator returns an Operator that connects on first use.
 func (c *Cluster) NewOperator() *Operator {
-	pool := batchconn.NewPool(batchconn.Config{DialOptions: c.GetNodeCredentials().DialOptions()})
+	pool := batchconn.NewPool(batchconn.Config{Dialer: c.GetNodeCredentials().NewDialer()})
 	return &Operator{Router: router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: c.Endpoints()}), Pool: pool}
 }
 

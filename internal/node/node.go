@@ -1,5 +1,5 @@
 // Package node runs a node as a real process: it gives package core the operating system's disk,
-// clock and sockets, and serves gRPC, HTTP and the metrics.
+// clock and sockets, and serves streams, gRPC, HTTP and the metrics.
 package node
 
 import (
@@ -17,6 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
@@ -24,6 +26,7 @@ import (
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/node/core"
@@ -46,11 +49,15 @@ type process struct {
 	config    Config
 	endpoints endpoints
 	clock     *hlc.SystemClock
-	// These four apply the injected faults if config.FaultInjection is set.
+	// These six apply the injected faults if config.FaultInjection is set.
 	fileSystem    vfs.FS
 	dialOptions   []grpc.DialOption
 	serverOptions []grpc.ServerOption
+	dialer        framing.Dialer
+	wrapAccepted  func(context.Context, framing.Socket) (framing.Socket, error)
 	setFaults     func(faults.Settings) error
+	// credentials are those of the gRPC port.
+	credentials credentials.TransportCredentials
 	// These two are nil on an unsecured node.
 	certificates  *certs.Reloader
 	authenticator *auth.Authenticator
@@ -93,7 +100,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	pool := batchconn.NewPool(batchconn.Config{
-		DialOptions:  append(slices.Clone(p.dialOptions), batchconn.SendClusterID(p.getClusterID)),
+		Dialer:       p.dialer,
+		GetClusterID: p.getClusterID,
 		LocalAddress: endpoints.grpcAdvertised,
 		Local:        func(requests []*wire.Request, respond func(*wire.Response)) { p.node.Submit(requests, respond) },
 	})
@@ -113,11 +121,12 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newProcess(config Config, endpoints endpoints, fileSystem vfs.FS) *process {
-	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: fileSystem}
+	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: fileSystem, credentials: insecure.NewCredentials()}
 	if config.FaultInjection {
 		injector := faults.NewInjector(p.clock)
 		p.fileSystem, p.setFaults = injector.WrapFS(p.fileSystem), injector.Apply
 		p.dialOptions, p.serverOptions = injector.DialOptions(endpoints.grpcAdvertised), injector.ServerOptions()
+		p.dialer, p.wrapAccepted = injector.NewDialer(endpoints.grpcAdvertised), injector.WrapAccepted
 	}
 	return p
 }
@@ -167,6 +176,7 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 		Self:           config.Self,
 		ClusterID:      config.ClusterID,
 		ResolveAddress: config.ResolveAddress,
+		Dialer:         p.dialer,
 		DialOptions:    p.dialOptions,
 		Handler:        config.Handler,
 		Logger:         config.Logger,
@@ -190,7 +200,7 @@ func (p *process) listAppliedTenants(ctx context.Context, name string) []*wire.T
 	})
 }
 
-func (p *process) createServers() (*grpc.Server, *http.Server) {
+func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) {
 	db := kv.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
 	registry := newRegistry(p.readSample)
 	api := server.Config{
@@ -202,17 +212,17 @@ func (p *process) createServers() (*grpc.Server, *http.Server) {
 		Logger:     p.config.Logger,
 	}
 	authOptions := p.configureAccess(&api, db, registry)
-	grpcServer := grpc.NewServer(slices.Concat(authOptions, transport.ServerOptions(), p.serverOptions, []grpc.ServerOption{batchconn.CheckClusterID(p.getClusterID)})...)
+	streamServer := framing.NewServer(map[string]framing.Service{batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream}, p.wrapAccepted)
+	grpcServer := grpc.NewServer(slices.Concat(authOptions, transport.ServerOptions(), p.serverOptions, []grpc.ServerOption{streamServer.ShareListener(p.credentials)})...)
 	p.peerService.Register(grpcServer)
-	wire.RegisterShardsServer(grpcServer, shardsServer{authenticator: p.authenticator, submit: p.node.Submit})
 	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
 	server.RegisterGRPC(grpcServer, api)
-	return grpcServer, server.NewHTTPServer(api)
+	return streamServer, grpcServer, server.NewHTTPServer(api)
 }
 
-// serve runs the node and both servers until ctx is done or one of them fails.
+// serve runs the node and its servers until ctx is done or one of them fails.
 func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
-	grpcServer, httpServer := p.createServers()
+	streamServer, grpcServer, httpServer := p.createServers()
 	group, ctx := errgroup.WithContext(ctx)
 	httpListener = p.startSecurity(ctx, group, httpListener)
 	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
@@ -222,7 +232,8 @@ func (p *process) serve(ctx context.Context, grpcListener, httpListener net.List
 		err := p.runAndDrain(ctx)
 		shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
 		defer cancel()
-		grpcServer.Stop() // The streams of peers and clients never end by themselves.
+		grpcServer.Stop()
+		streamServer.Close() // The streams of peers and clients never end by themselves.
 		if httpServer.Shutdown(shutdownContext) != nil {
 			_ = httpServer.Close()
 		}

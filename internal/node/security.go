@@ -14,9 +14,9 @@ import (
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/server"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // loadCertificates makes the node's connections, in both directions, use TLS if it has --cert-dir.
@@ -29,7 +29,7 @@ func (p *process) loadCertificates() (err error) {
 	}
 	credentials := p.certificates.NewTransportCredentials()
 	p.dialOptions = append(p.dialOptions, grpc.WithTransportCredentials(credentials))
-	p.serverOptions = append(p.serverOptions, grpc.Creds(credentials))
+	p.dialer.Credentials, p.credentials = credentials, credentials
 	return nil
 }
 
@@ -80,18 +80,24 @@ func (p *process) startSecurity(ctx context.Context, group *errgroup.Group, http
 	return p.certificates.WrapListener(httpListener)
 }
 
-// shardsServer limits each stream to what its caller may do.
-type shardsServer struct {
-	wire.UnimplementedShardsServer
-	// authenticator is nil on an unsecured node.
-	authenticator *auth.Authenticator
-	submit        batchconn.SubmitFunction
+// acceptClientStream limits the stream to what its caller may do.
+func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, error) {
+	submit := p.node.Submit
+	if p.authenticator != nil {
+		principal, err := server.AuthorizeStream(ctx, p.authenticator, auth.AccessAuthenticated)
+		if err != nil {
+			return nil, err
+		}
+		submit = p.authenticator.GuardStream(ctx, principal, submit)
+	}
+	return batchconn.NewHandler(submit), batchconn.CheckClusterID(ctx, p.getClusterID())
 }
 
-func (s shardsServer) Stream(stream wire.Shards_StreamServer) error {
-	submit := s.submit
-	if ctx := stream.Context(); s.authenticator != nil {
-		submit = s.authenticator.GuardStream(ctx, auth.GetPrincipal(ctx), submit)
+func (p *process) acceptPeerStream(ctx context.Context) (framing.Handler, error) {
+	if p.authenticator != nil {
+		if _, err := server.AuthorizeStream(ctx, p.authenticator, auth.AccessNode); err != nil {
+			return nil, err
+		}
 	}
-	return batchconn.NewServer(submit).Stream(stream)
+	return p.peerService.AcceptStream(ctx)
 }

@@ -28,8 +28,6 @@ var methodAccess = map[string]auth.Access{
 	"/" + reflectionalphapb.ServerReflection_ServiceDesc.ServiceName: auth.AccessAuthenticated,
 	"/" + wire.Peer_ServiceDesc.ServiceName:                          auth.AccessNode,
 	"/" + wire.Membership_ServiceDesc.ServiceName:                    auth.AccessNode,
-	// Its handler authorizes each request with auth.Authenticator.GuardStream.
-	wire.Shards_Stream_FullMethodName: auth.AccessAuthenticated,
 
 	pb.Driftproof_Put_FullMethodName:            auth.AccessWrite,
 	pb.Driftproof_Delete_FullMethodName:         auth.AccessWrite,
@@ -83,8 +81,7 @@ func getTLSState(ctx context.Context) *tls.ConnectionState {
 type grpcGuard struct{ authenticator *auth.Authenticator }
 
 // authorize returns ctx with the caller. request is nil for a stream.
-func (g grpcGuard) authorize(ctx context.Context, method string, request any) (context.Context, error) {
-	access := findMethodAccess(method)
+func (g grpcGuard) authorize(ctx context.Context, access auth.Access, request any) (context.Context, error) {
 	if access == auth.AccessPublic {
 		return ctx, nil
 	}
@@ -99,6 +96,15 @@ func (g grpcGuard) authorize(ctx context.Context, method string, request any) (c
 	return auth.WithPrincipal(ctx, principal), nil
 }
 
+// AuthorizeStream returns the caller of a framing.Service that requires access.
+func AuthorizeStream(ctx context.Context, authenticator *auth.Authenticator, access auth.Access) (*auth.Principal, error) {
+	ctx, err := grpcGuard{authenticator}.authorize(ctx, access, nil)
+	if err != nil {
+		return nil, err
+	}
+	return auth.GetPrincipal(ctx), nil
+}
+
 func findRequestTenant(request any) (name string, id uint64) {
 	switch request := request.(type) {
 	case tenantRequest:
@@ -111,7 +117,7 @@ func findRequestTenant(request any) (name string, id uint64) {
 }
 
 func (g grpcGuard) serveUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	ctx, err := g.authorize(ctx, info.FullMethod, request)
+	ctx, err := g.authorize(ctx, findMethodAccess(info.FullMethod), request)
 	if err != nil {
 		return nil, err
 	}
@@ -119,15 +125,11 @@ func (g grpcGuard) serveUnary(ctx context.Context, request any, info *grpc.Unary
 }
 
 func (g grpcGuard) serveStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	ctx, err := g.authorize(stream.Context(), info.FullMethod, nil)
+	ctx, err := g.authorize(stream.Context(), findMethodAccess(info.FullMethod), nil)
 	if err != nil {
 		return err
 	}
-	authorized := &authorizedStream{ServerStream: stream, ctx: ctx}
-	if info.FullMethod != wire.Shards_Stream_FullMethodName {
-		authorized.revocable = auth.GetPrincipal(ctx)
-	}
-	return handle(service, authorized)
+	return handle(service, &authorizedStream{ServerStream: stream, ctx: ctx, revocable: auth.GetPrincipal(ctx)})
 }
 
 // authorizedStream carries the caller in its context.

@@ -11,51 +11,46 @@ import (
 
 var errClosed = errors.New("transport is closed")
 
-type connectionKey struct {
-	address string
-	class   trafficClass
-}
-
 // connection is a gRPC channel, which redials by itself while it is open.
 type connection struct {
 	*grpc.ClientConn
-	key connectionKey
+	address string
 	// userCount and idleTimer are guarded by the pool's mutex. The timer runs only while userCount == 0.
 	userCount int
 	idleTimer *time.Timer
 }
 
-// connectionPool shares connections by address and class, and closes those that nobody uses.
+// connectionPool shares the connections of calls by address, and closes those that nobody uses.
 type connectionPool struct {
 	options     []grpc.DialOption
 	idleTimeout time.Duration
 
 	mutex sync.Mutex
 	// connections is nil once the pool is closed.
-	connections map[connectionKey]*connection
+	connections map[string]*connection
 }
 
 func newConnectionPool(options []grpc.DialOption, idleTimeout time.Duration) *connectionPool {
-	return &connectionPool{options: options, idleTimeout: idleTimeout, connections: make(map[connectionKey]*connection)}
+	return &connectionPool{options: options, idleTimeout: idleTimeout, connections: make(map[string]*connection)}
 }
 
 // acquire returns a connection without waiting for it to be dialed. The caller must release it.
-func (p *connectionPool) acquire(key connectionKey) (*connection, error) {
+func (p *connectionPool) acquire(address string) (*connection, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connections == nil {
 		return nil, errClosed
 	}
-	acquired := p.connections[key]
+	acquired := p.connections[address]
 	if acquired == nil {
 		// The passthrough scheme resolves a host name at each dial; the dns scheme caches it for 30 s.
-		client, err := grpc.NewClient("passthrough:///"+key.address, p.options...)
+		client, err := grpc.NewClient("passthrough:///"+address, p.options...)
 		if err != nil {
-			return nil, fmt.Errorf("create connection to %q: %w", key.address, err)
+			return nil, fmt.Errorf("create connection to %q: %w", address, err)
 		}
-		acquired = &connection{ClientConn: client, key: key}
+		acquired = &connection{ClientConn: client, address: address}
 		acquired.idleTimer = time.AfterFunc(p.idleTimeout, func() { p.closeIfUnused(acquired) })
-		p.connections[key] = acquired
+		p.connections[address] = acquired
 	}
 	acquired.userCount++
 	acquired.idleTimer.Stop()
@@ -72,9 +67,9 @@ func (p *connectionPool) release(released *connection) {
 
 func (p *connectionPool) closeIfUnused(candidate *connection) {
 	p.mutex.Lock()
-	isUnused := candidate.userCount == 0 && p.connections[candidate.key] == candidate
+	isUnused := candidate.userCount == 0 && p.connections[candidate.address] == candidate
 	if isUnused {
-		delete(p.connections, candidate.key)
+		delete(p.connections, candidate.address)
 	}
 	p.mutex.Unlock()
 	if isUnused {

@@ -24,7 +24,7 @@ const (
 
 func formatNodeID(node keyspace.NodeID) string { return strconv.FormatUint(uint64(node), 10) }
 
-// attachIdentity returns a context whose RPCs only node `to` of this cluster accepts.
+// attachIdentity returns a context whose RPCs and streams only node `to` of this cluster accepts.
 func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) context.Context {
 	return metadata.AppendToOutgoingContext(ctx,
 		versionHeader, protocolVersion,
@@ -33,7 +33,7 @@ func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) cont
 		receiverHeader, formatNodeID(to))
 }
 
-// checkIdentity returns the sender of an incoming RPC that is meant for this node. The receiver is
+// checkIdentity returns the sender of an incoming RPC or stream that is meant for this node. The receiver is
 // checked because a node that lost its disk returns at the same address under a new ID (S3).
 func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) {
 	getHeader := func(name string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",") }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -25,10 +27,10 @@ const (
 	dialInterval = 80 * time.Millisecond
 	// dialTimeout ends one attempt where the kernel would first retransmit its SYN.
 	dialTimeout = time.Second
-	// connectTimeout bounds dialing together with the HTTP/2 handshake, and opening a stream.
+	// connectTimeout bounds dialing together with the handshakes.
 	connectTimeout = 5 * time.Second
-	// acknowledgementTimeout closes a connection whose data stays unacknowledged (gRPC sets
-	// TCP_USER_TIMEOUT to it). Without it, TCP's exponential backoff would outlast a silent partition.
+	// acknowledgementTimeout closes a connection whose data stays unacknowledged (it is
+	// TCP_USER_TIMEOUT). Without it, TCP's exponential backoff would outlast a silent partition.
 	acknowledgementTimeout = time.Second
 	// pingInterval is how long a connection receives nothing before it is probed. It is gRPC's minimum.
 	pingInterval = 10 * time.Second
@@ -44,7 +46,7 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.ReadBufferSize(readBufferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
-		// Releases the streams of a peer or client that disappeared without closing them.
+		// Releases the calls of a peer or client that disappeared without closing them.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingInterval}),
 	}
 }
@@ -59,15 +61,20 @@ func makeDialOptions() []grpc.DialOption {
 		grpc.WithDisableRetry(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: acknowledgementTimeout}),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return dialOverlapping(ctx, func(ctx context.Context) (net.Conn, error) {
-				return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
-			})
+			return dialOverlapping(ctx, func(ctx context.Context) (net.Conn, error) { return dialOnce(ctx, address) })
 		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: dialInterval, Multiplier: 1, Jitter: 0.2, MaxDelay: dialInterval},
 			MinConnectTimeout: connectTimeout,
 		}),
 	}
+}
+
+func dialOnce(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
+		return framing.SetUserTimeout(socket, acknowledgementTimeout)
+	}}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // dialOverlapping starts an attempt every dialInterval and returns the first result that is not a

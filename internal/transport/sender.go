@@ -1,26 +1,27 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/framing"
 )
 
 const (
-	// maxQueueBytes bounds one queue, and so one message: maxQueueBytes < wire.MaxMessageBytes.
+	// maxQueueBytes bounds one queue, and so one frame: maxQueueBytes < wire.MaxMessageBytes.
 	maxQueueBytes = 48 << 20
 	// frameOverheadBytes is charged for each frame. It exceeds the encoding overhead and bounds the frame count.
 	frameOverheadBytes = 64
-	// streamRetryInterval is the shortest time between two attempts to open a stream, unless the connection's state changes.
-	streamRetryInterval = 100 * time.Millisecond
+	// maxDirectBytes is the largest frame that Send writes itself. A larger one would delay its caller by more than a wake-up does.
+	maxDirectBytes = 16 << 10
 )
 
 var errIdle = errors.New("no frame was sent within the idle timeout")
@@ -29,57 +30,51 @@ var errIdle = errors.New("no frame was sent within the idle timeout")
 type sender struct {
 	transport *Transport
 	key       senderKey
-	class     trafficClass
 	logger    *slog.Logger
-	// notify receives a token when the queue stops being empty.
+	// notify receives a token when the queue stops being empty while no stream is open.
 	notify chan struct{}
 
 	mutex sync.Mutex
 	queue [][]byte
 	// queueBytes <= maxQueueBytes.
 	queueBytes int
+	// stream is nil unless one is open.
+	stream *framing.Stream
+	// isActive is set if frames were queued since the previous idle tick.
+	isActive atomic.Bool
 
 	// The remaining fields belong to the goroutine in run.
-	batch      wire.FrameBatch
 	idleTicker *time.Ticker
-	// isActive is set if frames were queued since the previous idle tick.
-	isActive bool
 	// lastFailure is the error last logged, or empty while the stream works.
 	lastFailure string
 }
 
 func newSender(transport *Transport, key senderKey) *sender {
-	class := classNormal
-	if key.isUrgent {
-		class = classUrgent
-	}
-	return &sender{
-		transport: transport,
-		key:       key,
-		class:     class,
-		logger:    transport.config.Logger.With("peer", key.to, "class", class),
-		notify:    make(chan struct{}, 1),
-	}
+	logger := transport.config.Logger.With("peer", key.to, "urgent", key.isUrgent)
+	return &sender{transport: transport, key: key, logger: logger, notify: make(chan struct{}, 1)}
 }
 
-func (s *sender) enqueue(frame []byte) {
+// enqueue returns the open stream if frame is the first in the queue, and otherwise nil.
+func (s *sender) enqueue(frame []byte) *framing.Stream {
 	size := len(frame) + frameOverheadBytes
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.queueBytes+size > maxQueueBytes {
-		s.mutex.Unlock()
 		s.transport.framesDropped.Add(1)
-		return
+		return nil
 	}
-	wasEmpty := len(s.queue) == 0
-	s.queue = append(s.queue, frame)
-	s.queueBytes += size
-	s.mutex.Unlock()
-	if wasEmpty {
+	s.isActive.Store(true)
+	s.queue, s.queueBytes = append(s.queue, frame), s.queueBytes+size
+	if len(s.queue) > 1 {
+		return nil
+	}
+	if s.stream == nil {
 		select {
 		case s.notify <- struct{}{}:
 		default:
 		}
 	}
+	return s.stream
 }
 
 func (s *sender) isEmpty() bool {
@@ -88,11 +83,35 @@ func (s *sender) isEmpty() bool {
 	return len(s.queue) == 0
 }
 
-// takeBatch moves the whole queue into batch, and reuses the previous batch's slice as the queue.
-func (s *sender) takeBatch() {
+// takeFrames is the stream's framing.Source.
+func (s *sender) takeFrames(buffer []byte) (extended []byte, hasMore bool) {
 	s.mutex.Lock()
-	s.batch.Frames, s.queue, s.queueBytes = s.queue, s.batch.Frames[:0], 0
-	s.mutex.Unlock()
+	defer s.mutex.Unlock()
+	count := 0
+	for ; count < len(s.queue) && len(buffer) < framing.WriteBytes; count++ {
+		buffer = framing.AppendFrame(buffer, s.queue[count])
+		s.queueBytes -= len(s.queue[count]) + frameOverheadBytes
+	}
+	if count > 0 {
+		s.queue = slices.Delete(s.queue, 0, count)
+		s.transport.messagesSent.Add(1)
+		s.transport.framesSent.Add(uint64(count))
+	}
+	return buffer, len(s.queue) > 0
+}
+
+// dropQueue drops frames that would be stale when the peer returns.
+func (s *sender) dropQueue() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.transport.framesDropped.Add(uint64(len(s.queue)))
+	s.queue, s.queueBytes = nil, 0
+}
+
+func (s *sender) setStream(stream *framing.Stream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stream = stream
 }
 
 // run keeps a stream open while there are frames to send, until the sender is idle or the transport closes.
@@ -101,115 +120,93 @@ func (s *sender) run() {
 	s.idleTicker = time.NewTicker(s.transport.config.IdleTimeout)
 	defer s.idleTicker.Stop()
 	for s.waitForFrames(ctx) == nil {
-		if errors.Is(s.attemptStream(ctx), errIdle) {
+		nextAttempt := time.After(dialInterval)
+		err := s.runStream(ctx)
+		if ctx.Err() != nil || errors.Is(err, errIdle) {
 			return
 		}
-	}
-}
-
-// waitForFrames returns nil once the queue is not empty. After errIdle the sender has been removed.
-func (s *sender) waitForFrames(ctx context.Context) error {
-	for s.isEmpty() {
+		s.dropQueue()
+		s.logFailure(err)
 		select {
-		case <-s.notify:
+		case <-nextAttempt:
 		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-s.idleTicker.C:
-			if !s.isActive && s.transport.removeIfEmpty(s) {
-				return errIdle
-			}
-			s.isActive = false
 		}
 	}
-	s.isActive = true
-	return context.Cause(ctx)
 }
 
-// attemptStream runs one stream to its end. After a failure it returns once the next attempt may start.
-func (s *sender) attemptStream(ctx context.Context) error {
-	retryContext, cancel := context.WithTimeout(ctx, streamRetryInterval)
-	defer cancel()
-	connection, err := s.transport.acquireConnection(s.key.to, s.class)
-	if err != nil {
-		s.handleFailure(err)
-		<-retryContext.Done()
-		return err
-	}
-	defer s.transport.connections.release(connection)
-	if err = s.runStream(ctx, connection); ctx.Err() == nil && !errors.Is(err, errIdle) {
-		s.handleFailure(fmt.Errorf("stream to %s: %w", connection.key.address, err))
-		connection.WaitForStateChange(retryContext, connection.GetState())
-	}
-	return err
-}
-
-// handleFailure drops the queue, whose frames would be stale when the peer returns, and logs a new error once.
-func (s *sender) handleFailure(err error) {
-	s.takeBatch()
-	s.transport.framesDropped.Add(uint64(len(s.batch.Frames)))
-	clear(s.batch.Frames)
+// logFailure logs a new error once.
+func (s *sender) logFailure(err error) {
 	if message := err.Error(); message != s.lastFailure {
 		s.lastFailure = message
 		s.logger.Warn("cannot send to peer", "error", message)
 	}
 }
 
-// runStream opens a stream and sends the queue on it. It always returns an error.
-func (s *sender) runStream(ctx context.Context, connection *connection) error {
+// waitForFrames returns nil once the queue is not empty.
+func (s *sender) waitForFrames(ctx context.Context) error {
+	for s.isEmpty() {
+		if err := s.waitForEvent(ctx); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// waitForEvent returns nil after a notification or an idle tick. After errIdle the sender has been removed.
+func (s *sender) waitForEvent(ctx context.Context) error {
+	select {
+	case <-s.notify:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.idleTicker.C:
+		if !s.isActive.Swap(false) && s.transport.removeIfEmpty(s) {
+			return errIdle
+		}
+	}
+	return nil
+}
+
+// runStream opens a stream and keeps it until it fails or the sender is idle. It always returns an error.
+func (s *sender) runStream(ctx context.Context) error {
+	address, err := s.transport.resolveAddress(s.key.to)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	openTimer := time.AfterFunc(connectTimeout, func() { cancel(fmt.Errorf("not accepted within %s", connectTimeout)) })
-	stream, err := openStream(s.transport.attachIdentity(ctx, s.key.to), connection)
-	if !openTimer.Stop() {
-		<-ctx.Done()
-		return context.Cause(ctx)
-	}
+	dialer := s.transport.config.Dialer
+	dialer.Connect = s.connect
+	stream, err := dialer.Open(s.transport.attachIdentity(ctx, s.key.to), address, ServiceName)
+	openTimer.Stop()
 	if err != nil {
-		return err
+		return fmt.Errorf("stream to %s: %w", address, cmp.Or(context.Cause(ctx), err))
 	}
+	defer stream.Close()
 	if s.lastFailure != "" {
 		s.lastFailure = ""
-		s.logger.Info("connected to peer", "address", connection.key.address)
+		s.logger.Info("connected to peer", "address", address)
 	}
-	s.transport.running.Go(func() { cancel(receiveStatus(stream)) })
-
-	for {
-		if err := s.waitForFrames(ctx); err != nil {
-			return err
-		}
-		s.takeBatch()
-		err := stream.Send(&s.batch)
-		frameCount := uint64(len(s.batch.Frames))
-		clear(s.batch.Frames)
-		if err != nil {
-			s.transport.framesDropped.Add(frameCount)
-			if errors.Is(err, io.EOF) { // The status is on the receiving side.
-				<-ctx.Done()
-				return context.Cause(ctx)
-			}
-			return err
-		}
-		s.transport.messagesSent.Add(1)
-		s.transport.framesSent.Add(frameCount)
+	s.transport.running.Go(func() {
+		_, err := stream.ReadFrame(nil)
+		cancel(cmp.Or(err, errors.New("the receiver sent a frame")))
+	})
+	s.setStream(stream)
+	defer s.setStream(nil)
+	for stream.StartWriter(s.takeFrames); err == nil; {
+		err = s.waitForEvent(ctx)
 	}
+	return fmt.Errorf("stream to %s: %w", address, err)
 }
 
-// openStream returns a stream that the peer has accepted.
-func openStream(ctx context.Context, connection grpc.ClientConnInterface) (wire.Peer_StreamFramesClient, error) {
-	stream, err := wire.NewPeerClient(connection).StreamFrames(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if header, _ := stream.Header(); header == nil { // gRPC reports the error through Recv.
-		return nil, receiveStatus(stream)
-	}
-	return stream, nil
-}
-
-// receiveStatus blocks until the stream ends and returns the reason.
-func receiveStatus(stream wire.Peer_StreamFramesClient) error {
-	if _, err := stream.Recv(); err != nil {
-		return err
-	}
-	return errors.New("unexpected message on a frame stream")
+// connect does not collect frames for a peer that has failed and is silent.
+func (s *sender) connect(ctx context.Context, address string) (net.Conn, error) {
+	hasFailed := s.lastFailure != ""
+	var attemptCount atomic.Int64
+	return dialOverlapping(ctx, func(ctx context.Context) (net.Conn, error) {
+		if attemptCount.Add(1) > 1 && hasFailed {
+			s.dropQueue()
+		}
+		return dialOnce(ctx, address)
+	})
 }

@@ -2,32 +2,33 @@ package transport
 
 import (
 	"context"
-	"errors"
-	"io"
-	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// ServiceName is the framing service that carries frames, in one direction.
+const ServiceName = "peer"
+
 var errNotServing = status.Error(codes.Unavailable, "this node is not serving its peers: it is starting or stopping")
 
 // Service is the receiving side. It is separate from Transport because a node listens before it has
-// an identity. The zero value is ready for use, and refuses every RPC until Attach.
+// an identity. The zero value is ready for use, and refuses all traffic until Attach.
 type Service struct {
 	wire.UnimplementedPeerServer
 	transport atomic.Pointer[Transport]
 }
 
-// Register adds the service to a server that was created with ServerOptions.
+// Register adds the service for calls to a server that was created with ServerOptions.
 func (s *Service) Register(server grpc.ServiceRegistrar) { wire.RegisterPeerServer(server, s) }
 
-// Attach passes the traffic of new RPCs to transport's Handler.
+// Attach passes the traffic of new RPCs and streams to transport's Handler.
 func (s *Service) Attach(transport *Transport) { s.transport.Store(transport) }
 
 func (s *Service) accept(ctx context.Context) (*Transport, keyspace.NodeID, error) {
@@ -39,29 +40,24 @@ func (s *Service) accept(ctx context.Context) (*Transport, keyspace.NodeID, erro
 	return transport, from, err
 }
 
-// StreamFrames implements wire.PeerServer.
-func (s *Service) StreamFrames(stream wire.Peer_StreamFramesServer) error {
-	transport, from, err := s.accept(stream.Context())
+// AcceptStream is the framing.Service for ServiceName.
+func (s *Service) AcceptStream(ctx context.Context) (framing.Handler, error) {
+	transport, from, err := s.accept(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := stream.SendHeader(nil); err != nil {
-		return err
-	}
-	for {
-		batch, err := stream.Recv()
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		case transport.ctx.Err() != nil:
-			return errNotServing
+	return func(stream *framing.Stream) error {
+		for {
+			frame, err := stream.ReadFrame(nil)
+			if err != nil {
+				return err
+			}
+			if transport.ctx.Err() != nil {
+				return errNotServing
+			}
+			transport.config.Handler.HandleFrame(from, frame)
 		}
-		for _, frame := range batch.Frames {
-			transport.config.Handler.HandleFrame(from, slices.Clip(frame))
-		}
-	}
+	}, nil
 }
 
 // Call implements wire.PeerServer.

@@ -1,4 +1,5 @@
-// Package transport carries opaque frames and calls between the nodes of one cluster, over gRPC.
+// Package transport carries opaque frames and calls between the nodes of one cluster. Frames
+// travel on streams of package framing, and calls on gRPC.
 //
 // Each peer gets up to three TCP connections, dialed on first use: one for Send, one for SendUrgent
 // and one for Call, so that no class of traffic waits behind another. Frames are delivered at most
@@ -16,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -36,7 +38,9 @@ type Config struct {
 	ClusterID string
 	// ResolveAddress returns a node's current address. It is called for each new stream and each call.
 	ResolveAddress func(keyspace.NodeID) (string, bool)
-	// DialOptions are applied after the transport's own, so they may replace the plaintext credentials.
+	// Dialer opens the streams. The transport replaces its Connect.
+	Dialer framing.Dialer
+	// DialOptions are for calls. They are applied after the transport's own, so they may replace the plaintext credentials.
 	DialOptions []grpc.DialOption
 	Handler     Handler
 	Logger      *slog.Logger
@@ -44,19 +48,10 @@ type Config struct {
 	IdleTimeout time.Duration
 }
 
-// Stats counts outgoing traffic since New.
+// Stats counts outgoing traffic since New. A message is one write of one or more frames.
 type Stats struct {
 	MessagesSent, FramesSent, FramesDropped uint64
 }
-
-// trafficClass selects one of a peer's connections.
-type trafficClass string
-
-const (
-	classNormal trafficClass = "normal"
-	classUrgent trafficClass = "urgent"
-	classCall   trafficClass = "call"
-)
 
 // Transport is one node's endpoint. It is safe for concurrent use.
 type Transport struct {
@@ -107,11 +102,22 @@ func (t *Transport) SendUrgent(to keyspace.NodeID, frame []byte) {
 }
 
 func (t *Transport) enqueue(key senderKey, frame []byte) {
+	stream := t.addToQueue(key, frame)
+	switch {
+	case stream == nil:
+	case len(frame) <= maxDirectBytes:
+		stream.WriteNow()
+	default:
+		stream.Wake()
+	}
+}
+
+// addToQueue returns the stream to notify, or nil.
+func (t *Transport) addToQueue(key senderKey, frame []byte) *framing.Stream {
 	t.mutex.RLock()
 	if existing := t.senders[key]; existing != nil {
-		existing.enqueue(frame)
-		t.mutex.RUnlock()
-		return
+		defer t.mutex.RUnlock()
+		return existing.enqueue(frame)
 	}
 	t.mutex.RUnlock()
 
@@ -119,13 +125,13 @@ func (t *Transport) enqueue(key senderKey, frame []byte) {
 	defer t.mutex.Unlock()
 	if t.ctx.Err() != nil {
 		t.framesDropped.Add(1)
-		return
+		return nil
 	}
 	if t.senders[key] == nil {
 		t.senders[key] = newSender(t, key)
 		t.running.Go(t.senders[key].run)
 	}
-	t.senders[key].enqueue(frame)
+	return t.senders[key].enqueue(frame)
 }
 
 // removeIfEmpty removes the sender and returns true, unless it has queued frames.
@@ -141,14 +147,18 @@ func (t *Transport) removeIfEmpty(s *sender) bool {
 
 // Call passes payload to the peer's Handler.HandleCall and returns its result. It does not retry.
 func (t *Transport) Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error) {
-	connection, err := t.acquireConnection(to, classCall)
+	address, err := t.resolveAddress(to)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := t.connections.acquire(address)
 	if err != nil {
 		return nil, err
 	}
 	defer t.connections.release(connection)
 	response, err := wire.NewPeerClient(connection).Call(t.attachIdentity(ctx, to), &wire.CallRequest{Payload: payload})
 	if err != nil {
-		return nil, fmt.Errorf("call node %d at %s: %w", to, connection.key.address, err)
+		return nil, fmt.Errorf("call node %d at %s: %w", to, address, err)
 	}
 	if response.Code != wire.Code_CODE_OK {
 		return nil, &wire.Error{Code: response.Code, Message: response.Message}
@@ -156,12 +166,12 @@ func (t *Transport) Call(ctx context.Context, to keyspace.NodeID, payload []byte
 	return response.Payload, nil
 }
 
-func (t *Transport) acquireConnection(to keyspace.NodeID, class trafficClass) (*connection, error) {
+func (t *Transport) resolveAddress(to keyspace.NodeID) (string, error) {
 	address, ok := t.config.ResolveAddress(to)
 	if !ok {
-		return nil, fmt.Errorf("no address is known for node %d", to)
+		return "", fmt.Errorf("no address is known for node %d", to)
 	}
-	return t.connections.acquire(connectionKey{address, class})
+	return address, nil
 }
 
 // Stats returns the current counters.
@@ -170,7 +180,7 @@ func (t *Transport) Stats() Stats {
 }
 
 // Close drops queued frames, fails pending calls and refuses further incoming traffic. It does not
-// wait for Handler calls in progress; stopping the gRPC server does.
+// wait for Handler calls in progress; stopping the servers does.
 func (t *Transport) Close() {
 	t.mutex.Lock()
 	t.cancel()

@@ -17,9 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -29,12 +32,12 @@ const (
 	pollInterval = 2 * time.Millisecond
 )
 
-// testNode is a Transport behind a real gRPC server. Its handler echoes calls.
+// testNode is a Transport behind real servers. Its handler echoes calls.
 type testNode struct {
 	*Transport
 	net.Listener
-	server  *grpc.Server
-	service Service
+	stopServers func()
+	service     Service
 	// peerAddress is the address of every other node.
 	peerAddress atomic.Value
 	frames      chan []byte
@@ -46,20 +49,19 @@ type testNode struct {
 func startNode(t testing.TB, config Config) *testNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	node := &testNode{Listener: listener, server: grpc.NewServer(ServerOptions()...), frames: make(chan []byte)}
+	node := &testNode{Listener: listener, frames: make(chan []byte)}
 	config.Handler, config.Logger = node, slog.New(slog.DiscardHandler)
 	config.ResolveAddress = func(keyspace.NodeID) (string, bool) {
 		address, ok := node.peerAddress.Load().(string)
 		return address, ok
 	}
 	node.Transport = New(config)
-	node.service.Register(node.server)
+	streamServer := framing.NewServer(map[string]framing.Service{ServiceName: node.service.AcceptStream}, nil)
+	grpcServer := grpc.NewServer(append(ServerOptions(), streamServer.ShareListener(insecure.NewCredentials()))...)
+	node.service.Register(grpcServer)
 	node.service.Attach(node.Transport)
-	go func() { _ = node.server.Serve(node) }()
-	t.Cleanup(func() {
-		node.Transport.Close()
-		node.server.Stop()
-	})
+	node.stopServers = framingtest.Run(t, node, streamServer, grpcServer)
+	t.Cleanup(node.Transport.Close)
 	return node
 }
 
@@ -130,11 +132,12 @@ func (n *testNode) sendUntilDelivered(t testing.TB, destination *testNode) {
 	}, testTimeout, pollInterval)
 }
 
+// The receiver is blocked during the sends, and most frames do not fit in the socket buffers.
 func TestFramesArriveInOrderAndBatched(t *testing.T) {
 	source, destination := startPair(t)
 	const frameCount = 20_000
 	for index := range uint32(frameCount) {
-		source.Send(2, binary.BigEndian.AppendUint32(nil, index))
+		source.Send(2, append(binary.BigEndian.AppendUint32(nil, index), make([]byte, 2<<10)...))
 	}
 	for index := range uint32(frameCount) {
 		require.Equal(t, index, binary.BigEndian.Uint32(destination.receiveFrame(t)))
@@ -225,7 +228,8 @@ func TestSenderFollowsAddressChange(t *testing.T) {
 		destination := startNode(t, Config{Self: 2})
 		source.peerAddress.Store(destination.Addr().String())
 		source.sendUntilDelivered(t, destination)
-		destination.server.Stop()
+		destination.Transport.Close()
+		destination.stopServers()
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// MaxMessageBytes is the largest gRPC message that a node or a client sends or accepts.
+// MaxMessageBytes is the largest gRPC message or frame that a node or a client sends or accepts.
 const MaxMessageBytes = 64 << 20
 
 // Codec is a gRPC CodecV2 for the protobuf wire format. It uses the generated VT methods where a

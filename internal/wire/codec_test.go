@@ -46,11 +46,11 @@ func TestCodecRefusesBadInput(t *testing.T) {
 func BenchmarkCodecRoundTrip(b *testing.B) {
 	for _, size := range []int{2 << 10, 40 << 10, 300 << 10} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			message := &wire.FrameBatch{Frames: [][]byte{make([]byte, size)}}
+			message := &wire.CallRequest{Payload: make([]byte, size)}
 			for b.Loop() {
 				encoded, err := wire.Codec{}.Marshal(message)
 				if err == nil {
-					err = wire.Codec{}.Unmarshal(encoded, &wire.FrameBatch{})
+					err = wire.Codec{}.Unmarshal(encoded, &wire.CallRequest{})
 				}
 				if err != nil {
 					b.Fatal(err)

@@ -924,6 +924,7 @@ func (x *Response) GetItemCount() uint64 {
 	return 0
 }
 
+// Each frame of a stream from the Go client, or from a node's router, is a RequestBatch.
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -968,6 +969,7 @@ func (x *RequestBatch) GetRequests() []*Request {
 	return nil
 }
 
+// Responses return in any order and in any grouping.
 type ResponseBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -1306,9 +1308,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fCODE_CLOCK_SKEW\x10\x10\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x11\x12\x11\n" +
 	"\rCODE_REDIRECT\x10\x12\x12\x16\n" +
-	"\x12CODE_STALE_ATTEMPT\x10\x132c\n" +
-	"\x06Shards\x12Y\n" +
-	"\x06Stream\x12$.driftproof.internal.v1.RequestBatch\x1a%.driftproof.internal.v1.ResponseBatch(\x010\x01B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x12CODE_STALE_ATTEMPT\x10\x13B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_request_proto_rawDescOnce sync.Once
@@ -1353,10 +1353,8 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	7,  // 10: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
 	6,  // 11: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
 	10, // 12: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
-	8,  // 13: driftproof.internal.v1.Shards.Stream:input_type -> driftproof.internal.v1.RequestBatch
-	9,  // 14: driftproof.internal.v1.Shards.Stream:output_type -> driftproof.internal.v1.ResponseBatch
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1376,7 +1374,7 @@ func file_internal_wire_request_proto_init() {
 			NumEnums:      3,
 			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_request_proto_goTypes,
 		DependencyIndexes: file_internal_wire_request_proto_depIdxs,

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/localcluster"
@@ -23,14 +24,10 @@ func TestRow01ResumedLeaderIssuesNothing(t *testing.T) {
 	f := startFixture(t, localcluster.Config{})
 	former := f.findLeader("key")
 	others, shard := harness.ListOtherNodes(f.Cluster, former), f.locate("key").Shard.ShardId
-	channel, err := grpc.NewClient(former.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	stream, err := framingtest.Open(f.withTimeout(harness.WaitTimeout), t, framing.Dialer{}, former.Address, batchconn.ServiceName)
 	require.NoError(t, err)
-	defer channel.Close()
-	stream, err := wire.NewShardsClient(channel).Stream(f.withTimeout(harness.WaitTimeout))
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: []*wire.Request{{Operation: wire.Operation_OPERATION_PING}}}))
-	_, err = stream.Recv()
-	require.NoError(t, err)
+	stream.SendMessage(t, &wire.RequestBatch{Requests: []*wire.Request{{Operation: wire.Operation_OPERATION_PING}}})
+	stream.ReceiveMessage(t, &wire.ResponseBatch{})
 	before := f.owner.MakePut("key", "before").RequireSuccess(t, former)
 
 	require.NoError(t, former.Pause())
@@ -47,11 +44,11 @@ func TestRow01ResumedLeaderIssuesNothing(t *testing.T) {
 	for index, request := range requests {
 		request.Id, request.ShardId, request.TimeoutMs = uint64(index), shard, 2000
 	}
-	require.NoError(t, stream.Send(&wire.RequestBatch{Requests: requests}))
+	stream.SendMessage(t, &wire.RequestBatch{Requests: requests})
 	require.NoError(t, former.Resume())
 	for responseCount := 0; responseCount < len(requests); {
-		batch, err := stream.Recv()
-		require.NoError(t, err)
+		batch := &wire.ResponseBatch{}
+		stream.ReceiveMessage(t, batch)
 		for _, response := range batch.Responses {
 			require.Contains(t, []wire.Code{wire.Code_CODE_REDIRECT, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_CEILING_EXHAUSTED, wire.Code_CODE_CLOCK_SKEW},
 				response.Code, "answer to %v: %v", requests[response.Id], response)

@@ -22,7 +22,9 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -129,15 +131,17 @@ func (f *fixture) sendHTTP(node *localcluster.Node, credentials auth.Credentials
 	return document.Code, string(data)
 }
 
-// sendWire sends one request on a new Shards stream. It converts the stream's refusal to a response.
-func (f *fixture) sendWire(connection *grpc.ClientConn, request *wire.Request) *wire.Response {
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	batch := &wire.ResponseBatch{}
-	if err := callMethod(ctx, connection, wire.Shards_Stream_FullMethodName, &wire.RequestBatch{Requests: []*wire.Request{request}}, batch); err != nil {
+// sendWire sends one request on a new stream. It converts the stream's refusal to a response.
+func (f *fixture) sendWire(credentials auth.Credentials, request *wire.Request) *wire.Response {
+	stream, err := framingtest.Open(f.ctx, f.t, credentials.NewDialer(), f.Nodes[0].Address, batchconn.ServiceName)
+	if err != nil {
 		require.Equal(f.t, unauthenticated, classifyGRPC(err), "%v", err)
 		return &wire.Response{Code: wire.Code_CODE_UNAUTHENTICATED}
 	}
+	defer stream.Close()
+	batch := &wire.ResponseBatch{}
+	stream.SendMessage(f.t, &wire.RequestBatch{Requests: []*wire.Request{request}})
+	stream.ReceiveMessage(f.t, batch)
 	return batch.Responses[0]
 }
 

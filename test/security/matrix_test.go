@@ -26,6 +26,7 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -85,7 +86,7 @@ var httpAudiences = map[string]audience{
 // namedAudiences is by gRPC service, gRPC method, operation or control request. The test finds these
 // by reflection, and expects admins for any that is not listed.
 var namedAudiences = map[string]audience{
-	"Health": everyone, "ServerReflection": authenticated, "Shards": authenticated, "Peer": nodes, "Membership": nodes,
+	"Health": everyone, "ServerReflection": authenticated, "Peer": nodes, "Membership": nodes,
 
 	"Put": writers, "Delete": writers, "WriteBatch": writers, "GetStatus": monitors,
 	"Get": readers, "MultiGet": readers, "Scan": readers, "History": readers, "GetTenant": readers, "GetWatermark": readers, "Locate": readers,
@@ -106,9 +107,10 @@ func findAudience(name protoreflect.Name) audience {
 // caller is one row of the matrix.
 type caller struct {
 	*fixture
-	name       string
-	connection *grpc.ClientConn
-	own        client.TenantInfo
+	name        string
+	credentials auth.Credentials
+	connection  *grpc.ClientConn
+	own         client.TenantInfo
 }
 
 func (c *caller) checkOutcome(allowed audience, endpoint, actual string) {
@@ -154,7 +156,7 @@ func (c *caller) checkGRPC(service protoreflect.ServiceDescriptor) {
 // checkWire sends requests without a shard ID or a request ID, so that a permitted one changes nothing.
 func (c *caller) checkWire() {
 	check := func(allowed audience, request *wire.Request) {
-		c.checkOutcome(allowed, request.String(), classifyCode(c.sendWire(c.connection, request).Code.Name()))
+		c.checkOutcome(allowed, request.String(), classifyCode(c.sendWire(c.credentials, request).Code.Name()))
 	}
 	for number, name := range wire.Operation_name {
 		allowed := findAudience(protoreflect.Name(name))
@@ -186,7 +188,7 @@ func listServices(f *fixture) (services []protoreflect.ServiceDescriptor) {
 		require.NoError(f.t, err, service.Name)
 		services = append(services, descriptor.(protoreflect.ServiceDescriptor))
 	}
-	require.GreaterOrEqual(f.t, len(services), 7)
+	require.GreaterOrEqual(f.t, len(services), 6)
 	return services
 }
 
@@ -213,7 +215,7 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 
 	services := listServices(f)
 	for name, credential := range credentials {
-		c := &caller{fixture: f, name: name, connection: f.dial(credential), own: own}
+		c := &caller{fixture: f, name: name, credentials: credential, connection: f.dial(credential), own: own}
 		for request, allowed := range httpAudiences {
 			code, body := f.sendHTTP(f.Nodes[0], credential, request)
 			c.checkOutcome(allowed, request, classifyCode(code))
@@ -224,8 +226,10 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 		for _, service := range services {
 			c.checkGRPC(service)
 		}
+		_, err := credential.NewDialer().Open(f.ctx, f.Nodes[0].Address, transport.ServiceName)
+		c.checkOutcome(nodes, "the stream of frames", classifyGRPC(err))
 		if name == "unknown" { // Its stream is refused as a whole, and each attempt waits for the catalog.
-			require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, f.sendWire(c.connection, &wire.Request{Operation: wire.Operation_OPERATION_PING}).Code)
+			require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, f.sendWire(c.credentials, &wire.Request{Operation: wire.Operation_OPERATION_PING}).Code)
 		} else {
 			c.checkWire()
 		}

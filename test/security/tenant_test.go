@@ -35,20 +35,18 @@ func TestTenantTokenSeesNoKeyOfAnotherTenant(t *testing.T) {
 	readDirectory := &wire.Request{Operation: wire.Operation_OPERATION_DIRECTORY}
 	presented := f.GetNodeCredentials()
 	// The node's directory follows the splits with a delay. Each of the two keys ends one shard and starts another.
-	asNode := f.dial(presented)
 	require.Eventually(t, func() bool {
-		return bytes.Count(f.sendWire(asNode, readDirectory).Value, []byte("confidential")) == 4
+		return bytes.Count(f.sendWire(presented, readDirectory).Value, []byte("confidential")) == 4
 	}, testTimeout, pollInterval)
 	presented.Token = credentials.Token // A token takes precedence over the certificate.
-	connection := f.dial(presented)
-	encoded, directory := f.sendWire(connection, readDirectory).Value, &wire.Directory{}
+	encoded, directory := f.sendWire(presented, readDirectory).Value, &wire.Directory{}
 	require.NotContains(t, string(encoded), "confidential")
 	require.NoError(t, directory.UnmarshalVT(encoded))
 	require.Empty(t, directory.Nodes[0].DiskToken)
 	routeCount := 0
 	for _, route := range directory.Routes {
 		for _, key := range []string{"a", "z"} {
-			response := f.sendWire(connection, &wire.Request{
+			response := f.sendWire(presented, &wire.Request{
 				Operation: wire.Operation_OPERATION_READ_TIMESTAMP, ShardId: route.Shard.ShardId, TenantId: uint64(own.ID), Key: []byte(key),
 			})
 			require.NotContains(t, response.String(), "confidential")
@@ -119,7 +117,7 @@ func TestTokenReachesNeitherSuccessorNorPredecessor(t *testing.T) {
 		request := &wire.Request{
 			Operation: wire.Operation_OPERATION_GET, ShardId: location.ShardID, TenantId: uint64(first.ID), Key: []byte("k"), At: uint64(at), Resolved: true,
 		}
-		require.Equal(t, wire.Code_CODE_OK, f.sendWire(f.dial(f.GetNodeCredentials()), request).Code, "the data is not purged yet")
-		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, f.sendWire(f.dial(firstCredentials), request).Code)
+		require.Equal(t, wire.Code_CODE_OK, f.sendWire(f.GetNodeCredentials(), request).Code, "the data is not purged yet")
+		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, f.sendWire(firstCredentials, request).Code)
 	}
 }

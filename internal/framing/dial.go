@@ -1,0 +1,99 @@
+package framing
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+)
+
+const (
+	// preface is shorter than that of HTTP/2. It has the version of the framing, and a newline so that an HTTP server refuses it at once.
+	preface       = "DRIFTP1\n"
+	maxHelloBytes = 16 << 10
+)
+
+// hello is the first frame, in JSON.
+type hello struct {
+	Service string      `json:"service"`
+	Headers metadata.MD `json:"headers"`
+}
+
+// Dialer opens streams. The zero value dials TCP, in plaintext.
+type Dialer struct {
+	// Connect replaces the TCP dial, unless it is nil.
+	Connect func(ctx context.Context, address string) (net.Conn, error)
+	// Credentials is nil for plaintext.
+	Credentials credentials.TransportCredentials
+	// Headers are sent in each hello.
+	Headers metadata.MD
+	// Wrap, unless it is nil, replaces the socket of an accepted stream or refuses it. ctx ends with the stream.
+	Wrap func(ctx context.Context, address string, socket Socket) (Socket, error)
+	// OnReceive, unless it is nil, is called whenever bytes arrive.
+	OnReceive func()
+}
+
+// Open returns a stream that the server has accepted. It lasts until ctx is done or the caller closes it.
+// The hello has the outgoing metadata of ctx too. A refusal is a gRPC status.
+func (d Dialer) Open(ctx context.Context, address, service string) (*Stream, error) {
+	connect := d.Connect
+	if connect == nil {
+		connect = func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		}
+	}
+	connection, err := connect(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	secured, socket, err := d.secure(ctx, address, connection)
+	if err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	stream := newStream(ctx, secured, socket)
+	if err := d.sendHello(stream, address, service); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (d Dialer) secure(ctx context.Context, address string, connection net.Conn) (net.Conn, *bufferedSocket, error) {
+	socket, err := newSocket(connection)
+	if err != nil {
+		return nil, nil, err
+	}
+	if socket.onReceive = d.OnReceive; d.Credentials == nil {
+		return socket, socket, nil
+	}
+	secured, _, err := d.Credentials.ClientHandshake(ctx, address, socket)
+	if err != nil {
+		return nil, nil, fmt.Errorf("TLS handshake failed: %w", err)
+	}
+	return secured, socket, nil
+}
+
+func (d Dialer) sendHello(stream *Stream, address, service string) error {
+	headers, _ := metadata.FromOutgoingContext(stream.ctx)
+	encoded, err := json.Marshal(hello{Service: service, Headers: metadata.Join(d.Headers, headers)})
+	if err != nil {
+		return err
+	}
+	if _, err := stream.connection.Write(AppendFrame([]byte(preface), encoded)); err != nil {
+		return err
+	}
+	if _, err := stream.readFrame(nil, maxHelloBytes); err != nil {
+		return fmt.Errorf("the stream was not accepted: %w", err)
+	}
+	if d.Wrap != nil {
+		if stream.socket.Socket, err = d.Wrap(stream.ctx, address, stream.socket.Socket); err != nil {
+			return err
+		}
+	}
+	stream.socket.isBuffering = true
+	return nil
+}

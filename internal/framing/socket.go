@@ -1,0 +1,99 @@
+package framing
+
+import (
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxBacklogBytes is above any one write. Only TLS's replies to a peer that does not read can reach it.
+const maxBacklogBytes = 2 * wire.MaxMessageBytes
+
+// Socket is a connection that can also write without blocking. Write and TryWrite are not called concurrently.
+type Socket interface {
+	net.Conn
+	// TryWrite writes as much of data as the connection accepts at once, which may be nothing.
+	TryWrite(data []byte) (int, error)
+}
+
+// blockingSocket is a connection without a descriptor. The stream's goroutine does all its writes.
+type blockingSocket struct{ net.Conn }
+
+func (blockingSocket) TryWrite([]byte) (int, error) { return 0, nil }
+
+func newSocket(connection net.Conn) (*bufferedSocket, error) {
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return &bufferedSocket{Socket: blockingSocket{connection}}, nil
+	}
+	descriptor, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	return &bufferedSocket{Socket: newTCPSocket(tcp, descriptor)}, nil
+}
+
+// bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its Write
+// never blocks: what the socket does not accept becomes the backlog, which flush writes.
+type bufferedSocket struct {
+	Socket
+	// isBuffering is set, and Socket may be replaced, only before the stream is used concurrently.
+	isBuffering bool
+	// onReceive may be nil.
+	onReceive func()
+
+	mutex   sync.Mutex
+	backlog []byte
+	// isFlushing is set while flush writes bytes that precede backlog.
+	isFlushing bool
+}
+
+func (s *bufferedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Socket.Read(buffer)
+	if count > 0 && s.onReceive != nil {
+		s.onReceive()
+	}
+	return count, err
+}
+
+func (s *bufferedSocket) Write(data []byte) (count int, err error) {
+	if !s.isBuffering {
+		return s.Socket.Write(data)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.backlog) > maxBacklogBytes {
+		return 0, fmt.Errorf("the connection has %d unsent bytes; the limit is %d", len(s.backlog), maxBacklogBytes)
+	}
+	if len(s.backlog) == 0 && !s.isFlushing {
+		if count, err = s.TryWrite(data); err != nil {
+			return count, err
+		}
+	}
+	s.backlog = append(s.backlog, data[count:]...)
+	return len(data), nil
+}
+
+func (s *bufferedSocket) hasBacklog() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.backlog) > 0
+}
+
+// flush blocks until the backlog is empty. It is not called concurrently.
+func (s *bufferedSocket) flush() error {
+	for {
+		s.mutex.Lock()
+		data := s.backlog
+		s.backlog, s.isFlushing = nil, len(data) > 0
+		s.mutex.Unlock()
+		if len(data) == 0 {
+			return nil
+		}
+		if _, err := s.Socket.Write(data); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Package framing carries length-prefixed frames over TCP, on the port and with the credentials of a gRPC server.
+//
+// gRPC passes each message through a writer goroutine and a reader goroutine, and each costs a
+// wake-up. Here the owner of a stream reads the socket itself, and can write from the goroutine that
+// produced a message. Flow control is TCP's. journal/peer-transport.md has the measurements.
+//
+// After the TLS handshake, if any, the dialer sends the preface and a frame that holds a hello. The
+// server accepts it with an empty frame. A frame is a 32-bit big-endian length and that many bytes.
+// With errorFlag in its length, it holds a gRPC status code and a message, and ends the stream.
+package framing
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// HeaderBytes is the size of a frame's length prefix.
+	HeaderBytes = 4
+	errorFlag   = 1 << 31
+
+	readBufferBytes = 64 << 10
+	// growthBytes is the most that a frame's length alone allocates, before its bytes arrive.
+	growthBytes = 8 << 20
+)
+
+// Stream is one connection. One goroutine at a time may read; the other methods are safe for concurrent use.
+type Stream struct {
+	// ctx is done once the stream has failed or been closed. The socket is then closed.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// connection is socket, or TLS on top of it.
+	connection net.Conn
+	socket     *bufferedSocket
+	reader     *bufio.Reader
+	writer     writer
+}
+
+func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket) *Stream {
+	s := &Stream{connection: connection, socket: socket, reader: bufio.NewReaderSize(connection, readBufferBytes)}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	s.writer.wake = make(chan struct{}, 1)
+	unwrapped := socket.Socket
+	context.AfterFunc(s.ctx, func() { _ = unwrapped.Close() })
+	return s
+}
+
+// Context is done once the stream has been closed or a write has failed.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// Close ends the stream. Once it returns, the Source is no longer called.
+func (s *Stream) Close() {
+	s.cancel(net.ErrClosed)
+	s.writer.running.Wait()
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	s.writer.source = nil
+}
+
+// AppendHeader appends the prefix of a frame. The caller appends its size bytes, at most wire.MaxMessageBytes.
+func AppendHeader(buffer []byte, size int) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(size))
+}
+
+// AppendFrame appends frame with its prefix.
+func AppendFrame(buffer, frame []byte) []byte {
+	return append(AppendHeader(buffer, len(frame)), frame...)
+}
+
+func encodeError(err error) []byte {
+	failure := status.Convert(err)
+	message := fmt.Appendf([]byte{byte(failure.Code())}, "%.1024s", failure.Message())
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))|errorFlag), message...)
+}
+
+// ReadFrame returns the next frame, in buffer if that has the capacity. The error with which the other end closed the stream is a gRPC status.
+func (s *Stream) ReadFrame(buffer []byte) ([]byte, error) {
+	frame, err := s.readFrame(buffer[:0], wire.MaxMessageBytes)
+	if err != nil && s.ctx.Err() != nil {
+		return nil, context.Cause(s.ctx)
+	}
+	return frame, err
+}
+
+func (s *Stream) readFrame(frame []byte, maxBytes int) ([]byte, error) {
+	headerBytes, err := s.reader.Peek(HeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	header := binary.BigEndian.Uint32(headerBytes)
+	size := int(header &^ errorFlag)
+	if size > maxBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "a frame has %d bytes; the limit is %d", size, maxBytes)
+	}
+	_, _ = s.reader.Discard(HeaderBytes) // Buffered bytes cannot fail.
+	if size <= s.reader.Buffered() {
+		// Unlike Grow, append does not zero the memory first.
+		buffered, _ := s.reader.Peek(size)
+		frame = append(frame, buffered...)
+		_, _ = s.reader.Discard(size)
+	}
+	for start := len(frame); start < size; start = len(frame) {
+		end := min(size, max(2*start, growthBytes))
+		frame = slices.Grow(frame, end-start)[:end]
+		if _, err := io.ReadFull(s.reader, frame[start:]); err != nil {
+			return nil, err
+		}
+	}
+	if header&errorFlag == 0 {
+		return frame, nil
+	}
+	if size == 0 || codes.Code(frame[0]) == codes.OK {
+		return nil, status.Error(codes.Internal, "an error frame has no status code")
+	}
+	return nil, status.Error(codes.Code(frame[0]), string(frame[1:]))
+}

@@ -1,0 +1,37 @@
+package framing
+
+import (
+	"errors"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The socket never blocks, so these calls bypass the runtime. An ordinary system call wakes its
+// monitor thread, which may also hand the scheduler slot to another thread during a long write.
+
+func readDescriptor(descriptor int, buffer []byte) (int, error) {
+	return callRaw(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor int, data []byte) (int, error) {
+	return callRaw(unix.SYS_WRITE, descriptor, data)
+}
+
+func callRaw(number uintptr, descriptor int, data []byte) (int, error) {
+	count, _, errno := syscall.RawSyscall(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
+// SetUserTimeout makes the kernel close a TCP connection whose data stays unacknowledged for timeout.
+func SetUserTimeout(socket syscall.RawConn, timeout time.Duration) (err error) {
+	controlError := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(controlError, err)
+}
