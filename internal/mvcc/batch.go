@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -161,6 +162,9 @@ func (b *Batch) Commit() error {
 	b.engine.space.writtenBytes.Add(b.dataBytes)
 	return nil
 }
+
+// GetWriteDelay returns how long the caller should pause after Commit.
+func (b *Batch) GetWriteDelay() time.Duration { return b.engine.getWriteDelay(b.dataBytes) }
 
 func (b *Batch) release() {
 	b.garbage.reset()

@@ -36,6 +36,7 @@ type Engine struct {
 	garbage      garbageIndexes
 	predecessors predecessorTable
 	space        spaceTracker
+	backlog      flushBacklog
 
 	failOnce sync.Once
 	// failure is set before failed is closed.
@@ -165,6 +166,7 @@ func (e *Engine) getFailure() error {
 func (e *Engine) commit(batch *pebble.Batch) error {
 	err := e.getFailure()
 	if err == nil {
+		e.backlog.committed.Add(int64(batch.Len()) + int64(batch.Count())*memtableEntryBytes)
 		err = e.fail(batch.Commit(pebble.NoSync))
 	}
 	return errors.Join(err, batch.Close())

@@ -69,7 +69,11 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{
-			FlushBegin:      func(pebble.FlushInfo) { e.space.unflushedBytes.Store(0) },
+			FlushBegin: func(pebble.FlushInfo) {
+				e.space.unflushedBytes.Store(0)
+				e.backlog.flushing.Store(e.backlog.committed.Load())
+			},
+			FlushEnd:        func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
 			BackgroundError: func(err error) { _ = e.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
 		},

@@ -17,12 +17,17 @@ import (
 	"time"
 )
 
-// Background work runs for a fifth of the time that it last had to wait, within
-// these bounds, for each core. Under saturation it thus keeps a sixth of one core.
+// Background work runs for a fifth of the time that it last had to wait, within these bounds, for each core.
 const (
 	waitDivisor = 5
 	minQuantum  = 250 * time.Microsecond
 	maxQuantum  = time.Millisecond
+	// An average wait above saturationWait means a standing queue of requests. The excess is added to the
+	// quantum, because flushes that fall behind would stop all writes for seconds (journal/overload.md).
+	saturationWait = 3 * time.Millisecond
+	// maxAveragedWait keeps one pause from counting as saturation.
+	maxAveragedWait = 30 * time.Millisecond
+	averageLength   = 16
 )
 
 // Pacer is safe for concurrent use.
@@ -32,6 +37,8 @@ type Pacer struct {
 	reader, writer *os.File
 	// quantumEnd is the time since origin until which Pace returns at once.
 	quantumEnd atomic.Int64
+	// averageWait is a moving average over about averageLength waits.
+	averageWait atomic.Int64
 
 	mutex sync.Mutex
 	// resumed is non-nil while a byte is in the pipe, and is closed when it has been read.
@@ -71,7 +78,11 @@ func (p *Pacer) Pace() {
 	<-resumed
 	runtime.Gosched() // Goes behind the goroutines that the same poll made runnable.
 	end := time.Since(p.origin)
-	p.quantumEnd.Store(int64(end + p.coreCount*min(max((end-start)/waitDivisor, minQuantum), maxQuantum)))
+	wait, average := end-start, time.Duration(p.averageWait.Load())
+	average += (min(wait, maxAveragedWait) - average) / averageLength
+	p.averageWait.Store(int64(average))
+	quantum := min(max(wait/waitDivisor, minQuantum), maxQuantum) + max(min(wait, average)-saturationWait, 0)
+	p.quantumEnd.Store(int64(end + p.coreCount*quantum))
 }
 
 func (p *Pacer) resumeWaiters() {

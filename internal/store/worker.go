@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -124,6 +125,10 @@ func (w *worker) runCycle() {
 	w.advanceReplicas()
 	// Peers and the disk start their work before this node applies.
 	w.outbox.flush(w.store)
+	var writeDelay time.Duration
+	if w.batch != nil {
+		writeDelay = w.batch.GetWriteDelay()
+	}
 	if w.commitBatch() {
 		w.updateClaims()
 		w.finishReplicas()
@@ -133,6 +138,9 @@ func (w *worker) runCycle() {
 	w.publishDemand()
 	w.cache.Trim()
 	w.isQuiet.Store(len(w.ticking) == 0)
+	if writeDelay > 0 {
+		_ = w.store.config.Runtime.Sleep(w.store.ctx, writeDelay) // The next cycle sees a cancellation.
+	}
 }
 
 func (w *worker) dispatch(item input) {
