@@ -114,7 +114,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	}
 	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
-	peer.IsDraining, peer.IsCatchingUp = heartbeat.IsDraining, heartbeat.IsCatchingUp
+	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
 	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
 		peer.HasVouched = true
 		t.receiveGrant(peer, heartbeat)

@@ -29,7 +29,7 @@ type Peer struct {
 	// HasVouched is set once the peer has compared this run's starting sequence number with its memory and accepted it.
 	HasVouched bool
 	// These flags are the peer's own reports.
-	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp bool
+	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded bool
 
 	// heartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	hasHeartbeat bool

@@ -56,9 +56,9 @@ func (r *Replica) transferOnRequest(call *Call) {
 	switch target := r.state.Shard.FindByNode(node); {
 	case node == r.config.Node:
 		call.Finish(&wire.Response{Route: r.currentRoute()})
-	case r.leader.phase != phaseServing || !r.canSucceed(target, r.getProgress(target)):
+	case r.leader.phase != phaseServing || !r.canSucceed(target, r.getProgress(target)) || r.getPeer(node).IsOverloaded:
 		call.Finish(wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
-			"shard %d cannot hand over to node %d now: it needs a serving leader and a healthy voter there that has caught up",
+			"shard %d cannot hand over to node %d now: it needs a serving leader and a healthy voter there that has caught up and is not overloaded",
 			r.state.Shard.ShardId, node))
 	default:
 		r.beginHandoff(target, "a transfer was requested")

@@ -52,22 +52,34 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	a := &s.admission
 	byteCount, requestCount := a.byteCount.Add(measureRequest(request)), a.requestCount.Add(1)
 	tenantCount := a.tenantCounts[request.TenantId%tenantSlotCount].Add(1)
-	// The catalog and administration are exempt, so that cleanup and rebalancing continue under overload.
-	if request.TenantId == uint64(keyspace.CatalogTenant) || request.Operation > wire.Operation_OPERATION_READ_TIMESTAMP {
+	if isExempt(request) {
 		return nil
 	}
 	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
 	isShedding := a.observeQueue(requestCount > int64(standingQueueLimit*len(s.workers)) || byteCount > byteLimit/2, now)
-	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit) {
+	isSpared := !isShedding || tenantCount <= lightTenantLimit || (s.throttle.getDominantTenants() != nil && !s.throttle.isDominant(request))
+	if byteCount > byteLimit || !isSpared {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
 	// A timestamp read names the first tenant of its span, and may be part of a snapshot of the whole cluster.
 	if buckets := a.buckets.Load(); buckets != nil && request.Operation != wire.Operation_OPERATION_READ_TIMESTAMP {
 		if bucket := (*buckets)[keyspace.TenantID(request.TenantId)]; bucket != nil {
-			return bucket.take(now)
+			if refusal := bucket.take(now); refusal != nil {
+				return refusal
+			}
 		}
 	}
+	s.throttle.sample.record(keyspace.TenantID(request.TenantId), measureRequest(request))
 	return nil
+}
+
+// isExempt reports whether request is the catalog's or administrative. Cleanup and rebalancing must continue under overload.
+func isExempt(request *wire.Request) bool {
+	return request.TenantId == uint64(keyspace.CatalogTenant) || request.Operation > wire.Operation_OPERATION_READ_TIMESTAMP
+}
+
+func (a *admission) isShedding(now time.Duration) bool {
+	return now < time.Duration(a.sheddingUntil.Load())
 }
 
 // observeQueue reports whether a request that finds the queue in excess should be shed.
@@ -79,7 +91,7 @@ func (a *admission) observeQueue(isExcess bool, now time.Duration) bool {
 			a.excessSince.Store(0)
 		}
 		return false
-	case now < time.Duration(a.sheddingUntil.Load()) || (since != 0 && now-since > burstTimeout):
+	case a.isShedding(now) || (since != 0 && now-since > burstTimeout):
 		a.sheddingUntil.Store(int64(now + recoveryTimeout))
 		return true
 	case since == 0:

@@ -20,6 +20,9 @@ const (
 	logRetainFactor = 64
 	// flushInterval bounds how long unflushed state holds truncation back.
 	flushInterval = 10 * time.Second
+	// A disk counts as slow from diskSlowTimeout into a sync. That is below diskStallTimeout, so that in a stall of all disks no leader
+	// hands over to an equally stalled peer. It stays slow for diskRecoveryTimeout, or the first to recover would get every leadership.
+	diskSlowTimeout, diskRecoveryTimeout = 300 * time.Millisecond, time.Second
 )
 
 // syncer is the only task that writes the log to disk. One pass syncs whatever all workers have appended.
@@ -27,6 +30,8 @@ type syncer struct {
 	trigger *task.Trigger
 	// startedAt is the monotonic time, plus one, at which the pass in progress began; 0 between passes.
 	startedAt atomic.Int64
+	// slowUntil is diskRecoveryTimeout after the end of the last slow pass.
+	slowUntil atomic.Int64
 	// isRecordDue asks the next pass to persist the peer record.
 	isRecordDue atomic.Bool
 	// durableIndexes, when set, asks the next pass to truncate the log up to them.
@@ -49,12 +54,23 @@ func (s *syncer) getSyncAge(now hlc.Reading) time.Duration {
 	return 0
 }
 
+func (s *syncer) isDiskSlow(now hlc.Reading) bool {
+	return s.getSyncAge(now) > diskSlowTimeout || now.Monotonic < time.Duration(s.slowUntil.Load())
+}
+
+func (s *syncer) endPass(now hlc.Reading) {
+	if s.getSyncAge(now) > diskSlowTimeout {
+		s.slowUntil.Store(int64(now.Monotonic + diskRecoveryTimeout))
+	}
+	s.startedAt.Store(0)
+}
+
 func (s *Store) syncLog() {
 	if s.ctx.Err() != nil {
 		return
 	}
 	s.syncer.startedAt.Store(int64(s.config.Clock.Read().Monotonic) + 1)
-	defer s.syncer.startedAt.Store(0)
+	defer func() { s.syncer.endPass(s.config.Clock.Read()) }()
 	var record *wire.PeerRecord
 	if s.syncer.isRecordDue.Swap(false) {
 		record = s.peers.MakeRecord()

@@ -3,16 +3,12 @@ package store
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// diskSlowTimeout < diskStallTimeout, so that in a stall of all disks no leader hands over to an equally stalled peer.
-const diskSlowTimeout = 300 * time.Millisecond
 
 // HandleFrame takes a frame from a peer's Send or SendUrgent. It never blocks, and keeps frame.
 func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
@@ -116,8 +112,8 @@ func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
 	heartbeat.IsReply, heartbeat.WantsReply, heartbeat.IsDraining = isReply, wantsReply, s.isDraining.Load()
-	heartbeat.IsCatchingUp = !s.hasCaughtUp.Load()
-	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.getSyncAge(now) > diskSlowTimeout, s.config.IsDiskFull()
+	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.isShedding(now.Monotonic)
+	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()
 	if body, err := heartbeat.MarshalVT(); s.check(err) {
 		s.counters.heartbeats.Add(1)
 		s.config.Network.SendUrgent(to, append(s.newFrame(frameHeartbeat, len(body)), body...))

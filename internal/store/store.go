@@ -96,9 +96,11 @@ type Store struct {
 	sendPool          *task.Pool
 	receiver          snapshotReceiver
 	admission         admission
+	throttle          throttle
 	safePoints        safePoints
 	counters          counters
-	// tickedVersion is the peer table's version at tickedAllAt. Both belong to tick.
+	// tickedVersion is the peer table's version at tickedAllAt. They and pause belong to tick.
+	pause         pauseDetector
 	tickedVersion uint64
 	tickedAllAt   time.Duration
 	// sweptWatermarks belongs to sweepReplicas.
@@ -164,6 +166,7 @@ func Open(config Config) (*Store, error) {
 	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.maintainLog)
+	s.runPeriodically(throttleInterval, s.adjustThrottle)
 	s.runPeriodically(reclaimInterval, s.reclaimSpace)
 	return s, nil
 }

@@ -23,14 +23,15 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		switch operation := call.Request.Operation; {
 		case response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED:
 		case operation == wire.Operation_OPERATION_GET:
-			s.counters.readLatency.record(s.config.Runtime.Now().Sub(startedAt))
+			s.recordLatency(&s.counters.readLatency, call.Request, response, startedAt)
 		case operation == wire.Operation_OPERATION_PUT || operation == wire.Operation_OPERATION_DELETE:
-			s.counters.writeLatency.record(s.config.Runtime.Now().Sub(startedAt))
+			s.recordLatency(&s.counters.writeLatency, call.Request, response, startedAt)
 		}
 		respond(response)
 	}
 	calls := make([]shard.Call, len(requests))
-	callsByWorker := make([][]*shard.Call, len(s.workers))
+	admitted := make([]*shard.Call, 0, len(requests))
+	var throttled []*shard.Call
 	for index, request := range requests {
 		timeout := time.Duration(request.TimeoutMs) * time.Millisecond
 		if timeout == 0 {
@@ -38,24 +39,55 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		}
 		call := &calls[index]
 		*call = shard.Call{Request: request, Deadline: now + timeout, Respond: finish}
-		refusal := s.admit(request, now)
-		if err := validateRequest(request); err != nil {
+		switch refusal, err := s.admit(request, now), validateRequest(request); {
+		case err != nil:
 			call.Finish(wire.ErrorResponse(err))
-		} else if refusal != nil {
+		case refusal != nil:
 			s.counters.overloadedRequests.Add(1)
 			call.Finish(refusal)
-		} else {
-			worker := request.ShardId % uint64(len(s.workers))
-			if callsByWorker[worker] == nil {
-				callsByWorker[worker] = make([]*shard.Call, 0, len(requests)-index)
-			}
-			callsByWorker[worker] = append(callsByWorker[worker], call)
+		case s.throttle.appliesTo(request):
+			throttled = append(throttled, call)
+		default:
+			admitted = append(admitted, call)
 		}
 	}
-	for index, workerCalls := range callsByWorker {
-		if len(workerCalls) > 0 && !s.workers[index].post(input{calls: workerCalls}) {
-			refuseCalls(workerCalls)
+	s.startCalls(admitted)
+	if len(throttled) > 0 {
+		s.throttle.enqueue(throttled, s.startCalls)
+	}
+}
+
+func (s *Store) recordLatency(latencies *histogram, request *wire.Request, response *wire.Response, startedAt time.Time) {
+	latency := s.config.Runtime.Now().Sub(startedAt)
+	latencies.record(latency)
+	if response.Code == wire.Code_CODE_OK {
+		s.throttle.observe(request, latency)
+	}
+}
+
+// startCalls passes calls to their workers, and keeps the slice.
+func (s *Store) startCalls(calls []*shard.Call) {
+	if len(calls) == 1 || len(s.workers) == 1 {
+		s.postCalls(calls)
+		return
+	}
+	callsByWorker := make([][]*shard.Call, len(s.workers))
+	for index, call := range calls {
+		worker := call.Request.ShardId % uint64(len(s.workers))
+		if callsByWorker[worker] == nil {
+			callsByWorker[worker] = make([]*shard.Call, 0, len(calls)-index)
 		}
+		callsByWorker[worker] = append(callsByWorker[worker], call)
+	}
+	for _, workerCalls := range callsByWorker {
+		s.postCalls(workerCalls)
+	}
+}
+
+// postCalls requires that all of calls belong to one worker.
+func (s *Store) postCalls(calls []*shard.Call) {
+	if len(calls) > 0 && !s.findWorker(keyspace.ShardID(calls[0].Request.ShardId)).post(input{calls: calls}) {
+		refuseCalls(calls)
 	}
 }
 

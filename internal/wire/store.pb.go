@@ -49,7 +49,9 @@ type Heartbeat struct {
 	// The sender's runs, oldest first and ending with this one. Omitted while the receiver is known to have admitted this run.
 	Lineage []*Run `protobuf:"bytes,15,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// The sender has started recently, and some replica has yet to catch up.
-	IsCatchingUp  bool `protobuf:"varint,16,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	IsCatchingUp bool `protobuf:"varint,16,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// The sender sheds requests.
+	IsOverloaded  bool `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *Heartbeat) GetLineage() []*Run {
 func (x *Heartbeat) GetIsCatchingUp() bool {
 	if x != nil {
 		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
 	}
 	return false
 }
@@ -533,7 +542,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xaa\x04\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xcf\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -554,7 +563,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\vis_draining\x18\x0e \x01(\bR\n" +
 	"isDraining\x125\n" +
 	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12$\n" +
-	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\"E\n" +
+	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\x12#\n" +
+	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\"E\n" +
 	"\x03Run\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"W\n" +

@@ -16,10 +16,8 @@ const stallDuration = 2 * time.Second
 
 // After a stall every ceiling has expired at once. Recovery must cost neither a log entry nor an
 // election per shard, and every shard must take writes again.
-// On a busy host a delayed process rightly loses its shards, so one stall within the bounds suffices.
-// TestStallOfAllDisksCostsNoElection in package sim bounds every stall.
 func TestDiskStallOnThousandsOfShardsDoesNotFloodConsensus(t *testing.T) {
-	const shardCount, tenantCount, maxStallCount = 4000, 64, 5
+	const shardCount, tenantCount = 4000, 64
 	cluster := clustertest.Start(t, localcluster.Config{ShardCount: shardCount})
 	var owners []harness.Tenant
 	for index := range tenantCount {
@@ -34,25 +32,19 @@ func TestDiskStallOnThousandsOfShardsDoesNotFloodConsensus(t *testing.T) {
 	}
 	before := putToAll()
 
-	for range maxStallCount {
-		entriesBefore, electionsBefore := harness.SumMetric(t, harness.EntriesProposedMetric, cluster.Nodes...), harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...)
-		harness.SetDiskStall(t, stallDuration, cluster.Nodes...)
-		time.Sleep(stallDuration)
-		after := putToAll()
-		for index := range after {
-			require.Greater(t, after[index].Timestamp, before[index].Timestamp)
-		}
-		before = after
-		time.Sleep(stallDuration)
-		harness.WaitUntilServing(t, cluster)
-
-		entryCount := harness.SumMetric(t, harness.EntriesProposedMetric, cluster.Nodes...) - entriesBefore
-		electionCount := harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...) - electionsBefore
-		t.Logf("%d shards, %d puts: %.0f entries, %.0f elections", shardCount, tenantCount, entryCount, electionCount)
-		require.GreaterOrEqual(t, entryCount, float64(tenantCount), "the metric counts the puts")
-		if entryCount < shardCount/4 && electionCount < shardCount/40 {
-			return
-		}
+	entriesBefore, electionsBefore := harness.SumMetric(t, harness.EntriesProposedMetric, cluster.Nodes...), harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...)
+	harness.SetDiskStall(t, stallDuration, cluster.Nodes...)
+	time.Sleep(stallDuration)
+	for index, after := range putToAll() {
+		require.Greater(t, after.Timestamp, before[index].Timestamp)
 	}
-	t.Fatalf("each of %d stalls cost at least %d entries or %d elections", maxStallCount, shardCount/4, shardCount/40)
+	time.Sleep(stallDuration)
+	harness.WaitUntilServing(t, cluster)
+
+	entryCount := harness.SumMetric(t, harness.EntriesProposedMetric, cluster.Nodes...) - entriesBefore
+	electionCount := harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...) - electionsBefore
+	t.Logf("%d shards, %d puts: %.0f entries, %.0f elections", shardCount, tenantCount, entryCount, electionCount)
+	require.GreaterOrEqual(t, entryCount, float64(tenantCount), "the metric counts the puts")
+	require.Less(t, entryCount, float64(shardCount/4))
+	require.Less(t, electionCount, float64(shardCount/40))
 }
