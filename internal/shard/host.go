@@ -144,7 +144,8 @@ const (
 	// MsgBound confirms a binding. Index is the epoch, Commit the follower's commit index,
 	// and LogTerm the generation whose freeze it has flushed.
 	MsgBound
-	// MsgRelease says that the sender serves nothing more in the message's term. Index is its high-water mark.
+	// MsgRelease says that the sender serves nothing more in the message's term. Index is its high-water mark,
+	// and Commit the replica that it hands over to, or 0.
 	MsgRelease
 	// MsgInquire asks for the release of the message's term. Index is the sender's own term.
 	MsgInquire

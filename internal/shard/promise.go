@@ -48,7 +48,11 @@ func (p *Promise) makeRelease(from, to keyspace.ReplicaID, term uint64) *raftpb.
 func (r *Replica) sendRelease() {
 	for _, member := range r.state.Shard.Replicas {
 		if member.ID() != r.id {
-			r.send(r.promise.makeRelease(r.id, member.ID(), r.promise.ledTerm))
+			release := r.promise.makeRelease(r.id, member.ID(), r.promise.ledTerm)
+			if l := r.leader; l != nil && l.handoff.isTransferring {
+				release.Commit = new(l.handoff.target.ReplicaId)
+			}
+			r.send(release)
 		}
 	}
 }
@@ -94,6 +98,9 @@ func (r *Replica) receiveRelease(from keyspace.NodeID, release *raftpb.Message) 
 	p.floor, p.releasedTerm = max(p.floor, hlc.Timestamp(release.GetIndex())), max(p.releasedTerm, release.GetTerm())
 	if from == p.leaderNode && release.GetTerm() >= p.term {
 		p.epoch = 0
+	}
+	if release.GetCommit() != 0 {
+		r.postponeCampaign() // A second candidate could split the vote.
 	}
 	r.stepDeferredVote()
 }
