@@ -14,7 +14,7 @@ import (
 
 const (
 	peakRunCount, peakConcurrencyStep = 3, 3
-	recoveryWindow                    = 5 * time.Second
+	recoveryWindow                    = 8 * time.Second
 	// Latency is normal in a group of recoveryGroupSize samples if at most maxSlowSampleCount miss their limit.
 	recoveryGroupSize, maxSlowSampleCount = 200, 10
 )
@@ -56,26 +56,24 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 	spec := b.spec
 	spec.Rate, spec.Concurrency = b.factor*peak.throughput, b.maxCallCount
 	var result *runResult
-	var overloadSamples, recoverySamples []*sample
+	var samples []*sample
 	electionCount, err := target.countElections(ctx, func() (err error) {
 		result, err = session.measure(ctx, spec, func(ctx context.Context) (err error) {
-			overloadSamples, err = sampleProbes(ctx, probes, spec.Duration)
+			samples, err = sampleProbes(ctx, probes, spec.Duration+recoveryWindow)
 			return err
 		})
-		if err == nil {
-			recoverySamples, err = sampleProbes(ctx, probes, recoveryWindow)
-		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	recoverySamples := samples[slices.IndexFunc(samples, func(s *sample) bool { return s.start.After(result.end) }):]
 	fmt.Printf("%.0f offered: %s\n", spec.Rate, result)
 	peakMiB, err := target.readPeakResidentMiB()
 	if err != nil {
 		return err
 	}
-	refusals := selectLatencies(overloadSamples, func(s *sample) bool { return errors.Is(s.err, client.ErrOverloaded) })
+	refusals := selectLatencies(samples, func(s *sample) bool { return errors.Is(s.err, client.ErrOverloaded) })
 	refusalCount := result.errorCounts[client.ErrorCode(client.ErrOverloaded)]
 	fmt.Printf("peak_ops_per_second=%.0f\nsuccess_percent_of_peak=%.0f\nrefused_requests=%d\nother_failed_requests=%d\n",
 		peak.throughput, 100*result.throughput/peak.throughput, refusalCount, result.countFailures()-refusalCount)
@@ -88,6 +86,8 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 // measurePeak returns the closed-loop run with the highest throughput, whatever its latency.
 func (b *overloadBenchmark) measurePeak(ctx context.Context, session *loadSession) (peak *runResult, err error) {
 	spec := b.spec
+	// Like the overload, the peak must include the cost of cleanup.
+	spec.Warmup += b.retention + 2*b.gcInterval
 	for range peakRunCount {
 		result, err := session.measure(ctx, spec)
 		if err != nil {
@@ -97,7 +97,7 @@ func (b *overloadBenchmark) measurePeak(ctx context.Context, session *loadSessio
 		if peak == nil || result.throughput > peak.throughput {
 			peak = result
 		}
-		spec.Concurrency *= peakConcurrencyStep
+		spec.Concurrency, spec.Warmup = spec.Concurrency*peakConcurrencyStep, b.spec.Warmup
 	}
 	return peak, nil
 }
