@@ -3,17 +3,21 @@ package sim
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/node/core"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	maxReorderDelay = 300 * time.Millisecond
 	// preemptionRate is the share of sends at which a task yields, which is in the middle of a worker's cycle.
 	preemptionRate = 0.1
+	// frameHeaderFieldCount is the number of varints that start each frame of package store.
+	frameHeaderFieldCount = 3
 )
 
 // Link is one direction between two nodes. A script may change it at any time.
@@ -37,7 +41,7 @@ func (c *Cluster) Partition(side ...*Node) {
 	c.visitCrossingLinks(side, func(out, in *Link) { out.IsCut, in.IsCut = true, true })
 }
 
-// HealNetwork ends every cut and delay.
+// HealNetwork ends every cut and delay. It does not reset Node.DropsSnapshot.
 func (c *Cluster) HealNetwork() {
 	for index := range c.links {
 		c.links[index].heal()
@@ -120,13 +124,32 @@ var errWrongNode = errors.New("the node at the address does not have the expecte
 func (n *peerNetwork) Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error) {
 	return executeCall(ctx, n.instance.getEndpoint(), n.findNode(to), 0, func(server *instance, respond func([]byte, error)) {
 		server.Go(func() {
-			if handler := server.findHandler(to); handler != nil {
-				respond(handler.HandleCall(context.Background(), n.config.Self, payload))
-			} else {
+			switch handler := server.findHandler(to); {
+			case handler == nil:
 				respond(nil, errWrongNode)
+			case server.node.dropsSnapshotPart(payload):
+				respond(nil, errNoResponse)
+			default:
+				respond(handler.HandleCall(context.Background(), n.config.Self, payload))
 			}
 		})
 	})
+}
+
+// dropsSnapshotPart applies DropsSnapshot to the first part of a transfer.
+func (n *Node) dropsSnapshotPart(frame []byte) bool {
+	if n.DropsSnapshot == nil {
+		return false
+	}
+	for range frameHeaderFieldCount {
+		_, length := binary.Uvarint(frame)
+		frame = frame[length:]
+	}
+	var part wire.SnapshotPart
+	if err := part.UnmarshalVTUnsafe(frame); err != nil {
+		n.cluster.Errorf("%s received a call that is not a snapshot part: %v", n, err)
+	}
+	return part.Header != nil && n.DropsSnapshot(part.Header.State.Shard)
 }
 
 func (n *peerNetwork) Close() { n.isClosed = true }

@@ -7,10 +7,15 @@ import (
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Node is one machine: an address, a clock, a disk, and at most one running process.
 type Node struct {
+	// DropsSnapshot, if not nil, selects the shards whose snapshots do not reach this node. A simulated transfer
+	// takes milliseconds, so this stands in for that of a large shard. A script may change it at any time.
+	DropsSnapshot func(*wire.Descriptor) bool
+
 	cluster *Cluster
 	index   int
 	address string

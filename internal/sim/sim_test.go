@@ -26,8 +26,9 @@ var (
 )
 
 const (
-	defaultSeedCount = 200
-	progressInterval = 5000
+	defaultSeedCount        = 200
+	defaultReshapeSeedCount = 40
+	progressInterval        = 5000
 )
 
 func TestMain(m *testing.M) {
@@ -63,8 +64,8 @@ func listSeeds(first, count uint64) (seeds []uint64) {
 	return seeds
 }
 
-// runSeeds runs seeds in parallel, and prints each failure at once.
-func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
+// runSeeds calls run for seeds in parallel, and prints each failure at once.
+func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds []uint64) (totals Counts) {
 	var mutex sync.Mutex
 	var failed []uint64
 	var finishedCount int
@@ -73,7 +74,7 @@ func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, seed := range seeds {
 		group.Go(func() error {
-			result := RunSeed(seed, getTraceOutput())
+			result := run(seed, getTraceOutput())
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
@@ -96,7 +97,7 @@ func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 	}
 	t.Logf("totals of %d seeds:%s", len(seeds), table.String())
 	if slices.Sort(failed); len(failed) > 0 {
-		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -events -v", len(failed), failed, failed[0])
+		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run %s -seed %d -seeds 1 -events -v", len(failed), failed, t.Name(), failed[0])
 	}
 	return totals
 }
@@ -104,12 +105,12 @@ func runSeeds(t *testing.T, seeds []uint64) (totals Counts) {
 func TestSeeds(t *testing.T) {
 	seeds := listSeeds(*firstSeed, getSeedCount(defaultSeedCount, 6))
 	if *seedCount > 0 || isQuickRun() {
-		runSeeds(t, seeds)
+		runSeeds(t, RunSeed, seeds)
 		return
 	}
 	seeds = append(seeds, failedSeeds...)
 	slices.Sort(seeds)
-	totals := runSeeds(t, slices.Compact(seeds))
+	totals := runSeeds(t, RunSeed, slices.Compact(seeds))
 	expected := []string{
 		"election", "handoff", "Raft snapshot installed", "replica added", "split", "merge", "version swept",
 		"rollback detected", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush",
@@ -123,6 +124,16 @@ func TestSeeds(t *testing.T) {
 		expected = append(expected, "fault: "+fault.name)
 	}
 	for _, name := range expected {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
+func TestReshapeSeeds(t *testing.T) {
+	totals := runSeeds(t, RunReshapeSeed, listSeeds(*firstSeed, getSeedCount(defaultReshapeSeedCount, 2)))
+	if *seedCount > 0 || isQuickRun() {
+		return
+	}
+	for _, name := range []string{"split", "merge", "replica added", "Raft snapshot installed", "rejoin with an empty disk", "crash at a descriptor change"} {
 		require.Positive(t, totals[name], "count of %q", name)
 	}
 }
@@ -163,7 +174,7 @@ func TestRunsLeakNothing(t *testing.T) {
 		return stats.HeapAlloc
 	}
 	goroutineCount, heapBytes := runtime.NumGoroutine(), measureHeap()
-	runSeeds(t, listSeeds(1, getSeedCount(16, 2)))
+	runSeeds(t, RunSeed, listSeeds(1, getSeedCount(16, 2)))
 	// Eventually adds one goroutine.
 	require.Eventually(t, func() bool { return runtime.NumGoroutine() <= goroutineCount+1 }, time.Minute, 10*time.Millisecond)
 	require.Less(t, measureHeap(), heapBytes+(8<<20))

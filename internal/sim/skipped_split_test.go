@@ -5,37 +5,120 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A snapshot of the left half made a replica discard a committed split entry and the right half's data.
 func TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss(t *testing.T) {
-	runScenario(t, Config{SegmentBytes: 16 << 10, FlushInterval: 200 * time.Millisecond, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
-		client := c.NewClient()
-		tenant := client.MustCreateTenant("a")
-		client.MustPut(tenant, "right")
-		descriptor, leader := c.Locate(tenant.ID, "right")
-		others := listOthers(c, leader)
-		lagging, acknowledging := others[0], others[1]
-		c.Partition(lagging)
-		replicaCount := len(leader.ListReplicas())
-		c.Go(func() { _ = client.Split(descriptor, keyspace.MakeKey(tenant.ID, []byte("middle"))) })
-		for len(leader.ListReplicas()) == replicaCount {
-			c.Sleep(100 * time.Microsecond)
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f := newSplitFixture(c)
+		require.True(c, f.splitWithoutCommitNotice("middle"))
+		f.skipSplit()
+		f.client.MustPut(f.tenant, "left")
+		f.loseLeaderDisk()
+	})
+}
+
+// The acknowledging node is down, and does not know that the split has committed. Its removal would discard the only other copy.
+func TestRightHalfSurvivesRemovalOfAReplicaThatHasOnlyLoggedTheSplit(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(6), func(c *Cluster) {
+		f := newSplitFixture(c)
+		require.True(c, f.splitWithoutCommitNotice("middle"))
+		f.skipSplit()
+		left, _ := c.Locate(f.tenant.ID, "left")
+		_ = f.client.ChangeReplicas(left, f.findSpare(f.acknowledging).id, f.acknowledging.id) // A refusal is as correct as a safe replacement.
+		c.Sleep(3 * time.Second)
+		f.loseLeaderDisk()
+	})
+}
+
+// The acknowledging node restarts with the unsplit left half, and learns that it is obsolete before it has replayed the split.
+func TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit(t *testing.T) {
+	for name, changeLeftHalf := range map[string]func(*splitFixture){
+		"removed": func(*splitFixture) {},
+		"added again": func(f *splitFixture) {
+			isAdded := func(left *wire.Descriptor) bool {
+				return left.FindByNode(f.acknowledging.id).GetReplicaId() >= f.original.NextReplicaId
+			}
+			f.client.MustChange(f.tenant.ID, "left", isAdded, func(left *wire.Descriptor) error {
+				return f.client.ChangeReplicas(left, f.acknowledging.id, f.lagging.id)
+			})
+		},
+		"merged away": func(f *splitFixture) {
+			f.replaceReplica("left", f.findSpare(f.lagging), f.lagging)
+			f.replaceReplica("a", f.findSpare(f.acknowledging), f.acknowledging)
+			f.client.MustMerge(f.tenant.ID, "a", "left")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Config{NodeCount: 6, FlushInterval: time.Hour, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+				f := newSplitFixture(c)
+				f.replaceReplica("a", f.findSpare(f.lagging), f.lagging) // The left neighbour must keep a majority.
+				require.NoError(c, f.acknowledging.instance.components.Engine.Flush())
+				f.client.MustSplit(f.tenant.ID, "middle")
+				f.client.MustPut(f.tenant, "right")
+				f.client.MustLead(f.tenant.ID, "left", f.leader)
+				left, _ := c.Locate(f.tenant.ID, "left")
+				require.NoError(c, f.client.ChangeReplicas(left, f.findSpare(f.acknowledging).id, f.acknowledging.id))
+				f.waitForStep("the replaced replica departs", func() bool {
+					return !f.findDescriptor(f.leader, "left").FindByNode(f.acknowledging.id).IsVoter()
+				})
+				f.acknowledging.Kill()
+				changeLeftHalf(f)
+				c.Sleep(3 * time.Second)
+				f.loseLeaderDisk()
+			})
+		})
+	}
+}
+
+// The lagging node had only the last of three shards. The acknowledging node's middle shard, which had logged the
+// second split, overlapped that. Each node then refused the other's snapshot.
+func TestChainedSplitsRecoverAfterADiskLoss(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.client.MustSplit(f.tenant.ID, "middle")
+		isSplitAgain := f.splitWithoutCommitNotice("right")
+		f.skipSplit()
+		if isSplitAgain {
+			f.client.MustPut(f.tenant, "right")
 		}
-		acknowledging.CutPower(1)
-		c.Sleep(8 * time.Second) // The leader truncates its log past the split.
-		c.HealNetwork()
-		isLeftHalf := func(replica store.ReplicaStatus) bool {
-			return replica.Route.Shard.ID() == descriptor.ID() && replica.Route.Shard.Generation > descriptor.Generation
-		}
-		for !slices.ContainsFunc(lagging.ListReplicas(), isLeftHalf) {
-			c.Sleep(100 * time.Microsecond)
-		}
-		// The lagging replica receives a later entry of the left half, and no snapshot of the right half.
-		c.Sleep(60 * time.Millisecond)
-		leader.WipeDisk()
+		f.loseLeaderDisk()
+	})
+}
+
+func TestLeaderThatNeverHadTheRightHalfReplacesAReplica(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(6), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.leadWithoutRightHalf()
+		f.replaceReplica("left", f.findSpare(f.acknowledging), f.acknowledging)
+	})
+}
+
+func TestLeaderThatNeverHadTheRightHalfSplitsItsShard(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(6), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.leadWithoutRightHalf()
+		f.client.MustSplit(f.tenant.ID, "left")
+	})
+}
+
+// The leader of a locked shard learns the outcome of the merge from its node's replica of the right shard, and here has none.
+func TestLeaderThatNeverHadTheRightHalfUnlocksItsShard(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(6), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.client.MustSplit(f.tenant.ID, "middle")
+		f.skipSplit()
+		f.client.MustLead(f.tenant.ID, "left", f.leader)
+		left, _ := c.Locate(f.tenant.ID, "left")
+		right, _ := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.Merge(left, right))
+		require.NoError(c, f.client.TransferLeader(left, f.lagging.id))
+		f.replaceReplica("right", f.findSpare(f.lagging), f.lagging)
 	})
 }
 

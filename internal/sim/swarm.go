@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"strconv"
@@ -60,12 +61,19 @@ type swarm struct {
 // RunSeed runs a random cluster, workload and fault mix. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) Result {
 	random := rand.New(rand.NewPCG(seed, 1))
+	config, duration := drawConfig(random), shortRunDuration
+	if random.IntN(longRunPeriod) == 0 {
+		duration = longRunDuration
+	}
+	return runSwarm(config, seed, trace, func(s *swarm) { s.runMixedFaults(duration) })
+}
+
+func drawConfig(random *rand.Rand) Config {
 	drawDuration := func(unit time.Duration, counts ...time.Duration) time.Duration {
 		return unit * drawElement(random, counts...)
 	}
 	drawRate := func() float64 { return drawElement(random, 0, 0, 0, 0.002, 0.02, 0.1) }
 	config := Config{
-		Seed: seed, Trace: trace,
 		NodeCount: drawElement(random, 3, 3, 3, 4, 4, 4, 5, 6), ZoneCount: drawElement(random, 1, 3, 3),
 		ShardCount: drawElement(random, 1, 1, 2, 4), WorkerCount: drawElement(random, 1, 2, 3),
 		Retention: drawDuration(time.Millisecond, 500, 500, 1000, 2000), GCInterval: drawDuration(time.Millisecond, 200, 500, 1000),
@@ -85,18 +93,20 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 			MergeDelay: drawDuration(time.Second, 1, 3), MergeInterval: 200 * time.Millisecond, Cooldown: time.Second,
 		}
 	}
-	duration := shortRunDuration
-	if random.IntN(longRunPeriod) == 0 {
-		duration = longRunDuration
-	}
+	return config
+}
+
+// runSwarm creates tenants, warms the cluster up, and calls run.
+func runSwarm(config Config, seed uint64, trace io.Writer, run func(*swarm)) Result {
+	description := fmt.Sprintf("%+v", config)
+	config.Seed, config.Trace = seed, trace
 	return RunScript(config, func(c *Cluster) {
-		config.Trace = nil
-		c.Logf("%s of faults with %+v", duration, config)
-		runSwarm(c, duration)
+		c.Logf("configuration: %s", description)
+		run(newSwarm(c))
 	})
 }
 
-func runSwarm(c *Cluster, duration time.Duration) {
+func newSwarm(c *Cluster) *swarm {
 	s := &swarm{Cluster: c, keyCount: drawElement(c.random, 2, 6, 20)}
 	client := c.NewClient()
 	for index := range drawElement(c.random, 1, 2, 3) {
@@ -106,21 +116,30 @@ func runSwarm(c *Cluster, duration time.Duration) {
 	for end := c.now + warmUpDuration; c.now < end; c.Sleep(100 * time.Millisecond) {
 		client.Write(s.drawTenant(), s.drawKey(), Write{IsDelete: c.drawBool(0.25)})
 	}
-	s.end = c.now + duration
-	tasks := task.NewGroup(&c.driver)
+	return s
+}
 
-	operations := drawActions(c.random, allOperations, 0.25)
-	for range drawElement(c.random, 2, 3, 5) {
-		w := &worker{swarm: s, client: c.NewClient(), maxThinkTime: drawElement[time.Duration](c.random, 30, 100, 300) * time.Millisecond}
+// startWorkers returns the group of the workers' tasks, which run until s.end.
+func (s *swarm) startWorkers() *task.Group {
+	tasks, operations := task.NewGroup(&s.driver), drawActions(s.random, allOperations, 0.25)
+	for range drawElement(s.random, 2, 3, 5) {
+		w := &worker{swarm: s, client: s.NewClient(), maxThinkTime: drawElement[time.Duration](s.random, 30, 100, 300) * time.Millisecond}
 		tasks.Go(func() { repeatActions(s, w, operations, w.prepare) })
 	}
-	changes := drawActions(c.random, allChanges, 0.3)
-	for range drawElement(c.random, 1, 1, 2) {
-		a := &administrator{swarm: s, client: c.NewClient(), maxInterval: drawElement[time.Duration](c.random, 200, 1000, 3000) * time.Millisecond}
+	return tasks
+}
+
+// runMixedFaults runs workers, administrators and faults, all independent of each other.
+func (s *swarm) runMixedFaults(duration time.Duration) {
+	s.end = s.now + duration
+	tasks := s.startWorkers()
+	changes := drawActions(s.random, allChanges, 0.3)
+	for range drawElement(s.random, 1, 1, 2) {
+		a := &administrator{swarm: s, client: s.NewClient(), maxInterval: drawElement[time.Duration](s.random, 200, 1000, 3000) * time.Millisecond}
 		tasks.Go(func() { repeatActions(s, a, changes, a.prepare) })
 	}
-	faults := drawActions(c.random, allFaults, 0.6)
-	for range drawElement(c.random, 1, 2, 3) {
+	faults := drawActions(s.random, allFaults, 0.6)
+	for range drawElement(s.random, 1, 2, 3) {
 		tasks.Go(func() { repeatActions(s, s, faults, s.prepareFault) })
 	}
 	tasks.Wait()
