@@ -22,6 +22,7 @@ list_cases() {
 		echo pass lease.pml PROPERTY=LEASE MAX_TERM=3 REPLACED=$replaced
 	done
 	echo pass merge.pml MAX_REQUESTS=2
+	echo pass split.pml
 	echo pass release.pml MAX_LOSSES=4
 	if [[ $# == 1 ]]; then
 		echo pass lease.pml PROPERTY=CEILING MAX_TERM=3 REPLACED=0
@@ -47,6 +48,9 @@ list_cases() {
 	done
 	for mutant in ABORT_WHILE_LOCKED SEAL_WITHOUT_FLUSH FLUSH_WITHOUT_LOCK ABSORB_FROZEN_SHARD UNLOCK_ON_TIMEOUT FREEZE_WITHOUT_TIMEOUT; do
 		echo fail merge.pml MUTANT=$mutant
+	done
+	for mutant in SNAPSHOT_OVER_LOGGED_SPLIT REMOVE_BEFORE_ESTABLISHMENT DESTROY_BEFORE_REPLAY SPLIT_WITH_STATELESS_MEMBER; do
+		echo fail split.pml MUTANT=$mutant
 	done
 	for mutant in NO_INQUIRY_ON_VOTE NO_INQUIRY_ON_REQUEST NO_REPEATED_RELEASE; do
 		echo fail release.pml MUTANT=$mutant
