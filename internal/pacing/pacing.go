@@ -37,12 +37,13 @@ type Pacer struct {
 	reader, writer *os.File
 	// quantumEnd is the time since origin until which Pace returns at once.
 	quantumEnd atomic.Int64
-	// averageWait is a moving average over about averageLength waits.
-	averageWait atomic.Int64
 
 	mutex sync.Mutex
 	// resumed is non-nil while a byte is in the pipe, and is closed when it has been read.
 	resumed chan struct{}
+	// lastWait belongs to measuredRound, a value of resumed. averageWait follows the last averageLength rounds.
+	measuredRound         chan struct{}
+	lastWait, averageWait time.Duration
 }
 
 // New returns a running Pacer. The caller closes it after the last call of Pace.
@@ -78,11 +79,20 @@ func (p *Pacer) Pace() {
 	<-resumed
 	runtime.Gosched() // Goes behind the goroutines that the same poll made runnable.
 	end := time.Since(p.origin)
-	wait, average := end-start, time.Duration(p.averageWait.Load())
-	average += (min(wait, maxAveragedWait) - average) / averageLength
-	p.averageWait.Store(int64(average))
-	quantum := min(max(wait/waitDivisor, minQuantum), maxQuantum) + max(min(wait, average)-saturationWait, 0)
+	quantum := min(max((end-start)/waitDivisor, minQuantum), maxQuantum) + max(p.averageWaits(resumed, start, end)-saturationWait, 0)
 	p.quantumEnd.Store(int64(end + p.coreCount*quantum))
+}
+
+// averageWaits records the time that requests took in a round, and returns the lower of that and its average.
+// It leaves out the quanta of other background work, which would otherwise lengthen each other.
+func (p *Pacer) averageWaits(round chan struct{}, start, end time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.measuredRound != round {
+		p.measuredRound, p.lastWait = round, min(max(end-max(start, time.Duration(p.quantumEnd.Load())), 0), maxAveragedWait)
+		p.averageWait += (p.lastWait - p.averageWait) / averageLength
+	}
+	return min(p.lastWait, p.averageWait)
 }
 
 func (p *Pacer) resumeWaiters() {
