@@ -18,6 +18,8 @@ const (
 	maxSnapshotReceives = 16
 	// transferIdleTimeout abandons a transfer whose sender has gone silent.
 	transferIdleTimeout = 10 * time.Second
+	// Each request delays the node's next chunk by chunkDelayPerRequest, up to maxChunkDelay. Both are divided among the workers.
+	chunkDelayPerRequest, maxChunkDelay = 250 * time.Microsecond, 40 * time.Millisecond
 )
 
 // transfer is a snapshot that is being staged.
@@ -33,6 +35,19 @@ type transfer struct {
 type snapshotReceiver struct {
 	mutex     sync.Mutex
 	transfers []*transfer
+	// lastChunkAt is the start of the last scheduled chunk, and requestCount the node's count when it was scheduled.
+	lastChunkAt  time.Duration
+	requestCount uint64
+}
+
+// scheduleChunk returns how long a chunk must wait. An idle node takes chunks at full speed, and a busy one spaces them.
+func (r *snapshotReceiver) scheduleChunk(now time.Duration, requestCount uint64, workerCount int) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	newCount := max(requestCount, r.requestCount) - r.requestCount
+	delay := min(time.Duration(newCount)*chunkDelayPerRequest, maxChunkDelay) / time.Duration(workerCount)
+	r.lastChunkAt, r.requestCount = max(now, r.lastChunkAt+delay), r.requestCount+newCount
+	return r.lastChunkAt - now
 }
 
 func (r *snapshotReceiver) put(t *transfer) {
@@ -99,6 +114,9 @@ func (s *Store) receiveSnapshotPart(from keyspace.NodeID, part *wire.SnapshotPar
 			return err
 		}
 		return s.installSnapshot(from, t)
+	}
+	if delay := s.receiver.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
+		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.
 	}
 	if err := t.staged.Write(part.Chunk); err != nil {
 		return err
