@@ -83,8 +83,17 @@ type reloadingCredentials struct {
 	reloader *Reloader
 }
 
+// ClientHandshake requires a node's certificate, because the server may send Raft messages on the connection.
 func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.reloader.current.Load()).ClientHandshake(ctx, authority, connection)
+	secured, info, err := credentials.NewTLS(c.reloader.current.Load()).ClientHandshake(ctx, authority, connection)
+	if err != nil {
+		return nil, nil, err
+	}
+	if state := info.(credentials.TLSInfo).State; !IsNode(&state) {
+		_ = secured.Close()
+		return nil, nil, fmt.Errorf("the certificate of %s does not have the common name %q", authority, NodeCommonName)
+	}
+	return secured, info, nil
 }
 
 func (c reloadingCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {

@@ -75,11 +75,6 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 	if string(prefix) != preface {
 		return &prefixedConnection{secured, prefix}, info, nil
 	}
-	if tcp, isTCP := socket.Socket.(*tcpSocket); isTCP {
-		if err := SetUserTimeout(tcp.descriptor, serverUserTimeout); err != nil {
-			return nil, nil, err
-		}
-	}
 	stream := newStream(peer.NewContext(d.server.ctx, &peer.Peer{Addr: connection.RemoteAddr(), AuthInfo: info}), secured, socket)
 	encoded, err := stream.readFrame(nil, maxHelloBytes)
 	d.server.running.Go(func() {
@@ -95,6 +90,9 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 }
 
 func (s *Server) serve(stream *Stream, encodedHello []byte) error {
+	if err := stream.SetUserTimeout(serverUserTimeout); err != nil {
+		return err
+	}
 	var received hello
 	if err := json.Unmarshal(encodedHello, &received); err != nil {
 		return status.Error(codes.InvalidArgument, "the first frame is not a JSON object with a service and headers")

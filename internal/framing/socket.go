@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -32,7 +33,7 @@ func newSocket(connection net.Conn) (*bufferedSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedSocket{Socket: newTCPSocket(tcp, descriptor)}, nil
+	return &bufferedSocket{Socket: newTCPSocket(tcp, descriptor), descriptor: descriptor}, nil
 }
 
 // bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its Write
@@ -41,8 +42,9 @@ type bufferedSocket struct {
 	Socket
 	// isBuffering is set, and Socket may be replaced, only before the stream is used concurrently.
 	isBuffering bool
-	// onReceive may be nil.
-	onReceive func()
+	// descriptor and onReceive may be nil.
+	descriptor syscall.RawConn
+	onReceive  func()
 
 	mutex   sync.Mutex
 	backlog []byte

@@ -17,6 +17,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,7 +30,8 @@ const (
 	HeaderBytes = 4
 	errorFlag   = 1 << 31
 
-	readBufferBytes = 64 << 10
+	// A frame larger than readBufferBytes is read into its own memory directly.
+	readBufferBytes = 16 << 10
 	// growthBytes is the most that a frame's length alone allocates, before its bytes arrive.
 	growthBytes = 8 << 20
 )
@@ -58,10 +60,17 @@ func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket)
 // Context is done once the stream has been closed or a write has failed.
 func (s *Stream) Context() context.Context { return s.ctx }
 
+// SetUserTimeout makes Linux end the stream when its data stays unacknowledged for timeout (TCP_USER_TIMEOUT).
+func (s *Stream) SetUserTimeout(timeout time.Duration) error {
+	if s.socket.descriptor == nil {
+		return nil
+	}
+	return setUserTimeout(s.socket.descriptor, timeout)
+}
+
 // Close ends the stream. Once it returns, the Source is no longer called.
 func (s *Stream) Close() {
 	s.cancel(net.ErrClosed)
-	s.writer.running.Wait()
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	s.writer.source = nil

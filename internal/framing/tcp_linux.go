@@ -28,8 +28,7 @@ func callRaw(number uintptr, descriptor int, data []byte) (int, error) {
 	return int(count), nil
 }
 
-// SetUserTimeout makes the kernel close a TCP connection whose data stays unacknowledged for timeout.
-func SetUserTimeout(socket syscall.RawConn, timeout time.Duration) (err error) {
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) (err error) {
 	controlError := socket.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})

@@ -9,5 +9,5 @@ import (
 
 var readDescriptor, writeDescriptor = syscall.Read, syscall.Write
 
-// SetUserTimeout does nothing: only Linux has TCP_USER_TIMEOUT.
-func SetUserTimeout(syscall.RawConn, time.Duration) error { return nil }
+// setUserTimeout does nothing: only Linux has TCP_USER_TIMEOUT.
+func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }

@@ -17,8 +17,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // the owner's queue is where a slow receiver shows, and where a batch grows.
 type writer struct {
 	// wake has capacity 1.
-	wake    chan struct{}
-	running sync.WaitGroup
+	wake chan struct{}
 
 	// mutex is held while writing. The socket has a backlog only while the goroutine holds mutex or has been woken.
 	mutex sync.Mutex
@@ -32,7 +31,7 @@ func (s *Stream) StartWriter(source Source) {
 	defer s.writer.mutex.Unlock()
 	s.writer.source = source
 	s.Wake()
-	s.writer.running.Go(s.runWriter)
+	go s.runWriter()
 }
 
 // Wake makes the stream's goroutine write the queue, after the other runnable goroutines have added to it.

@@ -20,6 +20,8 @@ const (
 	clusterHeader  = "driftproof-cluster-id"
 	senderHeader   = "driftproof-sender"
 	receiverHeader = "driftproof-receiver"
+	// urgentHeader marks the stream of SendUrgent.
+	urgentHeader = "driftproof-urgent"
 )
 
 func formatNodeID(node keyspace.NodeID) string { return strconv.FormatUint(uint64(node), 10) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -71,10 +69,7 @@ func makeDialOptions() []grpc.DialOption {
 }
 
 func dialOnce(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
-		return framing.SetUserTimeout(socket, acknowledgementTimeout)
-	}}
-	return dialer.DialContext(ctx, "tcp", address)
+	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 }
 
 // dialOverlapping starts an attempt every dialInterval and returns the first result that is not a

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/driftproof/driftproof/internal/framing"
 )
@@ -24,9 +27,16 @@ const (
 	maxDirectBytes = 16 << 10
 )
 
-var errIdle = errors.New("no frame was sent within the idle timeout")
+var (
+	errIdle     = errors.New("no frame was sent or received within the idle timeout")
+	errReplaced = errors.New("the peer has opened a stream that takes precedence")
+)
 
 // sender owns the queue and the stream of one class of frames to one peer.
+//
+// It uses the stream that the peer has opened, if there is one, and otherwise dials. TCP's
+// acknowledgements then ride on the frames of the other direction, and need no packets of their own.
+// If both nodes dial at once, the stream of the lower node ID stays.
 type sender struct {
 	transport *Transport
 	key       senderKey
@@ -40,7 +50,12 @@ type sender struct {
 	queueBytes int
 	// stream is nil unless one is open.
 	stream *framing.Stream
-	// isActive is set if frames were queued since the previous idle tick.
+	// offered is the peer's latest stream, until an attempt adopts it.
+	offered *framing.Stream
+	// cancelAttempt ends the latest call of runStream, which isAdopted if it did not dial.
+	cancelAttempt context.CancelCauseFunc
+	isAdopted     bool
+	// isActive is set if frames were queued or received since the previous idle tick.
 	isActive atomic.Bool
 
 	// The remaining fields belong to the goroutine in run.
@@ -51,7 +66,7 @@ type sender struct {
 
 func newSender(transport *Transport, key senderKey) *sender {
 	logger := transport.config.Logger.With("peer", key.to, "urgent", key.isUrgent)
-	return &sender{transport: transport, key: key, logger: logger, notify: make(chan struct{}, 1)}
+	return &sender{transport: transport, key: key, logger: logger, notify: make(chan struct{}, 1), cancelAttempt: func(error) {}}
 }
 
 // enqueue returns the open stream if frame is the first in the queue, and otherwise nil.
@@ -114,16 +129,60 @@ func (s *sender) setStream(stream *framing.Stream) {
 	s.stream = stream
 }
 
+// offer makes the next attempt adopt stream. A peer dials only when it has given up its earlier streams.
+func (s *sender) offer(stream *framing.Stream) {
+	s.isActive.Store(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.offered != nil {
+		s.offered.Close() // It has no writer, so this does not wait.
+	}
+	s.offered = stream
+	if s.isAdopted || s.key.to < s.transport.config.Self {
+		s.cancelAttempt(errReplaced)
+	}
+}
+
+// startAttempt returns the peer's stream, or nil if the attempt must dial.
+func (s *sender) startAttempt(cancel context.CancelCauseFunc) (adopted *framing.Stream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.offered != nil && s.offered.Context().Err() == nil {
+		adopted = s.offered
+	}
+	s.offered, s.cancelAttempt, s.isAdopted = nil, cancel, adopted != nil
+	return adopted
+}
+
+// receiveFrames always returns an error.
+func (s *sender) receiveFrames(stream *framing.Stream) error {
+	for {
+		frame, err := stream.ReadFrame(nil)
+		if err != nil {
+			return err
+		}
+		if s.transport.ctx.Err() != nil {
+			return errNotServing
+		}
+		s.isActive.Store(true)
+		s.transport.config.Handler.HandleFrame(s.key.to, frame)
+	}
+}
+
 // run keeps a stream open while there are frames to send, until the sender is idle or the transport closes.
 func (s *sender) run() {
 	ctx := s.transport.ctx
 	s.idleTicker = time.NewTicker(s.transport.config.IdleTimeout)
 	defer s.idleTicker.Stop()
+	defer s.offer(nil) // Closes a stream that no attempt has adopted.
 	for s.waitForFrames(ctx) == nil {
 		nextAttempt := time.After(dialInterval)
 		err := s.runStream(ctx)
 		if ctx.Err() != nil || errors.Is(err, errIdle) {
 			return
+		}
+		if errors.Is(err, errReplaced) {
+			continue
 		}
 		s.dropQueue()
 		s.logFailure(err)
@@ -134,8 +193,11 @@ func (s *sender) run() {
 	}
 }
 
-// logFailure logs a new error once.
+// logFailure logs a new error once. A stream that the peer has closed is none; if the peer is gone, the next dial fails.
 func (s *sender) logFailure(err error) {
+	if err == io.EOF { //nolint:errorlint // A wrapped one ended a handshake.
+		return
+	}
 	if message := err.Error(); message != s.lastFailure {
 		s.lastFailure = message
 		s.logger.Warn("cannot send to peer", "error", message)
@@ -166,37 +228,48 @@ func (s *sender) waitForEvent(ctx context.Context) error {
 	return nil
 }
 
-// runStream opens a stream and keeps it until it fails or the sender is idle. It always returns an error.
-func (s *sender) runStream(ctx context.Context) error {
-	address, err := s.transport.resolveAddress(s.key.to)
-	if err != nil {
-		return err
-	}
+// runStream adopts or opens a stream, and keeps it until it ends or the sender is idle. It always returns an error.
+func (s *sender) runStream(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	openTimer := time.AfterFunc(connectTimeout, func() { cancel(fmt.Errorf("not accepted within %s", connectTimeout)) })
-	dialer := s.transport.config.Dialer
-	dialer.Connect = s.connect
-	stream, err := dialer.Open(s.transport.attachIdentity(ctx, s.key.to), address, ServiceName)
-	openTimer.Stop()
-	if err != nil {
-		return fmt.Errorf("stream to %s: %w", address, cmp.Or(context.Cause(ctx), err))
+	stream := s.startAttempt(cancel)
+	if stream != nil {
+		context.AfterFunc(stream.Context(), func() { cancel(io.EOF) })
+	} else if stream, err = s.openStream(ctx, cancel); err != nil {
+		return err
 	}
 	defer stream.Close()
 	if s.lastFailure != "" {
 		s.lastFailure = ""
-		s.logger.Info("connected to peer", "address", address)
+		s.logger.Info("connected to peer")
 	}
-	s.transport.running.Go(func() {
-		_, err := stream.ReadFrame(nil)
-		cancel(cmp.Or(err, errors.New("the receiver sent a frame")))
-	})
 	s.setStream(stream)
 	defer s.setStream(nil)
-	for stream.StartWriter(s.takeFrames); err == nil; {
+	stream.StartWriter(s.takeFrames)
+	for err = stream.SetUserTimeout(acknowledgementTimeout); err == nil; {
 		err = s.waitForEvent(ctx)
 	}
-	return fmt.Errorf("stream to %s: %w", address, err)
+	return err
+}
+
+// openStream dials, and receives the stream's frames until it cancels ctx with the reason for their end.
+func (s *sender) openStream(ctx context.Context, cancel context.CancelCauseFunc) (*framing.Stream, error) {
+	address, err := s.transport.resolveAddress(s.key.to)
+	if err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(connectTimeout, func() { cancel(fmt.Errorf("not accepted within %s", connectTimeout)) }).Stop()
+	if ctx = s.transport.attachIdentity(ctx, s.key.to); s.key.isUrgent {
+		ctx = metadata.AppendToOutgoingContext(ctx, urgentHeader, "true")
+	}
+	dialer := s.transport.config.Dialer
+	dialer.Connect = s.connect
+	stream, err := dialer.Open(ctx, address, ServiceName)
+	if err != nil {
+		return nil, fmt.Errorf("stream to %s: %w", address, cmp.Or(context.Cause(ctx), err))
+	}
+	s.transport.running.Go(func() { cancel(s.receiveFrames(stream)) })
+	return stream, nil
 }
 
 // connect does not collect frames for a peer that has failed and is silent.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/driftproof/driftproof/internal/framing"
@@ -13,7 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// ServiceName is the framing service that carries frames, in one direction.
+// ServiceName is the framing service that carries frames, in both directions.
 const ServiceName = "peer"
 
 var errNotServing = status.Error(codes.Unavailable, "this node is not serving its peers: it is starting or stopping")
@@ -46,17 +47,13 @@ func (s *Service) AcceptStream(ctx context.Context) (framing.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	key := senderKey{to: from, isUrgent: len(metadata.ValueFromIncomingContext(ctx, urgentHeader)) > 0}
 	return func(stream *framing.Stream) error {
-		for {
-			frame, err := stream.ReadFrame(nil)
-			if err != nil {
-				return err
-			}
-			if transport.ctx.Err() != nil {
-				return errNotServing
-			}
-			transport.config.Handler.HandleFrame(from, frame)
+		accepting := transport.offerStream(key, stream)
+		if accepting == nil {
+			return errNotServing
 		}
+		return accepting.receiveFrames(stream)
 	}, nil
 }
 

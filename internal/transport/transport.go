@@ -1,10 +1,10 @@
 // Package transport carries opaque frames and calls between the nodes of one cluster. Frames
 // travel on streams of package framing, and calls on gRPC.
 //
-// Each peer gets up to three TCP connections, dialed on first use: one for Send, one for SendUrgent
-// and one for Call, so that no class of traffic waits behind another. Frames are delivered at most
-// once. Frames of one class arrive in order, except that the last frames of a broken stream may
-// arrive after the first of its successor.
+// A pair of nodes has one TCP connection for Send and one for SendUrgent, and each has its own for
+// Call, so that no class of traffic waits behind another. All are dialed on first use. Frames are
+// delivered at most once. Frames of one class arrive in order, except that the last frames of a
+// stream may arrive after the first of its successor.
 package transport
 
 import (
@@ -127,18 +127,35 @@ func (t *Transport) addToQueue(key senderKey, frame []byte) *framing.Stream {
 		t.framesDropped.Add(1)
 		return nil
 	}
+	return t.getOrStartSender(key).enqueue(frame)
+}
+
+// getOrStartSender requires t.mutex, and an open transport.
+func (t *Transport) getOrStartSender(key senderKey) *sender {
 	if t.senders[key] == nil {
 		t.senders[key] = newSender(t, key)
 		t.running.Go(t.senders[key].run)
 	}
-	return t.senders[key].enqueue(frame)
+	return t.senders[key]
 }
 
-// removeIfEmpty removes the sender and returns true, unless it has queued frames.
+// offerStream passes a stream that a peer has opened to the sender for that peer. It returns nil after Close.
+func (t *Transport) offerStream(key senderKey, stream *framing.Stream) *sender {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return nil
+	}
+	accepting := t.getOrStartSender(key)
+	accepting.offer(stream)
+	return accepting
+}
+
+// removeIfEmpty removes the sender and returns true, unless it has queued frames or has just been active.
 func (t *Transport) removeIfEmpty(s *sender) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !s.isEmpty() {
+	if !s.isEmpty() || s.isActive.Load() {
 		return false
 	}
 	delete(t.senders, s.key)
@@ -179,8 +196,8 @@ func (t *Transport) Stats() Stats {
 	return Stats{MessagesSent: t.messagesSent.Load(), FramesSent: t.framesSent.Load(), FramesDropped: t.framesDropped.Load()}
 }
 
-// Close drops queued frames, fails pending calls and refuses further incoming traffic. It does not
-// wait for Handler calls in progress; stopping the servers does.
+// Close drops queued frames, fails pending calls and refuses further incoming traffic. Handler calls
+// in progress have ended once the servers have stopped too.
 func (t *Transport) Close() {
 	t.mutex.Lock()
 	t.cancel()

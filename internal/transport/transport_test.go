@@ -147,6 +147,76 @@ func TestFramesArriveInOrderAndBatched(t *testing.T) {
 	require.Less(t, source.Stats().MessagesSent, uint64(frameCount/2))
 }
 
+func TestReplyUsesTheStreamThatThePeerOpened(t *testing.T) {
+	for _, ids := range [][2]keyspace.NodeID{{1, 2}, {2, 1}} {
+		source, destination := startNode(t, Config{Self: ids[0]}), startNode(t, Config{Self: ids[1]})
+		source.peerAddress.Store(destination.Addr().String())
+		for _, send := range []func(*Transport, keyspace.NodeID, []byte){(*Transport).Send, (*Transport).SendUrgent} {
+			send(source.Transport, ids[1], []byte("request"))
+			require.Equal(t, "request", string(destination.receiveFrame(t)))
+			send(destination.Transport, ids[0], []byte("reply"))
+			require.Equal(t, "reply", string(source.receiveFrame(t)))
+		}
+		require.EqualValues(t, ids[1], source.lastSender.Load())
+		require.EqualValues(t, 2, destination.acceptedCount.Load())
+		require.Zero(t, source.acceptedCount.Load())
+	}
+}
+
+// exchangeUntilDelivered sends frames in both directions until each node has received one.
+func exchangeUntilDelivered(t *testing.T, nodes ...*testNode) {
+	receivers := map[*testNode]bool{}
+	require.Eventually(t, func() bool {
+		for index, node := range nodes {
+			node.Send(nodes[1-index].config.Self, []byte("probe"))
+		}
+		for _, node := range nodes {
+			for ; len(node.frames) > 0; <-node.frames {
+				receivers[node] = true
+			}
+		}
+		return len(receivers) == len(nodes)
+	}, testTimeout, pollInterval)
+}
+
+func connectNodes(first, second *testNode) {
+	first.peerAddress.Store(second.Addr().String())
+	second.peerAddress.Store(first.Addr().String())
+}
+
+func startBufferedNode(t *testing.T, id keyspace.NodeID) *testNode {
+	node := startNode(t, Config{Self: id})
+	node.frames = make(chan []byte, 1<<16)
+	return node
+}
+
+func TestSimultaneousDialsLeaveOneConnection(t *testing.T) {
+	for range 20 {
+		lower, higher := startBufferedNode(t, 1), startBufferedNode(t, 2)
+		connectNodes(lower, higher)
+		exchangeUntilDelivered(t, lower, higher)
+		require.Eventually(t, func() bool { return lower.openCount.Load()+higher.openCount.Load() == 1 }, testTimeout, pollInterval)
+		exchangeUntilDelivered(t, lower, higher)
+	}
+}
+
+// The first incarnation stays connected, as a node whose machine lost power appears to be.
+func TestNewStreamOfAPeerReplacesItsAdoptedOne(t *testing.T) {
+	for _, ids := range [][2]keyspace.NodeID{{1, 2}, {2, 1}} {
+		survivor := startNode(t, Config{Self: ids[0]})
+		for range 3 {
+			restarted := startBufferedNode(t, ids[1])
+			restarted.peerAddress.Store(survivor.Addr().String())
+			restarted.Send(ids[0], []byte("request"))
+			survivor.receiveFrame(t)
+			require.Eventually(t, func() bool {
+				survivor.Send(ids[1], []byte("reply"))
+				return len(restarted.frames) > 0
+			}, testTimeout, pollInterval)
+		}
+	}
+}
+
 func TestLargePayloads(t *testing.T) {
 	source, destination := startPair(t)
 	payload := bytes.Repeat([]byte("0123456789abcdef"), 1<<20+1)
