@@ -37,7 +37,7 @@ func (c *SystemClock) SetOffset(offset time.Duration) { c.offset.Store(int64(off
 // Read implements Clock.
 func (c *SystemClock) Read() Reading {
 	var monotonic unix.Timespec
-	if err := unix.ClockGettime(monotonicClockID, &monotonic); err != nil {
+	if err := readMonotonic(&monotonic); err != nil {
 		panic("read the monotonic clock: " + err.Error())
 	}
 	return Reading{Wall: time.Duration(time.Now().UnixNano() + c.offset.Load()), Monotonic: time.Duration(monotonic.Nano())}

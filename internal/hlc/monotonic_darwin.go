@@ -2,5 +2,7 @@ package hlc
 
 import "golang.org/x/sys/unix"
 
-// monotonicClockID counts time spent asleep, which Go's own monotonic clock does not. A lease must.
-const monotonicClockID = unix.CLOCK_MONOTONIC
+// readMonotonic counts time spent asleep, which Go's own monotonic clock does not. A lease must.
+func readMonotonic(result *unix.Timespec) error {
+	return unix.ClockGettime(unix.CLOCK_MONOTONIC, result)
+}
