@@ -83,9 +83,7 @@ func (d Dialer) sendHello(stream *Stream, address, service string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := stream.connection.Write(AppendFrame([]byte(preface), encoded)); err != nil {
-		return err
-	}
+	_, _ = stream.connection.Write(AppendFrame([]byte(preface), encoded)) // The read fails too, and has the server's reason.
 	if _, err := stream.readFrame(nil, maxHelloBytes); err != nil {
 		return fmt.Errorf("the stream was not accepted: %w", err)
 	}
