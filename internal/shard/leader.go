@@ -192,7 +192,7 @@ func (r *Replica) tickLeader() {
 		r.proposeWatermark()
 		r.continueMembershipChange()
 		r.decideMerge()
-		r.handOverIfUninformed()
+		r.handOverIfNeighbourIsMissing()
 	}
 	if r.leader != nil {
 		r.admitReads()

@@ -77,7 +77,7 @@ func (r *Replica) ObserveLock(left *wire.Descriptor, leftWatermark hlc.Timestamp
 		return MergeOutcome{IsAborted: true}
 	case r.state.Shard.Generation < generation:
 	case merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED:
-		return MergeOutcome{Sealed: &mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.view.Span)}}
+		return MergeOutcome{Sealed: new(r.CloneStored())}
 	case merge.IsFrozen():
 		if !r.merge.isFlushing {
 			r.merge.isFlushing = true

@@ -64,8 +64,9 @@ type Replica struct {
 	// catchUpIndex is the commit index of the first leader that this replica bound to, or was; 0 before.
 	catchUpIndex uint64
 	// isAwake is set for good once S4 lets the replica take part.
-	isAwake   bool
-	isRemoved bool
+	isAwake bool
+	// isRemovalKnown is set by evidence other than the replica's own log.
+	isRemovalKnown bool
 
 	status atomic.Pointer[Status]
 	// retainIndex is the lowest log index that a live follower still needs, less one.
@@ -125,10 +126,15 @@ func (r *Replica) ID() keyspace.ReplicaID { return r.id }
 // State returns the applied state, which the caller must neither keep nor modify.
 func (r *Replica) State() *wire.ShardState { return r.state }
 
+// CloneStored returns the applied state and fences, from which Open can reopen the replica.
+func (r *Replica) CloneStored() mvcc.StoredShard {
+	return mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.state.Shard.Span())}
+}
+
 // IsRemoved reports whether the host must now close and destroy the replica. One that learns of its
 // removal from outside first applies what is committed: a split among that keeps the right half's keys.
 func (r *Replica) IsRemoved() bool {
-	return r.state.Shard.HasRemoved(r.id) || (r.isRemoved && !r.HasUnappliedEntries())
+	return r.state.Shard.HasRemoved(r.id) || (r.isRemovalKnown && !r.HasUnappliedEntries())
 }
 
 // HasUnappliedEntries reports whether the replica knows of a committed entry that it has not applied, as after a restart.
@@ -137,11 +143,13 @@ func (r *Replica) HasUnappliedEntries() bool {
 }
 
 // MarkRemoved records that the shard has committed the replica's removal.
-func (r *Replica) MarkRemoved() { r.isRemoved = true }
+func (r *Replica) MarkRemoved() { r.isRemovalKnown = true }
 
 // ObserveDescriptor learns of a removal from a committed descriptor of this shard.
 func (r *Replica) ObserveDescriptor(descriptor *wire.Descriptor) {
-	r.isRemoved = r.isRemoved || descriptor.HasRemoved(r.id)
+	if descriptor.HasRemoved(r.id) {
+		r.MarkRemoved()
+	}
 }
 
 func (r *Replica) now() time.Duration { return r.host.Conditions().Now.Monotonic }
@@ -155,7 +163,7 @@ func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
 	sender := keyspace.ReplicaID(message.GetFrom())
 	switch {
 	case message.GetType() == MsgRemoved:
-		r.isRemoved = true
+		r.MarkRemoved()
 		return
 	case !r.wake():
 		return

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,7 +19,7 @@ import (
 // maxRecordedSplits bounds ShardState.Splits, which is written with every applied batch. Safety needs only the last one.
 const maxRecordedSplits = 16
 
-// Establishment is what a node knows about a shard that a split created.
+// Establishment is what a node knows about a right neighbour: the half that a split created, or a merge's partner.
 type Establishment int
 
 const (
@@ -28,18 +27,20 @@ const (
 	EstablishmentUnknown Establishment = iota
 	// EstablishmentPending means that the node's replica has applied no entry yet.
 	EstablishmentPending
-	// Established means that the shard has committed an entry, so a majority of its replicas had state.
-	Established
+	// EstablishmentComplete means that the shard has committed an entry, so a majority of its replicas had state.
+	EstablishmentComplete
 )
 
 func (r *Replica) getSplitOffEstablishment() Establishment {
 	if r.state.SplitOffShardId == 0 {
-		return Established
+		return EstablishmentComplete
 	}
 	return r.host.GetEstablishment(keyspace.ShardID(r.state.SplitOffShardId))
 }
 
-func (r *Replica) awaitsSplitOffShard() bool { return r.getSplitOffEstablishment() != Established }
+func (r *Replica) awaitsSplitOffShard() bool {
+	return r.getSplitOffEstablishment() != EstablishmentComplete
+}
 
 // dependsOnSplitOffShard reports whether call must wait while awaitsSplitOffShard holds.
 func dependsOnSplitOffShard(call *Call) bool {
@@ -55,9 +56,9 @@ func (r *Replica) mayHaveStatelessMember() (isFound bool) {
 	return isFound
 }
 
-// handOverIfUninformed covers a leader that skipped a split by a snapshot, and may never get the right half.
+// handOverIfNeighbourIsMissing covers a leader that skipped a split by a snapshot, and may never get the right half.
 // It can learn neither that this half is established, nor how it decided a merge.
-func (r *Replica) handOverIfUninformed() {
+func (r *Replica) handOverIfNeighbourIsMissing() {
 	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
 	merge := r.state.Merge
 	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown
@@ -82,9 +83,4 @@ func (r *Replica) FindUnappliedSplit(state *wire.ShardState) uint64 {
 		}
 	}
 	return 0
-}
-
-// CloneStored returns the applied state and fences, from which Open can reopen the replica.
-func (r *Replica) CloneStored() mvcc.StoredShard {
-	return mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.state.Shard.Span())}
 }

@@ -24,13 +24,18 @@ func NewState(descriptor *wire.Descriptor) *wire.ShardState {
 	return &wire.ShardState{Shard: descriptor, AppliedIndex: initialIndex, AppliedTerm: initialTerm}
 }
 
+// RaiseTerm returns hardState with at least the term that a replica needs to hold entries of state.
+func RaiseTerm(hardState raftlog.HardState, state *wire.ShardState) raftlog.HardState {
+	if term := max(state.AppliedTerm, state.MinTerm); hardState.Term < term {
+		hardState.Term, hardState.Vote = term, 0
+	}
+	return hardState
+}
+
 // alignLog makes the log continue the engine's state. They differ in a new
 // shard and after a snapshot: the engine changes first, and a crash may come between.
 func (r *Replica) alignLog() {
-	hardState := r.log.HardState()
-	if term := max(r.state.AppliedTerm, r.state.MinTerm); hardState.Term < term {
-		hardState.Term, hardState.Vote = term, 0
-	}
+	hardState := RaiseTerm(r.log.HardState(), r.state)
 	if r.hasEntry(r.state.AppliedIndex, r.state.AppliedTerm) {
 		if hardState != r.log.HardState() {
 			r.log.Append(&hardState, nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -198,5 +199,24 @@ func (w *worker) deliver(received envelope) {
 		}
 		slot.replica.Step(received.node, message)
 		w.activate(slot)
+	}
+}
+
+// ObserveDescriptor takes a committed descriptor, and destroys the local replicas that it shows to be removed or merged away.
+func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
+	s.findWorker(descriptor.ID()).postForReplica(descriptor.ID(), func(replica *shard.Replica) { replica.ObserveDescriptor(descriptor) })
+	for _, other := range s.claims.listOverlapping(descriptor.Span()) {
+		id := other.descriptor.ID()
+		if !descriptor.Supersedes(other.descriptor) {
+			continue
+		}
+		w := s.findWorker(id)
+		w.postForReplica(id, func(replica *shard.Replica) {
+			// An unapplied split would give keys to another shard. The caller repeats the observation.
+			if slot := w.slots[id]; !s.claims.isAwaited(id) && !replica.HasUnappliedEntries() {
+				slot.minReplica = mergedTombstone
+				w.destroyReplica(slot)
+			}
+		})
 	}
 }

@@ -38,7 +38,7 @@ func (w *worker) GetEstablishment(id keyspace.ShardID) shard.Establishment {
 	// A replica is destroyed only after its shard has committed a removal or a merge.
 	switch replica := w.store.registry.get(id); {
 	case w.store.registry.wasDestroyed(id), replica != nil && replica.Status().HasCommitted:
-		return shard.Established
+		return shard.EstablishmentComplete
 	case w.store.claims.get(id) != nil:
 		return shard.EstablishmentPending
 	}
@@ -111,23 +111,4 @@ func (w *worker) FlushEngine(replica *shard.Replica) {
 			w.postForReplica(descriptor.ID(), func(current *shard.Replica) { current.ReportFlush(descriptor.Generation) })
 		}
 	})
-}
-
-// ObserveDescriptor takes a committed descriptor, and destroys the local replicas that it shows to be removed or merged away.
-func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
-	s.findWorker(descriptor.ID()).postForReplica(descriptor.ID(), func(replica *shard.Replica) { replica.ObserveDescriptor(descriptor) })
-	for _, other := range s.claims.listOverlapping(descriptor.Span()) {
-		id := other.descriptor.ID()
-		if !descriptor.Supersedes(other.descriptor) {
-			continue
-		}
-		w := s.findWorker(id)
-		w.postForReplica(id, func(replica *shard.Replica) {
-			// An unapplied split would give keys to another shard. The caller repeats the observation.
-			if slot := w.slots[id]; !s.claims.isAwaited(id) && !replica.HasUnappliedEntries() {
-				slot.minReplica = mergedTombstone
-				w.destroyReplica(slot)
-			}
-		})
-	}
 }

@@ -89,11 +89,8 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 func (w *worker) commitSplit(slot *slot, state *wire.ShardState) {
 	index, stored := slot.replica.FindUnappliedSplit(state), slot.replica.CloneStored()
 	w.closeReplica(slot)
-	hardState := slot.log.HardState()
+	hardState := shard.RaiseTerm(slot.log.HardState(), state)
 	hardState.Commit = max(hardState.Commit, index)
-	if term := max(state.AppliedTerm, state.MinTerm); hardState.Term < term {
-		hardState.Term, hardState.Vote = term, 0
-	}
 	slot.log.Append(&hardState, nil)
 	if w.store.check(w.openReplica(slot, stored)) && slot.replica != nil {
 		w.activate(slot)
