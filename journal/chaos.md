@@ -70,9 +70,16 @@ had the [data loss after a split](splits-and-merges.md#the-right-half-on-one-dis
 
 ## Elections in the stall test
 
-`TestDiskStallOnThousandsOfShardsDoesNotFloodConsensus` counted 2,667 elections and 2,151 entries once while the whole suite ran, and no election and
-67 entries in each of three runs alone. Contention on the host is the suspected cause, and is not proven. The test was loosened to need one of five
-stalls within its bounds. `TestStallOfAllDisksCostsNoElection` allows no election in virtual time, on 400 shards; it fails with `diskSlowTimeout` at 3 s.
+`TestDiskStallOnThousandsOfShardsDoesNotFloodConsensus` counted 2,667 elections once while the whole suite ran, and none in three runs alone. That was
+put down to the host, and the test was loosened to need one of five stalls within its bounds (f55bae0). This was a mistake. 2,667 is two thirds of the
+shards, which points to a mechanism, and two were found. Each reproduces in the simulator on 30 shards; which of them caused that run is not known.
+
+| Scenario | Elections before | Cause | Fix | After |
+| --- | --- | --- | --- | --- |
+| Three 2 s stalls that start 150 ms apart | 40 | The first disk to recover said so at once, and the other two nodes handed it all of their shards | A disk counts as slow for a second after a slow sync | 0 |
+| All nodes paused for 2 s | 20 | Each node's first tick took its own pause for its peers' silence, before it had read their heartbeats | After a late tick, no epoch ends for eight ticks | 0 |
+
+The test is back to its first form, in which every stall must be within the bounds.
 
 ## Not covered
 

@@ -6,7 +6,7 @@ A fixed limit on requests in progress is wrong either way. A low one refuses a b
 lets a standing queue add seconds of latency. So there are two. Bytes are limited at once, to an eighth of the memory budget. The count is limited to
 2,048 a worker, but only after it has been exceeded for 250 ms. Tenants with at most four requests in progress are never shed.
 
-A window with per-tenant queues was considered and not built. A shard without a majority would hold slots for seconds, and stall the node's other shards.
+One window for all tenants was considered and not built. A shard without a majority would hold slots for seconds, and stall the node's other shards.
 
 Within a shard, an entry holds at most 128 writes, and each tenant's first 16 go ahead of a backlog. That bounds how long one tenant can hold a worker.
 
@@ -40,11 +40,63 @@ The independent check found followers answering, exactly, below a watermark that
 
 Leaders now act on a safe point 3 s after receiving it, and a follower answers only at or above one that it confirmed within 2 s. Cleanup is 3 s later.
 
-## What is still missed
+## Three times the capacity
 
-On a machine where the generators were not saturated, 61% of the peak succeeded, and 40% in a second run with cleanup active throughout. Recovery took
-5 to 6 s. The nodes' cores were full, and CPU per successful operation rose from 21-23 to 38-54 µs. No profile of an overloaded node was taken. Suspects:
-the pacer leaves flushes a sixth of the core, so a backlog builds that outlasts the overload; and the rising load makes the controller move leaders.
+The runs from here on used 12 cores of a 32-core machine whose other cores and disk were busy, so each row is one run and small differences mean nothing.
+`docs/performance.md` has the current figures. The command was `overload --load-processes 3 --max-calls 30000`.
 
-A flood of 4,096 clients on one tenant stays below the count limit and fills the cores, so other tenants' p99 rises tenfold. Shedding a dominant tenant
-whenever another is active would fix that, and would also refuse any single large client beside a small one. It was not tried.
+| Build | Success, % of peak | Write p99.9 | Write stalls | Terms beyond handoffs | Recovery |
+| --- | --- | --- | --- | --- | --- |
+| As it was, with 120,000 calls in flight | 60 | 2.5 s | | 8 | 4.0 s |
+| The peak measured with cleanup running | 95, 76, 76 | 3.7, 4.8, 2.6 s | Up to 2.4 s, every few seconds | 1, 9, 1 | 7.8, 7.6, 5.4 s |
+| The pacer's quantum grows with a standing queue | 97 | 0.9 s | Up to 1.4 s, three | 1 | 5.2 s |
+| Workers pause while flushes are behind | 79 | 0.8 s | 0.55 s, one | 0 | 5.2 s |
+| Framed TCP, and the pacer's feedback removed | 65 | 1.0 s | | 3 | 6.0 s |
+
+- The first guess was that refusals ate the core. The profile says no: reading, admitting and refusing all client requests is 8 to 11% of it. The rest of
+  the last row is workers 27%, compactions 19%, sweeps 12%, flushes 5%, the collector 5% and cache misses 5%.
+- The benchmark was wrong. It measured the peak in the first 36 s, mostly before the first sweep, and the overload after it. A 10 s peak is still
+  not sustainable: it leaves sweeps and compactions to the run that follows, which is why the share swings with the peak (91,000 to 135,000) while the
+  overloaded nodes stay at 77,000 to 91,000.
+- The pacer's cap of 1 ms stood against rounds of 20 ms, so a flush of 0.5 s of CPU took 6 s, and Pebble then stopped the worker, reads included.
+- A longer quantum alone was not enough, because compactions and sweeps share it with the flush. So a worker now sleeps in proportion to the bytes that it
+  committed once two memtables wait. That gives the core, or a slow disk, to the flush.
+- The extra terms were splits, whose right half elects a leader, and split votes in handoffs: the third replica campaigned as soon as it was released.
+  A release now names the successor. With a slow link to the successor, 12 handoffs took 24 terms before and take 12 now.
+- A node that sheds requests accepts no leaderships from the balancer. The balancer still acts before shedding starts and after it ends.
+- Reads are normal within a second of the end. For about 5 s more, 5 to 35% of the writes take over 20 ms, while the nodes work off their compaction debt
+  on the one disk. Keeping that debt at zero during the overload would cost throughput, and was not tried.
+
+## One tenant floods
+
+`flood --cores-per-node 2 --rate 10000`, one run each:
+
+| | Flood: its rate | The others' write / read p99 | Bulk load: its rate | The others' write / read p99 |
+| --- | --- | --- | --- | --- |
+| Shedding only | 216,600 | 48.6 / 20.2 ms, 38 refused | 17,600 | 56.3 / 18.4 ms |
+| With the throttle (`store/throttle.go`) | 91,100 | 18.2 / 8.7 ms | 5,100 | 14.6 / 5.1 ms |
+
+A fair queue in the worker was the first plan, and was not built. The nodes were only 80% busy, and the bulk load had just 256 calls in flight, so the
+delay was not a queue that a leader could reorder. The throttle instead measures the other tenants' latency and narrows the dominant tenants' window
+until that is normal. It costs the flood more than half of its throughput, and only while another tenant is active and slow.
+
+Three guards keep it from harming a workload that is merely busy. Dominance is judged by admitted bytes, because a closed loop piles up in whichever queue
+is throttled and would confirm any guess by requests in progress. It needs 128 KiB in progress for 300 ms, which a large tenant within the latency limits
+does not reach. And "slow" is relative to the node's fastest write, so a slow disk or distant zones do not trigger it.
+
+## A node fails at 70% of the peak
+
+`node-failure --cores-per-node 1 --peak 50000`; `kv` on that rig gave 54,200. The figures are the p99 of the shards that the node did not lead.
+
+| Build | Write / read p99 | Worst second | Repair |
+| --- | --- | --- | --- |
+| With the longer quantum above | 125 / 78 ms | 261 ms | 12.7 s |
+| A busy receiver spaces snapshot chunks | 97 / 61 ms and 88 / 55 ms | 384 and 128 ms | 16.0 and 15.7 s |
+| The pacer's feedback removed | 32 / 19 ms | 56 ms | 16.2 s |
+
+Until repair starts, most seconds are within the limits. Then the failed node's only zone-mate takes all 12 of its replicas, and so twice its replication
+load, on a core that was already 70% busy. Its profile over failure and repair: workers 27%, compactions 18%, socket calls 17%, sweeps 8%, receiving
+snapshots 6%. It stays near the limits after the repair too, so this rig has no room for the target; a zone of many nodes spreads that load.
+
+The longer quantum had a flaw that this case exposed. With several background tasks, one's quantum counted as the next one's wait, and they lengthened
+each other without any queue of requests. Only the time that requests took now counts.
