@@ -82,7 +82,10 @@ until that is normal. It costs the flood more than half of its throughput, and o
 
 Three guards keep it from harming a workload that is merely busy. Dominance is judged by admitted bytes, because a closed loop piles up in whichever queue
 is throttled and would confirm any guess by requests in progress. It needs 128 KiB in progress for 300 ms, which a large tenant within the latency limits
-does not reach. And "slow" is relative to the node's fastest write, so a slow disk or distant zones do not trigger it.
+does not reach. And "slow" is relative to the node's fastest write, so a slow disk or distant zones do not trigger it. That allowance was first a fixed 8 ms. The review simulated
+zones 10 to 20 ms apart, where jitter alone exceeds it: a bulk load fell from 955 to 172 writes a second for nothing. With four times the fastest write it stays at 955.
+
+Calls that are stuck on a shard without a majority fill the window, and delay a throttled tenant's other shards on that node until the leader steps down, after a second.
 
 ## A node fails at 70% of the peak
 

@@ -163,7 +163,7 @@ func (b *Batch) Commit() error {
 	return nil
 }
 
-// GetWriteDelay returns how long the caller should pause after Commit.
+// GetWriteDelay returns how long the caller should pause after Commit. It must be called before, since Commit releases the batch.
 func (b *Batch) GetWriteDelay() time.Duration { return b.engine.getWriteDelay(b.dataBytes) }
 
 func (b *Batch) release() {

@@ -14,8 +14,10 @@ import (
 
 const (
 	throttleInterval = 100 * time.Millisecond
-	// A get or a write is slow if it takes this much longer than the node's fastest recent write.
-	slowReadDelay, slowWriteDelay = 3 * time.Millisecond, 8 * time.Millisecond
+	// A get or a write is slow if it takes this much longer than jitterFactor times the node's fastest recent write.
+	slowReadDelay, slowWriteDelay = time.Millisecond, 6 * time.Millisecond
+	// jitterFactor allows for the spread that distant zones or a slow disk cause without any flood.
+	jitterFactor = 4
 	// maxSlowFraction of the other tenants' requests may be slow in an interval.
 	maxSlowFraction = 0.01
 	minWindowBytes  = 16 << 10
@@ -79,7 +81,7 @@ func (t *throttle) observe(request *wire.Request, latency time.Duration) {
 	}
 	if t.getDominantTenants() != nil && !t.isDominant(request) && !isExempt(request) {
 		t.otherCount.Add(1)
-		if latency > fastest+delay {
+		if latency > jitterFactor*fastest+delay {
 			t.slowCount.Add(1)
 		}
 	}

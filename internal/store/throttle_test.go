@@ -68,6 +68,13 @@ func TestThrottleNeedsAFloodAndAnotherTenantThatIsSlow(t *testing.T) {
 	}
 }
 
+func TestThrottleAllowsForTheJitterOfDistantZones(t *testing.T) {
+	f := newThrottleFixture()
+	f.fastestWrite.Store(int64(20 * time.Millisecond))
+	f.runIntervals(10, 1<<20, otherPut, 70*time.Millisecond)
+	require.False(t, f.appliesTo(floodingPut))
+}
+
 func TestThrottleHoldsTheExcessUntilTheOthersAreFast(t *testing.T) {
 	const callCount, windowCount = 100, minWindowBytes / requestOverheadBytes
 	f := newThrottleFixture()
