@@ -63,7 +63,7 @@ func newParcelCommand() *cobra.Command {
 	flags.IntVar(&b.probeCount, "probes", 5, "short runs that choose the rate of the full-length run")
 	flags.DurationVar(&b.probeDuration, "probe-duration", 8*time.Second, "measured time of a short run")
 	flags.DurationVar(&b.spec.ClockOffset, "clock-offset", 300*time.Millisecond, "clocks are spread from minus to plus this")
-	flags.Int64Var(&b.peerDelayMilliseconds, "peer-delay-ms", 1, "half the round trip between a leader and its nearest follower")
+	flags.Int64Var(&b.peerDelayMilliseconds, "peer-delay-ms", 1, "half the round trip between two nodes")
 	return command
 }
 
@@ -87,7 +87,7 @@ func (b *parcelBenchmark) run(ctx context.Context) error {
 		return err
 	}
 	defer target.discard()
-	if err := b.delayZones(ctx, target); err != nil {
+	if err := target.setFaults(ctx, faults.Settings{PeerSendDelayMS: &b.peerDelayMilliseconds}); err != nil {
 		return err
 	}
 	if b.session, err = b.startLoad(ctx, target, b.spec); err != nil {
@@ -167,18 +167,6 @@ func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, d
 		fmt.Printf("    garbage backlog over time, in writes: %.0f\n", backlogs)
 	}
 	return result, nil
-}
-
-// delayZones delays every zone but the first. A node delays both directions, and the delays of two nodes
-// add up, so no setting in whole milliseconds gives all three pairs of zones 2 ms. This one gives two
-// pairs 2 ms and the third 4 ms: every leader has its nearest follower 2 ms away.
-func (b *parcelBenchmark) delayZones(ctx context.Context, target *servers) (err error) {
-	for _, node := range target.cluster.Nodes {
-		if node.Zone != target.cluster.Nodes[0].Zone {
-			err = errors.Join(err, node.SetFaults(ctx, faults.Settings{PeerDelayMS: &b.peerDelayMilliseconds}))
-		}
-	}
-	return err
 }
 
 // sampleBacklog returns at least minRetentionPeriods evenly spaced samples.
