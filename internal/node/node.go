@@ -152,7 +152,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core
 		Pace:              pacer.Pace,
 		FingerprintFile:   fingerprintFile,
 		Clock:             p.clock,
-		Runtime:           task.NewRecyclingSystem(),
+		Runtime:           task.NewRecyclingSystem(pacer.BeginTask),
 		Caller:            pool,
 		Exchanger:         exchanger{dialOptions: p.dialOptions},
 		OpenNetwork:       p.openNetwork,

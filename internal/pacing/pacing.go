@@ -37,6 +37,10 @@ type Pacer struct {
 	reader, writer *os.File
 	// quantumEnd is the time since origin until which Pace returns at once.
 	quantumEnd atomic.Int64
+	// isInBurst is set from the start of a task until no goroutine is runnable. burstStarts then holds at most one time.
+	isInBurst   atomic.Bool
+	burstStarts chan time.Time
+	closed      chan struct{}
 
 	mutex sync.Mutex
 	// resumed is non-nil while a byte is in the pipe, and is closed when it has been read.
@@ -53,12 +57,17 @@ func New() (*Pacer, error) {
 		return nil, err
 	}
 	p := &Pacer{origin: time.Now(), coreCount: time.Duration(runtime.GOMAXPROCS(0)), reader: reader, writer: writer}
+	p.burstStarts, p.closed = make(chan time.Time, 1), make(chan struct{})
 	go p.resumeWaiters()
+	go p.pauseAfterBursts()
 	return p, nil
 }
 
 // Close stops the Pacer.
-func (p *Pacer) Close() error { return errors.Join(p.writer.Close(), p.reader.Close()) }
+func (p *Pacer) Close() error {
+	close(p.closed)
+	return errors.Join(p.writer.Close(), p.reader.Close())
+}
 
 // Pace is called often by long loops. Once their quantum has ended, it blocks until waiting requests have run.
 func (p *Pacer) Pace() {
@@ -99,6 +108,7 @@ func (p *Pacer) resumeWaiters() {
 	var buffer [1]byte
 	for {
 		_, err := p.reader.Read(buffer[:])
+		yieldToSyncs()
 		p.mutex.Lock()
 		resumed := p.resumed
 		p.resumed = nil

@@ -2,8 +2,10 @@ package pacing
 
 import (
 	"os"
+	"sync/atomic"
 	"syscall"
-	_ "unsafe" // For go:linkname.
+	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -31,7 +33,26 @@ func runBlockingSyscall(number, descriptor uintptr) syscall.Errno {
 	return errno
 }
 
+// syncCount is the number of the process's threads that are in a sync.
+var syncCount atomic.Int64
+
+// yieldToSyncs offers the core to those threads. A sync wakes its thread once for the data and once for the
+// flush, and each time the kernel would first let a busy thread on that core finish its time slice of 3 to 4 ms.
+func yieldToSyncs() {
+	if syncCount.Load() > 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+	}
+}
+
+// sleepWithSlot suspends the thread, which keeps its scheduler slot. A signal may end it early.
+func sleepWithSlot(duration time.Duration) {
+	timespec := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+}
+
 func syncDescriptor(name string, number, descriptor uintptr) error {
+	syncCount.Add(1)
+	defer syncCount.Add(-1)
 	for {
 		switch errno := runBlockingSyscall(number, descriptor); errno {
 		case 0:

@@ -2,7 +2,15 @@
 
 package pacing
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // yieldingFile syncs in the ordinary way: only Linux runs nodes on a single core.
 type yieldingFile struct{ vfs.File }
+
+func yieldToSyncs() {}
+
+func sleepWithSlot(time.Duration) {}
