@@ -135,7 +135,12 @@ func (e *Engine) EstimateSize(span keyspace.Span) (uint64, error) {
 }
 
 // Metrics returns Pebble's metrics.
-func (e *Engine) Metrics() *pebble.Metrics { return e.db.Metrics() }
+func (e *Engine) Metrics() *pebble.Metrics {
+	metrics := e.db.Metrics()
+	// Pebble 2.1.7 starts the local size at 0 after a restart, so it wraps around. All files are local.
+	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
+	return metrics
+}
 
 // fail returns nil for a nil err. Otherwise it reports the engine's first error to OnFatal, makes
 // all later commits and flushes fail, and returns err with context.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -194,4 +195,14 @@ func TestChecksumMismatchIsFatalAndNeverAbsence(t *testing.T) {
 			require.Error(t, f.Close())
 		}
 	}
+}
+
+func TestDiskUsageCountsBlobFilesAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	value := make([]byte, 64<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	f.put("key", 1, value)
+	f.restart()
+	require.InDelta(t, len(value), f.Metrics().DiskSpaceUsage(), float64(len(value))/4)
 }
