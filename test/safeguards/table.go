@@ -12,6 +12,9 @@ const (
 	wrongTimestamp = `clock-bound violated.*from real time`
 )
 
+// lostRightHalf is a message of the scenarios that lose a disk after a split.
+const lostRightHalf = `expected within .* the right half serves a read`
+
 // staleLease is a message of the simulator, which sees the leaders of all terms.
 const staleLease = `served a current read of shard \d+ in term \d+, after term \d+ had a leader`
 
@@ -153,6 +156,34 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/reshape.go", "return p.command.Reshape != nil", "return false"}},
 	},
 	{
+		name: "S1-split-before-snapshot", guard: inSimulation("TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss"), expected: lostRightHalf,
+		edits: []edit{{"internal/store/snapshot_install.go", "slot.replica.FindUnappliedSplit(state) != 0", "false"}},
+	},
+	{
+		name: "S1-wait-for-right-half", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasOnlyLoggedTheSplit"), expected: lostRightHalf,
+		edits: []edit{{"internal/shard/skipped_split.go", "r.getSplitOffEstablishment() != EstablishmentComplete", "false"}},
+	},
+	{
+		name: "S1-replay-before-removal", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/removed"), expected: lostRightHalf,
+		edits: []edit{{"internal/shard/replica.go", "r.isRemovalKnown && !r.HasUnappliedEntries()", "r.isRemovalKnown"}},
+	},
+	{
+		name: "S1-replay-before-merged-away", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/merged_away"), expected: lostRightHalf,
+		edits: []edit{{"internal/store/lifecycle.go", " && !replica.HasUnappliedEntries()", ""}},
+	},
+	{
+		name: "S1-no-stateless-member", guard: inSimulation("TestChainedSplitsRecoverAfterADiskLoss"), expected: lostRightHalf,
+		edits: []edit{{"internal/shard/reshape.go", "case r.mayHaveStatelessMember():", "case false:"}},
+	},
+	{
+		name: "S1-handoff-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
+		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit && false || awaitsMerge)"}},
+	},
+	{
+		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `the cluster settles: .* is merging`,
+		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"}},
+	},
+	{
 		name: "S2-merge-carries-high-water", guard: inSimulation("TestMergeKeepsTheReadPromiseOfTheFasterLeader"), expected: wrongRead,
 		edits: []edit{{"internal/shard/merge.go", ", hlc.Timestamp(right.Stamp))", ")"}},
 	},
@@ -246,5 +277,17 @@ var regressionSafeguards = []safeguard{
 	{
 		name: "fix-read-below-old-write", guard: inSimulation("TestCurrentReadDoesNotMoveBelowAnOldPendingWrite"), expected: wrongTimestamp,
 		edits: []edit{{"internal/shard/read.go", "written >= r.readClock().Add(-maxReadRewind)", "true"}},
+	},
+	{
+		name: "fix-recovered-disk", guard: inSimulation("TestStaggeredStallOfAllDisksCostsNoElection"), expected: `Should be zero, but was`,
+		edits: []edit{{"internal/store/log.go", " || now.Monotonic < time.Duration(s.slowUntil.Load())", ""}},
+	},
+	{
+		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `Should be zero, but was`,
+		edits: []edit{{"internal/store/tick.go", "s.pause.trustsSilence(now.Monotonic)", "true"}},
+	},
+	{
+		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `expected: 0xc\s+actual  : `,
+		edits: []edit{{"internal/shard/promise.go", "release.GetCommit() != 0", "false"}},
 	},
 }
