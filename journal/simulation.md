@@ -90,6 +90,7 @@ whereas it holds the one that had the name then. And the recovery check sent a p
 | 2400828 | 104,000 | 0 |
 
 The data loss appeared only in the fourth run, after two clean ones. A clean run of this size bounds the rate of a bug, and no more.
+The run of 2400828 was clean although that commit could still lose data. `RunReshapeSeed`, from the [review of splits](split-review.md), finds that in a few hundred seeds.
 
 ## What it does not reach
 

@@ -21,7 +21,13 @@ the right half's keys, and the loss of one disk then loses the shard. Two rules 
 - The left half neither splits again nor changes its members until the right half has committed an entry. Either could discard a copy.
   A leader that skipped the split, and so cannot tell, hands over when a membership change is waiting.
 
-The Spin models do not cover these rules.
+A [review](split-review.md) showed that these two were not enough, and added three more.
+
+- A replica applies its committed entries before it is destroyed or replaced. The right half's first commit does not prove that a majority has flushed the split.
+- A shard splits only once every member has acknowledged an entry of its leader, and so has state.
+- The handoff also covers a waiting split, and a leader that is locked for a right neighbour that its node never had.
+
+`model/split.pml` covers all of these but the handoff.
 
 ## Merges
 
