@@ -1,0 +1,280 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
+)
+
+const (
+	// maxStepBytes bounds the values of one step, and so its calls.
+	maxStepBytes = 64 << 20
+	// A step has at most loneCallCount calls from one caller, and concurrentCallCount from many.
+	loneCallCount, concurrentCallCount = 200, 10_000
+	// slowCallDivisor reduces the calls of a step that starts processes, and again of one that lists tenants.
+	slowCallDivisor = 20
+	// A scan or batch has maxPageItems, or as many as fill maxPageBytes.
+	maxPageItems, maxPageBytes = 100, 1 << 20
+	maxTransferItems           = 200_000
+	minKeyBytes                = 8
+	// maxBatchCallers keeps the writes in flight below the admission limit.
+	maxBatchCallers = 8
+)
+
+type interfacesBenchmark struct {
+	*rig
+	interfaceNames                     []string
+	valueSizes                         []int
+	callerCount, tenantCount, keyBytes int
+	target                             *servers
+	// randomBytes holds all values.
+	randomBytes []byte
+}
+
+func newInterfacesCommand() *cobra.Command {
+	b := &interfacesBenchmark{rig: newDenseRig()}
+	b.retention = 5 * time.Second
+	command := b.newClusterCommand("interfaces", "Every operation through the Go client, unary gRPC, HTTP and the CLI", b.run)
+	flags := command.Flags()
+	flags.StringSliceVar(&b.interfaceNames, "interfaces", []string{"go", "grpc", "http", "cli"}, "interfaces to time")
+	flags.IntSliceVar(&b.valueSizes, "value-bytes", []int{100, 64 << 10, client.MaxValueBytes}, "value sizes")
+	flags.IntVar(&b.keyBytes, "key-bytes", 16, "key size")
+	flags.IntVar(&b.callerCount, "callers", 64, "callers of the second pass; the first has one")
+	flags.IntVar(&b.tenantCount, "tenants", 9000, "tenants that exist beforehand")
+	return command
+}
+
+func (b *interfacesBenchmark) run(ctx context.Context, target *servers) error {
+	if b.keyBytes < minKeyBytes || slices.ContainsFunc(b.valueSizes, func(size int) bool { return size < 1 || size > client.MaxValueBytes }) {
+		return fmt.Errorf("--key-bytes is %d and --value-bytes is %d, expected at least %d and 1 to %d", b.keyBytes, b.valueSizes, minKeyBytes, client.MaxValueBytes)
+	}
+	if err := errors.Join(checkPositive("callers", b.callerCount), checkPositive("tenants", b.tenantCount)); err != nil {
+		return err
+	}
+	connection, err := client.Connect(ctx, target.endpoints)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	channel, err := grpc.NewClient(target.endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxStepBytes)))
+	if err != nil {
+		return err
+	}
+	defer channel.Close()
+	cli := newCLIAPI(b.binary, target.endpoints[0])
+	apis := map[string]api{
+		"go": &clientAPI{connection: connection}, "grpc": grpcAPI{pb.NewDriftproofClient(channel)},
+		"http": newHTTPAPI(target.cluster.Nodes[0].HTTPAddress, b.callerCount), "cli": cli,
+	}
+	if _, err := createDataset(ctx, connection, "listed", b.tenantCount, 1); err != nil {
+		return err
+	}
+	b.target, b.randomBytes = target, make([]byte, maxStepBytes+1)
+	_, _ = rand.Read(b.randomBytes) // It never fails.
+	for _, name := range b.interfaceNames {
+		if apis[name] == nil {
+			return fmt.Errorf("--interfaces has %q, expected some of %s", name, slices.Sorted(maps.Keys(apis)))
+		}
+		if err := b.measureInterface(ctx, name, apis[name]); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(b.interfaceNames, "cli") {
+		for _, valueBytes := range b.valueSizes {
+			if err := b.measureTransfer(ctx, connection, cli, valueBytes); err != nil {
+				return err
+			}
+		}
+	}
+	peakMiB, err := target.readPeakResidentMiB()
+	fmt.Printf("peak_memory_mib=%d\n", peakMiB)
+	return err
+}
+
+func (b *interfacesBenchmark) measureInterface(ctx context.Context, name string, a api) error {
+	for _, pass := range []struct{ callCount, callerCount int }{{loneCallCount, 1}, {concurrentCallCount, b.callerCount}} {
+		if name == "cli" {
+			pass.callCount /= slowCallDivisor
+		}
+		for _, valueBytes := range b.valueSizes {
+			callCount := min(pass.callCount, maxStepBytes/max(valueBytes, b.keyBytes))
+			if err := b.measureData(ctx, fmt.Sprintf("%s_%d", name, valueBytes), a, callCount, min(pass.callerCount, callCount), valueBytes); err != nil {
+				return err
+			}
+		}
+		if err := b.measureAdministration(ctx, name, a, min(pass.callCount, loneCallCount*5), pass.callerCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureData takes one key for each call through all data operations, in a new tenant.
+func (b *interfacesBenchmark) measureData(ctx context.Context, tenant string, a api, callCount, callerCount, valueBytes int) error {
+	id, err := a.createTenant(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	snapshot, err := a.createSnapshot(ctx, tenant) // It keeps the first versions readable.
+	if err != nil {
+		return err
+	}
+	formatKey := func(index int) string { return fmt.Sprintf("%0*d", b.keyBytes, index) }
+	// Each key has versions 0 and 1.
+	getValue := func(index, version int) []byte { return b.randomBytes[index*valueBytes+version:][:valueBytes] }
+	timestamps := make([][2]client.Timestamp, callCount)
+	checkValue := func(err error, value []byte, index, version int) error {
+		return checkAnswer(err, "the equality of the value read and the value written", bytes.Equal(value, getValue(index, version)), true)
+	}
+	checkPage := func(items []apijson.Item, err error, index, itemCount int) error {
+		err = checkAnswer(err, "the item count", len(items), itemCount)
+		for offset := 0; err == nil && offset < itemCount; offset++ {
+			err = checkAnswer(nil, "the item's timestamp", items[offset].Timestamp, timestamps[index+offset][1])
+			err = checkValue(err, items[offset].Value, index+offset, 1)
+		}
+		return err
+	}
+	pageLength := min(maxPageItems, max(maxPageBytes/(valueBytes+b.keyBytes), 1), callCount)
+	listPage := func(page int) (items []apijson.Item) {
+		for index := page * pageLength; len(items) < pageLength; index++ {
+			items = append(items, apijson.Item{Key: []byte(formatKey(index)), Value: getValue(index, 1)})
+		}
+		return items
+	}
+	err = b.target.printSteps(ctx, tenant, callCount, callerCount,
+		step{"put", func(ctx context.Context, index int) (err error) {
+			timestamps[index][0], err = a.put(ctx, tenant, formatKey(index), getValue(index, 0), 0)
+			return err
+		}},
+		step{"conditional_put", func(ctx context.Context, index int) (err error) {
+			timestamps[index][1], err = a.put(ctx, tenant, formatKey(index), getValue(index, 1), timestamps[index][0])
+			return err
+		}})
+	if err != nil {
+		return err
+	}
+	err = b.target.printSteps(ctx, tenant, callCount/pageLength, min(callerCount, callCount/pageLength, maxBatchCallers),
+		step{"write_batch", func(ctx context.Context, page int) error {
+			results, err := a.writeBatch(ctx, tenant, listPage(page))
+			for offset, result := range results {
+				latest := &timestamps[page*pageLength+offset][1]
+				err, *latest = checkAnswer(err, "the order of the batch after the put", result.Timestamp > *latest, true), result.Timestamp
+			}
+			return checkAnswer(err, "the result count", len(results), pageLength)
+		}},
+		step{"multi_get", func(ctx context.Context, page int) error {
+			items, err := a.multiGet(ctx, tenant, convertAll(listPage(page), func(item apijson.Item) []byte { return item.Key }))
+			return checkPage(items, err, page*pageLength, pageLength)
+		}})
+	if err != nil {
+		return err
+	}
+	err = b.target.printSteps(ctx, tenant, callCount, callerCount,
+		step{"get", func(ctx context.Context, index int) error {
+			value, err := a.get(ctx, tenant, formatKey(index), 0)
+			return checkValue(err, value, index, 1)
+		}},
+		step{"get_at", func(ctx context.Context, index int) error {
+			value, err := a.get(ctx, tenant, formatKey(index), timestamps[index][0])
+			return checkValue(err, value, index, 0)
+		}},
+		step{"scan", func(ctx context.Context, index int) error {
+			items, err := a.scan(ctx, tenant, formatKey(index), pageLength)
+			// A page may end early at the end of a shard.
+			return checkPage(items, err, index, max(min(len(items), pageLength, callCount-index), 1))
+		}},
+		step{"history", func(ctx context.Context, index int) error {
+			items, err := a.readHistory(ctx, tenant, formatKey(index))
+			return checkPage(items, err, index, 1)
+		}},
+		step{"delete", func(ctx context.Context, index int) error {
+			timestamp, err := a.delete(ctx, tenant, formatKey(index))
+			return checkAnswer(err, "the order of the delete after the put", timestamp > timestamps[index][1], true)
+		}})
+	if err != nil {
+		return err
+	}
+	remaining, err := a.scan(ctx, tenant, formatKey(0), 1)
+	return errors.Join(checkAnswer(err, "the item count after the deletes", len(remaining), 0),
+		a.deleteSnapshot(ctx, tenant, snapshot.ID), a.deleteTenant(ctx, tenant, id))
+}
+
+// measureAdministration takes one tenant for each call through the operations of the catalog.
+func (b *interfacesBenchmark) measureAdministration(ctx context.Context, prefix string, a api, callCount, callerCount int) error {
+	formatName := func(index int) string { return prefix + "-" + strconv.Itoa(index) }
+	ids, snapshots := make([]client.TenantID, callCount), make([]apijson.Snapshot, callCount)
+	err := b.target.printSteps(ctx, prefix, callCount, callerCount,
+		step{"create_tenant", func(ctx context.Context, index int) (err error) {
+			ids[index], err = a.createTenant(ctx, formatName(index))
+			return err
+		}},
+		step{"create_snapshot", func(ctx context.Context, index int) (err error) {
+			snapshots[index], err = a.createSnapshot(ctx, formatName(index))
+			return err
+		}},
+		step{"watermark", func(ctx context.Context, index int) error {
+			bounds, err := a.getWatermark(ctx, formatName(index))
+			return checkAnswer(err, "watermark <= safe point <= snapshot", bounds.Watermark <= bounds.SafePoint && bounds.SafePoint <= snapshots[index].Timestamp, true)
+		}},
+		step{"delete_snapshot", func(ctx context.Context, index int) error {
+			return a.deleteSnapshot(ctx, formatName(index), snapshots[index].ID)
+		}},
+		step{"locate", func(ctx context.Context, index int) error {
+			replicas, err := a.listReplicas(ctx, formatName(index), "key")
+			return checkAnswer(err, "the replica count, without a learner,", min(len(replicas), replicaCount), replicaCount)
+		}},
+		step{"status", func(ctx context.Context, _ int) error {
+			nodeCount, err := a.countNodes(ctx)
+			return checkAnswer(err, "the node count", nodeCount, b.nodeCount)
+		}},
+		step{"delete_tenant", func(ctx context.Context, index int) error { return a.deleteTenant(ctx, formatName(index), ids[index]) }})
+	if err != nil {
+		return err
+	}
+	return b.target.printSteps(ctx, prefix, max(callCount/slowCallDivisor, callerCount, 3), callerCount, step{"list_tenants", func(ctx context.Context, _ int) error {
+		tenantCount, err := a.countTenants(ctx)
+		return checkAnswer(err, "the tenant count", tenantCount, b.tenantCount)
+	}})
+}
+
+// measureTransfer exports a tenant and imports the output into another, whose keys it then reads.
+func (b *interfacesBenchmark) measureTransfer(ctx context.Context, connection *client.Client, cli jsonAPI, valueBytes int) error {
+	itemCount := min(maxTransferItems, maxStepBytes/valueBytes)
+	source, sourceErr := createDataset(ctx, connection, fmt.Sprint("exported-", valueBytes), 1, valueBytes)
+	destination, err := createDataset(ctx, connection, fmt.Sprint("imported-", valueBytes), 1, valueBytes)
+	if err := errors.Join(sourceErr, err); err != nil {
+		return err
+	}
+	if err := callWithRetries(ctx, itemCount, source.put); err != nil {
+		return err
+	}
+	var records []byte
+	err = b.target.printSteps(ctx, fmt.Sprintf("cli_%d_of_%d", itemCount, valueBytes), 1, 1,
+		step{"export", func(ctx context.Context, _ int) (err error) {
+			records, err = cli(ctx, jsonCall{command: "export -t " + source.tenants[0].Info().Name})
+			return checkAnswer(err, "the line count", bytes.Count(records, []byte{'\n'}), itemCount)
+		}},
+		step{"import", func(ctx context.Context, _ int) error {
+			_, err := cli(ctx, jsonCall{command: "import - -t " + destination.tenants[0].Info().Name, body: records})
+			return err
+		}})
+	if err != nil {
+		return err
+	}
+	return callWithRetries(ctx, itemCount, destination.verify)
+}
