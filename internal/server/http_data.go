@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -38,9 +37,6 @@ func decodeWriteBatch(in *input) operation {
 	if _, present := in.getHeader(idempotencyHeader); present {
 		in.failf("header %s does not apply to a batch; set idempotency_key in each write", idempotencyHeader)
 	}
-	var body struct {
-		Writes json.RawMessage `json:"writes"`
-	}
 	type element struct {
 		Key            []byte         `json:"key"`
 		Value          []byte         `json:"value"`
@@ -49,9 +45,13 @@ func decodeWriteBatch(in *input) operation {
 		IfAbsent       bool           `json:"if_absent"`
 		IdempotencyKey string         `json:"idempotency_key"`
 	}
+	var body struct {
+		Writes batchArray[element] `json:"writes"`
+	}
 	in.decodeBody(&body)
+	in.requireBatch("writes", len(body.Writes))
 	var writes []kv.Write
-	for _, decoded := range decodeBatch[element](in, "writes", body.Writes, decodeObject) {
+	for _, decoded := range body.Writes {
 		writes = append(writes, kv.Write{
 			Key: decoded.Key, Value: decoded.Value, IsDelete: decoded.IsDelete,
 			IfMatch: decodeOptionalTimestamp((*uint64)(decoded.IfMatch)), IfAbsent: decoded.IfAbsent, IdempotencyKey: decoded.IdempotencyKey,
@@ -73,10 +73,11 @@ func decodeGet(in *input) operation {
 
 func decodeMultiGet(in *input) operation {
 	var body struct {
-		Keys json.RawMessage `json:"keys"`
+		Keys batchArray[[]byte] `json:"keys"`
 	}
 	in.decodeBody(&body)
-	keys, options := decodeBatch[[]byte](in, "keys", body.Keys, json.Unmarshal), in.getReadOptions()
+	in.requireBatch("keys", len(body.Keys))
+	keys, options := body.Keys, in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
 		results, err := tenant.MultiGet(ctx, keys, options)
 		if err != nil {

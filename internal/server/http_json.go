@@ -1,97 +1,117 @@
 package server
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"reflect"
-	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// decodeBody decodes the body, whatever its content type, into the struct that target points to.
+// decodeOptions permit line breaks in base64. Repeated and differently capitalized field names are refused by default.
+var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.ParseBytesWithLooseRFC4648(true))
+
+// decodeBody decodes the body in one pass, whatever its content type, into the struct that target points to.
 func (in *input) decodeBody(target any) {
-	if err := decodeObject(in.body, target); err != nil {
-		in.failf("request body: %v", err)
+	fieldNames := listFieldNames(reflect.TypeOf(target).Elem())
+	if jsontext.Value(in.body).Kind() != '{' {
+		in.failf("request body: expected a JSON object with the fields %s, got %.32q", fieldNames, in.body)
+		return
+	}
+	err := json.Unmarshal(in.body, target, decodeOptions)
+	if refusal, isRefusal := errors.AsType[*wire.Error](err); isRefusal {
+		in.fail(refusal)
+	} else if err != nil {
+		in.failf("request body: %s", describeJSONError(err))
 	}
 }
 
-// decodeBatch decodes the elements of the JSON array in field name, one at a time, so that an
-// oversized array is refused before it takes up memory.
-func decodeBatch[T any](in *input, name string, array json.RawMessage, decode func([]byte, any) error) (elements []T) {
-	decoder := json.NewDecoder(bytes.NewReader(array))
-	if token, err := decoder.Token(); err != nil || token != json.Delim('[') {
-		in.failf("request body: field %s is %.32q, expected an array", name, array)
+// batchArray is a JSON array that is refused at its first element beyond the limit, before it takes up memory.
+type batchArray[T any] []T
+
+func (b *batchArray[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if kind := decoder.PeekKind(); kind != '[' && kind != jsontext.KindInvalid {
+		return &json.SemanticError{GoType: reflect.TypeFor[[]T]()}
 	}
-	for in.err == nil && decoder.More() {
-		if len(elements) == kv.MaxBatchLength {
-			in.fail(wire.Errorf(wire.Code_CODE_TOO_LARGE, "the batch has more than the limit of %d %s", kv.MaxBatchLength, name))
-			return nil
+	if _, err := decoder.ReadToken(); err != nil {
+		return err
+	}
+	for kind := decoder.PeekKind(); kind != ']'; kind = decoder.PeekKind() {
+		if len(*b) == kv.MaxBatchLength && kind != jsontext.KindInvalid {
+			return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the batch has more than the limit of %d elements", kv.MaxBatchLength)
 		}
-		var encoded json.RawMessage
 		var element T
-		err := decoder.Decode(&encoded)
-		if err == nil {
-			err = decode(encoded, &element)
+		if err := json.UnmarshalDecode(decoder, &element); err != nil {
+			return err
 		}
-		if err != nil {
-			in.failf("request body: %v", describeFieldError(fmt.Sprintf("%s[%d]", name, len(elements)), err))
+		if kind == 'n' {
+			return &json.SemanticError{JSONPointer: decoder.StackPointer(), GoType: reflect.TypeFor[T]()}
 		}
-		elements = append(elements, element)
+		*b = append(*b, element)
 	}
-	return elements
+	_, err := decoder.ReadToken()
+	return err
 }
 
-// decodeObject decodes exactly one JSON object into the struct that target points to. Unlike
-// json.Unmarshal it refuses unknown, repeated and differently capitalized field names.
-func decodeObject(data []byte, target any) error {
-	fields := reflect.ValueOf(target).Elem()
-	names := make([]string, fields.NumField())
-	for index := range names {
-		names[index], _, _ = strings.Cut(fields.Type().Field(index).Tag.Get("json"), ",")
+// requireBatch fails if the body did not have the field name, or if its array was empty.
+func (in *input) requireBatch(name string, length int) {
+	if length == 0 {
+		in.failf("request body: field %s is absent or empty, expected an array of 1 to %d elements", name, kv.MaxBatchLength)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
-		return fmt.Errorf("expected a JSON object with the fields %s, got %.32q", strings.Join(names, ", "), data)
-	}
-	decoded := make([]bool, len(names))
-	for decoder.More() {
-		token, err := decoder.Token()
-		if err != nil {
-			return fmt.Errorf("malformed JSON: %w", err)
-		}
-		name, _ := token.(string)
-		index := slices.Index(names, name)
-		if index < 0 {
-			return fmt.Errorf("unknown field %.64q, expected one of %s", name, strings.Join(names, ", "))
-		}
-		if decoded[index] {
-			return fmt.Errorf("field %s is repeated", name)
-		}
-		decoded[index] = true
-		if err := decoder.Decode(fields.Field(index).Addr().Interface()); err != nil {
-			return describeFieldError(name, err)
-		}
-	}
-	if _, err := decoder.Token(); err != nil {
-		return fmt.Errorf("malformed JSON: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("unexpected data after the JSON object")
-	}
-	return nil
 }
 
-func describeFieldError(name string, err error) error {
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("field %s cannot be a JSON %.64s, expected %s", name, mismatch.Value, describeType(mismatch.Type))
+// describeJSONError replaces the library's text, which names Go types.
+func describeJSONError(err error) string {
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		switch field := formatField(syntax.JSONPointer); {
+		case errors.Is(err, jsontext.ErrDuplicateName):
+			return fmt.Sprintf("field %s is repeated", field)
+		case field != "":
+			return fmt.Sprintf("malformed JSON in field %s: %v", field, syntax.Err)
+		}
+		return fmt.Sprintf("malformed JSON: %v", syntax.Err)
 	}
-	return fmt.Errorf("field %s: %w", name, err)
+	mismatch, ok := errors.AsType[*json.SemanticError](err)
+	if !ok {
+		return err.Error()
+	}
+	switch field := formatField(mismatch.JSONPointer); {
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Sprintf("unknown field %q, expected one of %s", field, listFieldNames(mismatch.GoType))
+	case mismatch.Err != nil && mismatch.JSONKind == '"':
+		return fmt.Sprintf("field %s: %v", field, mismatch.Err)
+	default:
+		return fmt.Sprintf("field %s has the wrong JSON type, expected %s", field, describeType(mismatch.GoType))
+	}
+}
+
+// formatField turns /writes/1/key into writes[1].key, shortened to 64 characters.
+func formatField(pointer jsontext.Pointer) string {
+	var path strings.Builder
+	for token := range pointer.Tokens() {
+		if _, err := strconv.Atoi(token); err == nil {
+			path.WriteString("[" + token + "]")
+		} else {
+			path.WriteString("." + token)
+		}
+	}
+	return fmt.Sprintf("%.64s", strings.TrimPrefix(path.String(), "."))
+}
+
+func listFieldNames(object reflect.Type) string {
+	var names []string
+	for field := range object.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
 }
 
 func describeType(expected reflect.Type) string {
@@ -100,6 +120,8 @@ func describeType(expected reflect.Type) string {
 		return describeType(expected.Elem())
 	case expected == reflect.TypeFor[[]byte]():
 		return "a base64 string"
+	case expected.Kind() == reflect.Struct:
+		return "an object"
 	case expected.Kind() == reflect.Slice:
 		return "an array"
 	case expected.Kind() == reflect.Bool:
