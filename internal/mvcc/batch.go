@@ -33,6 +33,7 @@ type Batch struct {
 	writes  *pebble.Batch
 	garbage garbageBuilder
 	purged  []keyspace.Span
+	puts    prefixList
 	// dataBytes counts the keys and values of versions.
 	dataBytes uint64
 	key       []byte
@@ -80,6 +81,7 @@ func (b *Batch) PutVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key
 		b.putEntry(shard, prefix, entry, nil, predecessor{})
 		return
 	}
+	b.puts.add(prefix)
 	previous := b.engine.predecessors.exchange(prefix, predecessor{version.Timestamp, request, uint32(len(version.Value))})
 	if previous.timestamp >= version.Timestamp {
 		previous = predecessor{} // decodeRecord would refuse it.
@@ -158,6 +160,7 @@ func (b *Batch) Commit() error {
 	if err := b.engine.commit(b.writes); err != nil {
 		return err
 	}
+	b.engine.deleted.excludePuts(&b.puts)
 	b.garbage.publishRecords()
 	b.engine.space.writtenBytes.Add(b.dataBytes)
 	return nil
@@ -168,6 +171,6 @@ func (b *Batch) GetWriteDelay() time.Duration { return b.engine.getWriteDelay(b.
 
 func (b *Batch) release() {
 	b.garbage.reset()
-	*b = Batch{garbage: b.garbage, key: b.key}
+	*b = Batch{garbage: b.garbage, puts: prefixList{b.puts.buffer[:0], b.puts.ends[:0]}, key: b.key}
 	batchPool.Put(b)
 }

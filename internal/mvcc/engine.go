@@ -37,6 +37,7 @@ type Engine struct {
 	predecessors predecessorTable
 	space        spaceTracker
 	backlog      flushBacklog
+	deleted      deletedRuns
 
 	failOnce sync.Once
 	// failure is set before failed is closed.

@@ -27,15 +27,18 @@ type Reader struct {
 	// iterator is nil if and only if err is set.
 	iterator *pebble.Iterator
 	err      error
-	key      []byte
+	// proposalCount is that of Engine.deleted before the iterator was opened.
+	proposalCount uint64
+	key           []byte
 	// keyStorage backs key while keys are short.
 	keyStorage [96]byte
 }
 
 // NewReader returns a view of the current state. The caller must close it.
 func (e *Engine) NewReader() *Reader {
+	proposalCount := e.deleted.proposalCount.Load()
 	iterator, err := e.db.NewIter(nil)
-	r := &Reader{engine: e, iterator: iterator, err: e.fail(err)}
+	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount}
 	r.key = r.keyStorage[:0]
 	return r
 }

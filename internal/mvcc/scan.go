@@ -23,9 +23,10 @@ const (
 
 // Scan returns one page of the values that span shows at timestamp at. span must lie within one
 // tenant. resumeUserKey is nil at the end of span. A page may be empty without being the last.
+// Scan may omit a key whose deletion at or below at was committed after NewReader.
 func (r *Reader) Scan(span keyspace.Span, at hlc.Timestamp, limit int) (items []*wire.Item, resumeUserKey []byte, err error) {
 	result := newPage(limit)
-	resumePrefix, err := r.visitValues(span, at, maxScanSteps, result.isFull, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
+	resumePrefix, err := r.visitValues(span, at, &result, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
 		buffer := appendUserKey(make([]byte, 0, len(prefix)-userKeyOffset+len(value)), prefix)
 		keyBytes := len(buffer)
 		buffer = append(buffer, value...)
@@ -45,7 +46,7 @@ func (r *Reader) Scan(span keyspace.Span, at hlc.Timestamp, limit int) (items []
 func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemCount uint64, err error) {
 	digest := xxhash.New()
 	var header []byte
-	_, err = r.visitValues(span, at, math.MaxInt, func() bool { return false }, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
+	_, err = r.visitValues(span, at, nil, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
 		header = binary.BigEndian.AppendUint64(append(header[:0], prefix...), uint64(timestamp))
 		digest.Reset()
 		_, _ = digest.Write(header) // A Digest never fails.
@@ -56,24 +57,28 @@ func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemC
 	return checksum, itemCount, err
 }
 
-// visitValues calls visit for each value that span shows at timestamp at, until isFull or maxSteps
-// stops it. It returns the prefix of the key at which it stopped, or nil at the end of span.
-func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, maxSteps int, isFull func() bool,
+// visitValues calls visit for each value that span shows at timestamp at, until bounded is full or
+// maxScanSteps stops it. If bounded is nil, it reads every key. It returns the prefix of the key at which it stopped, or nil at the end of span.
+func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page,
 	visit func(prefix []byte, timestamp hlc.Timestamp, value []byte),
 ) (resumePrefix []byte, err error) {
 	if r.err != nil || span.IsEmpty() {
 		return nil, r.err
 	}
-	cursor, err := newVersionCursor(r.iterator, makeSpanRange(tagVersion, span))
+	keys := makeSpanRange(tagVersion, span)
+	cursor, err := newVersionCursor(r.iterator, keys)
 	if err != nil {
 		return nil, r.engine.fail(err)
 	}
 	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
+	if bounded != nil {
+		r.skipDeletedKeys(cursor, keys, at)
+	}
 	var prefix, target []byte
 	for cursor.isPositioned() {
 		r.engine.options.Pace()
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
-		if cursor.stepCount > maxSteps {
+		if bounded != nil && cursor.stepCount > maxScanSteps {
 			return prefix, nil
 		}
 		target = appendSeekSuffix(append(target[:0], prefix...), at)
@@ -81,7 +86,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, maxSteps int,
 		// A swept version at or below at means that the key is absent, since all older ones are swept too.
 		if cursor.state == pebble.IterValid && bytes.HasPrefix(cursor.key, prefix) {
 			if entry := decodeSuffix(cursor.key); entry.kind == kindValue {
-				if isFull() {
+				if bounded != nil && bounded.isFull() {
 					return prefix, nil
 				}
 				value, err := cursor.iterator.ValueAndErr()
