@@ -24,32 +24,31 @@ const (
 	burstLength     = 1000
 	getsPerClient   = 100
 	sessionsPerStep = 2000
-	// versionedKeyCount keys lie around the one that has many versions.
-	versionedKeyCount = 100
 )
 
 type patternsBenchmark struct {
 	// cleanupBenchmark supplies the rig, the cluster, its client and waitForSweep.
 	cleanupBenchmark
-	patternNames              []string
-	clientCount, versionCount int
+	patternNames                         []string
+	clientCount, versionCount, holdCount int
 }
 
 func newPatternsCommand() *cobra.Command {
 	b := &patternsBenchmark{cleanupBenchmark: cleanupBenchmark{rig: newDenseRig()}}
-	command := b.newClusterCommand("patterns", "Increasing keys, a queue, bursts on idle shards, many small clients and a long-held snapshot", b.run)
+	command := b.newClusterCommand("patterns", "Increasing keys, a queue, bursts on idle shards, many small clients and long-held snapshots", b.run)
 	flags := command.Flags()
-	flags.StringSliceVar(&b.patternNames, "patterns", []string{"bursts", "clients", "increasing", "queue", "snapshot"}, "patterns to run, in order")
+	flags.StringSliceVar(&b.patternNames, "patterns", []string{"bursts", "clients", "increasing", "queue", "snapshot", "holds"}, "patterns to run, in order")
 	flags.IntVar(&b.keyCount, "keys", 300_000, "keys that increasing writes")
 	flags.IntVar(&b.tombstoneCount, "tombstones", 100_000, "items that have passed through the queue before its last steps")
 	flags.IntVar(&b.clientCount, "clients", 500, "clients that are connected at once")
 	flags.IntVar(&b.versionCount, "versions", 1_000_000, "versions of one key that the snapshot retains")
+	flags.IntVar(&b.holdCount, "holds", 9000, "tenants with a snapshot each")
 	return command
 }
 
 func (b *patternsBenchmark) run(ctx context.Context, target *servers) (err error) {
 	err = errors.Join(checkPositive("keys", b.keyCount), checkPositive("tombstones", b.tombstoneCount),
-		checkPositive("clients", b.clientCount), checkPositive("versions", b.versionCount))
+		checkPositive("clients", b.clientCount), checkPositive("versions", b.versionCount), checkPositive("holds", b.holdCount))
 	if err != nil {
 		return err
 	}
@@ -59,7 +58,8 @@ func (b *patternsBenchmark) run(ctx context.Context, target *servers) (err error
 	defer b.connection.Close()
 	b.target = target
 	patterns := map[string]func(context.Context, *dataset) error{
-		"bursts": b.measureBursts, "clients": b.measureClients, "increasing": b.measureIncreasingKeys, "queue": b.measureQueue, "snapshot": b.measureSnapshot,
+		"bursts": b.measureBursts, "clients": b.measureClients, "increasing": b.measureIncreasingKeys, "queue": b.measureQueue,
+		"snapshot": b.measureSnapshot, "holds": b.measureHolds,
 	}
 	for _, name := range b.patternNames {
 		if patterns[name] == nil {
@@ -201,83 +201,4 @@ func (b *patternsBenchmark) measureClients(ctx context.Context, data *dataset) e
 		fmt.Printf("clients_idle_cpu_percent_worst_node=%.1f\n", 100*slices.Max(busyCores))
 	}
 	return err
-}
-
-// measureSnapshot reads around a key whose versions a snapshot retains, and again after their cleanup.
-func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) error {
-	const versionedIndex = versionedKeyCount / 2
-	tenant, key := data.tenants[0], formatDatasetKey(versionedIndex)
-	if err := callWithRetries(ctx, versionedKeyCount, data.put); err != nil {
-		return err
-	}
-	first, err := tenant.Get(ctx, key)
-	if err != nil {
-		return err
-	}
-	snapshot, err := tenant.CreateSnapshot(ctx, snapshotTTL)
-	if err != nil {
-		return err
-	}
-	overwrite := step{"put", func(ctx context.Context, _ int) error { return data.put(ctx, versionedIndex) }}
-	if err := b.target.printSteps(ctx, "snapshot_held", b.versionCount, writerCount, overwrite); err != nil {
-		return err
-	}
-	newScan := func(name string, option client.ReadOption) step {
-		return step{name, func(ctx context.Context, _ int) error {
-			itemCount := 0
-			for item, err := range tenant.Scan(ctx, client.ScanQuery{}, option) {
-				if err := errors.Join(err, checkDatasetItem(itemCount, patternValueBytes, item.Key, item.Value)); err != nil {
-					return err
-				}
-				itemCount++
-			}
-			return checkAnswer(nil, "the item count", itemCount, versionedKeyCount)
-		}}
-	}
-	// newHistory expects versionCount versions, in descending order.
-	newHistory := func(versionCount int) step {
-		return step{"history", func(ctx context.Context, _ int) error {
-			itemCount, previous := 0, ^client.Timestamp(0)
-			for query := (client.HistoryQuery{Key: key}); itemCount == 0 || query.PageToken != ""; {
-				page, err := tenant.History(ctx, query)
-				if err := checkAnswer(err, "the emptiness of a history page", len(page.Items) == 0, false); err != nil {
-					return err
-				}
-				for _, item := range page.Items {
-					if err := checkAnswer(checkDatasetItem(versionedIndex, patternValueBytes, item.Key, item.Value), "the descending order", item.Timestamp < previous, true); err != nil {
-						return err
-					}
-					previous = item.Timestamp
-				}
-				itemCount, query.PageToken = itemCount+len(page.Items), page.NextPageToken
-			}
-			return checkAnswer(nil, "the version count", itemCount, versionCount)
-		}}
-	}
-	if err := b.target.printSteps(ctx, "snapshot_held", 1, 1, newHistory(b.versionCount+1)); err != nil {
-		return err
-	}
-	getAt := step{"get_at", func(ctx context.Context, _ int) error {
-		result, err := tenant.Get(ctx, key, client.At(snapshot.Timestamp))
-		return checkAnswer(err, "the version at the snapshot", result.Version, first.Version)
-	}}
-	currentSteps := []step{
-		{"get", func(ctx context.Context, _ int) error { return data.verify(ctx, versionedIndex) }}, newScan("scan", client.ReadOption{}), overwrite,
-		{"idempotent_put", func(ctx context.Context, _ int) error {
-			_, err := tenant.Put(ctx, key, first.Value, client.IdempotencyKey(b.connection.SessionTimestamp().String()))
-			return err
-		}},
-	}
-	if err := b.target.printSteps(ctx, "snapshot_held", loneCallCount, 1, append(currentSteps, getAt, newScan("scan_at", client.At(snapshot.Timestamp)))...); err != nil {
-		return err
-	}
-	if err := tenant.DeleteSnapshot(ctx, snapshot.ID); err != nil {
-		return err
-	}
-	sweepTime, err := b.waitForSweep(ctx)
-	if err != nil {
-		return err
-	}
-	fmt.Printf("snapshot_garbage_gone_seconds=%.1f\n", sweepTime.Seconds())
-	return b.target.printSteps(ctx, "snapshot_released", loneCallCount, 1, append([]step{newHistory(1)}, currentSteps...)...)
 }
