@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,22 +28,47 @@ type Hold struct {
 
 // safePoint is immutable. An outdated one is safe: a hold is never created below the safe point of its time (G1).
 type safePoint struct {
-	timestamp  hlc.Timestamp
-	holds      []Hold
+	// catalogLimit is the lowest of timestamp and all holds.
+	timestamp, catalogLimit hlc.Timestamp
+	// holds are in key order.
+	holds      []tenantHold
 	receivedAt time.Duration
 }
 
-// getLimit returns the highest watermark that p permits for span. A nil p permits none.
+// tenantHold is a Hold under the first key of its tenant.
+type tenantHold struct {
+	start     keyspace.Key
+	timestamp hlc.Timestamp
+}
+
+func newSafePoint(timestamp hlc.Timestamp, holds []Hold, receivedAt time.Duration) *safePoint {
+	p := &safePoint{timestamp: timestamp, catalogLimit: timestamp, holds: make([]tenantHold, len(holds)), receivedAt: receivedAt}
+	for index, hold := range holds {
+		p.holds[index] = tenantHold{start: keyspace.MakeKey(hold.Tenant, nil), timestamp: hold.Timestamp}
+		p.catalogLimit = min(p.catalogLimit, hold.Timestamp)
+	}
+	slices.SortFunc(p.holds, func(a, b tenantHold) int { return bytes.Compare(a.start, b.start) })
+	return p
+}
+
+// getLimit returns the highest watermark that p permits for a non-empty span. A nil p permits none.
+// A held leader calls it on every tick, so it visits only the holds within span.
 func (p *safePoint) getLimit(span keyspace.Span) hlc.Timestamp {
 	if p == nil {
 		return 0
 	}
+	if span.Contains(keyspace.CatalogTenant, nil) {
+		return p.catalogLimit
+	}
 	limit := p.timestamp
-	isCatalog := span.Contains(keyspace.CatalogTenant, nil)
-	for _, hold := range p.holds {
-		if hold.Timestamp < limit && (isCatalog || span.Overlaps(keyspace.TenantSpan(hold.Tenant))) {
-			limit = hold.Timestamp
+	first, _ := slices.BinarySearchFunc(p.holds, span.Start[:keyspace.PrefixBytes], func(hold tenantHold, start keyspace.Key) int {
+		return bytes.Compare(hold.start, start)
+	})
+	for _, hold := range p.holds[first:] {
+		if len(span.End) > 0 && bytes.Compare(hold.start, span.End) >= 0 {
+			break
 		}
+		limit = min(limit, hold.timestamp)
 	}
 	return limit
 }
@@ -59,7 +86,7 @@ type safePoints struct {
 
 // SetSafePoint takes one consistent pair from the catalog. Leaders raise their watermarks toward it.
 func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold) {
-	p, received := &s.safePoints, &safePoint{timestamp: timestamp, holds: holds, receivedAt: s.config.Clock.Read().Monotonic}
+	p, received := &s.safePoints, newSafePoint(timestamp, holds, s.config.Clock.Read().Monotonic)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.delayed = append(p.delayed, received)
