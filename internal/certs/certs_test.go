@@ -1,6 +1,10 @@
 package certs
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,4 +38,31 @@ func TestCreateAndLoad(t *testing.T) {
 	require.NoError(t, CreateNode(caDirectory, directory, []string{"::1"}, -time.Minute))
 	_, err = LoadNodeConfig(directory)
 	require.ErrorContains(t, err, "expired")
+}
+
+func TestNodeDialsOnlyNodes(t *testing.T) {
+	caDirectory, directory := t.TempDir(), t.TempDir()
+	require.NoError(t, CreateCA(caDirectory, time.Hour))
+	require.NoError(t, CreateNode(caDirectory, directory, []string{"node.test"}, time.Hour))
+	reloader, err := NewReloader(directory, "node.test")
+	require.NoError(t, err)
+	authority, err := tls.LoadX509KeyPair(filepath.Join(caDirectory, CAFile), filepath.Join(caDirectory, CAKeyFile))
+	require.NoError(t, err)
+	for _, commonName := range []string{NodeCommonName, "web-server"} {
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, DNSNames: []string{"node.test"}, NotAfter: authority.Leaf.NotAfter}
+		require.NoError(t, writeKeyPair(directory, "server.crt", "server.key", template, &authority))
+		pair, err := tls.LoadX509KeyPair(filepath.Join(directory, "server.crt"), filepath.Join(directory, "server.key"))
+		require.NoError(t, err)
+		dialed, accepted := net.Pipe()
+		go func() {
+			defer accepted.Close()
+			_ = tls.Server(accepted, &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2"}, SessionTicketsDisabled: true}).Handshake()
+		}()
+		_, _, err = reloader.NewTransportCredentials().ClientHandshake(t.Context(), "node.test:7400", dialed)
+		if commonName == NodeCommonName {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, `does not have the common name "driftproof-node"`)
+		}
+	}
 }
