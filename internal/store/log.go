@@ -88,7 +88,11 @@ func (s *Store) syncLog() {
 	s.counters.logSyncs.Add(uint64(sequence - previous))
 	for _, w := range s.workers {
 		if w.awaitsSync.Swap(false) {
-			w.trigger.Fire()
+			if syncerRunsCycle {
+				w.trigger.FireOnCaller()
+			} else {
+				w.trigger.Fire()
+			}
 		}
 	}
 	if record != nil {
