@@ -7,24 +7,16 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/driftproof/driftproof/internal/task"
 )
 
 // The socket never blocks, so these calls bypass the runtime. An ordinary system call wakes its
 // monitor thread, which may also hand the scheduler slot to another thread during a long write.
-
-var delaysAcknowledgements = task.HasExperiment("quickack")
 
 func readDescriptor(descriptor int, buffer []byte) (int, error) {
 	return callRaw(unix.SYS_READ, descriptor, buffer)
 }
 
 func writeDescriptor(descriptor int, data []byte) (int, error) {
-	if delaysAcknowledgements {
-		var zero int32
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&zero)), 4, 0)
-	}
 	return callRaw(unix.SYS_WRITE, descriptor, data)
 }
 

@@ -3,8 +3,6 @@ package framing
 import (
 	"runtime"
 	"sync"
-
-	"github.com/driftproof/driftproof/internal/task"
 )
 
 // WriteBytes is the size at which a Source should stop appending frames.
@@ -12,8 +10,6 @@ const WriteBytes = 256 << 10
 
 // Source moves frames from its owner's queue to buffer, and reports whether more are queued. It is never called concurrently.
 type Source func(buffer []byte) (extended []byte, hasMore bool)
-
-var alwaysWakes = task.HasExperiment("wake")
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -49,7 +45,7 @@ func (s *Stream) Wake() {
 // WriteNow is Wake for a message that no other is likely to join. If the socket is idle, it writes
 // on the calling goroutine, which must not hold a lock that the Source needs. It never waits for the receiver.
 func (s *Stream) WriteNow() {
-	if alwaysWakes || !s.writer.mutex.TryLock() {
+	if !s.writer.mutex.TryLock() {
 		s.Wake()
 		return
 	}

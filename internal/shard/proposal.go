@@ -134,22 +134,6 @@ func (r *Replica) propose(p *proposal) {
 	}
 }
 
-// AnswerAppliedWrites acknowledges plain writes whose entries are in the host's batch.
-func (r *Replica) AnswerAppliedWrites() {
-	l := r.leader
-	if l == nil {
-		return
-	}
-	for _, p := range l.proposals[:len(l.proposals)-int(l.lastSequence-l.appliedSequence)] {
-		if !p.changesDescriptor() && len(p.writes) > 0 {
-			for _, result := range p.results {
-				result.call.Finish(result.response)
-			}
-			p.results = nil
-		}
-	}
-}
-
 // finishProposals releases the results and reads of the proposals that the engine now holds.
 func (r *Replica) finishProposals() {
 	l := r.leader

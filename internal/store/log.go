@@ -88,11 +88,7 @@ func (s *Store) syncLog() {
 	s.counters.logSyncs.Add(uint64(sequence - previous))
 	for _, w := range s.workers {
 		if w.awaitsSync.Swap(false) {
-			if syncerRunsCycle {
-				w.trigger.FireOnCaller()
-			} else {
-				w.trigger.Fire()
-			}
+			w.trigger.Fire()
 		}
 	}
 	if record != nil {

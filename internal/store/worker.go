@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,13 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
-)
-
-var (
-	readerRunsCycle     = task.HasExperiment("reader")
-	syncerRunsCycle     = task.HasExperiment("syncer")
-	yieldsToSyncer      = task.HasExperiment("yield")
-	answersBeforeCommit = task.HasExperiment("answer")
 )
 
 // input is one item of a worker's inbox. Exactly one field is set.
@@ -87,11 +79,7 @@ func (w *worker) post(item input) bool {
 		w.inbox = append(w.inbox, item)
 	}
 	w.mutex.Unlock()
-	if readerRunsCycle && item.action == nil {
-		w.trigger.FireOnCaller()
-	} else {
-		w.trigger.Fire()
-	}
+	w.trigger.Fire()
 	return !isStopped
 }
 
@@ -137,16 +125,6 @@ func (w *worker) runCycle() {
 	w.advanceReplicas()
 	// Peers and the disk start their work before this node applies.
 	w.outbox.flush(w.store)
-	if yieldsToSyncer && w.batch != nil && len(w.waiting) > 0 {
-		runtime.Gosched()
-	}
-	if answersBeforeCommit && !w.store.isFailed.Load() {
-		for _, slot := range w.active {
-			if slot.replica != nil {
-				slot.replica.AnswerAppliedWrites()
-			}
-		}
-	}
 	var writeDelay time.Duration
 	if w.batch != nil {
 		writeDelay = w.batch.GetWriteDelay()

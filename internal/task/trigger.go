@@ -1,15 +1,6 @@
 package task
 
-import (
-	"os"
-	"strings"
-	"sync/atomic"
-)
-
-// HasExperiment reports whether the environment selects an experiment of journal/put-latency.md.
-func HasExperiment(name string) bool {
-	return strings.Contains(os.Getenv("DRIFTPROOF_EXPERIMENTS"), name)
-}
+import "sync/atomic"
 
 // Trigger runs one function on demand, never concurrently with itself. Every
 // Fire is followed by a run that starts after it; requests that arrive during a
@@ -30,18 +21,6 @@ func NewTrigger(group *Group, function func()) *Trigger {
 func (t *Trigger) Fire() {
 	if t.requestCount.Add(1) == 1 {
 		t.group.Go(t.run)
-	}
-}
-
-// FireOnCaller is Fire, except that the caller makes the first run if none is in progress.
-func (t *Trigger) FireOnCaller() {
-	if t.requestCount.Add(1) == 1 {
-		t.group.Run(func() {
-			t.function()
-			if t.requestCount.Add(-1) != 0 {
-				t.group.Go(t.run)
-			}
-		})
 	}
 }
 
