@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +15,8 @@ import (
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/kv"
 )
+
+const outputBufferBytes = 64 << 10
 
 // itemFormat is how a command prints the items of its pages.
 type itemFormat struct {
@@ -105,7 +107,7 @@ func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPa
 		if f.limit > 0 {
 			remaining = int(f.limit)
 		}
-		output := pagePrinter{printer: cluster.printer, itemFormat: format}
+		output := pagePrinter{printer: cluster.printer, itemFormat: format, buffer: bufio.NewWriterSize(cluster.writer, outputBufferBytes)}
 		var printing errgroup.Group
 		for token := f.pageToken; ; {
 			ctx, cancel := context.WithTimeout(command.Context(), cluster.timeout)
@@ -129,7 +131,8 @@ type pagePrinter struct {
 	printer
 	itemFormat
 	hasStarted, hasItems bool
-	buffer               bytes.Buffer
+	// buffer passes a large item on without a copy.
+	buffer *bufio.Writer
 }
 
 func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
@@ -150,12 +153,12 @@ func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
 
 func (p *pagePrinter) printJSONPage(page client.Page, isFirst, isLast bool) error {
 	if isFirst {
-		fmt.Fprintf(&p.buffer, `{"timestamp":"%s","items":[`+"\n", page.Timestamp)
+		fmt.Fprintf(p.buffer, `{"timestamp":"%s","items":[`+"\n", page.Timestamp)
 	}
-	encoder := json.NewEncoder(&p.buffer)
+	encoder := json.NewEncoder(p.buffer)
 	for _, item := range page.Items {
 		if p.hasItems {
-			p.buffer.WriteByte(',')
+			_ = p.buffer.WriteByte(',') // Flush reports the error.
 		}
 		p.hasItems = true
 		if err := encoder.Encode(p.newDocument(kv.Item(item))); err != nil {
@@ -163,8 +166,7 @@ func (p *pagePrinter) printJSONPage(page client.Page, isFirst, isLast bool) erro
 		}
 	}
 	if isLast {
-		fmt.Fprintf(&p.buffer, `],"next_page_token":%q}`+"\n", page.NextPageToken)
+		fmt.Fprintf(p.buffer, `],"next_page_token":%q}`+"\n", page.NextPageToken)
 	}
-	_, err := p.buffer.WriteTo(p.writer)
-	return err
+	return p.buffer.Flush()
 }
