@@ -19,7 +19,6 @@ const (
 	// estimator, which costs a ping and its acknowledgement for almost every message of a sparse stream.
 	windowBytes      = 16 << 20
 	writeBufferBytes = 256 << 10
-	readBufferBytes  = 128 << 10
 
 	// dialInterval is the time between two connection attempts to an unreachable address.
 	dialInterval = 80 * time.Millisecond
@@ -42,7 +41,6 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.ReadBufferSize(readBufferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
 		// Releases the calls of a peer or client that disappeared without closing them.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingInterval}),
