@@ -81,6 +81,20 @@ func (b *patternsBenchmark) run(ctx context.Context, target *servers) (err error
 	return nil
 }
 
+// newScanStep expects the first expectedCount items of a dataset.
+func newScanStep(name string, tenant *client.Tenant, expectedCount int, option client.ReadOption) step {
+	return step{name, func(ctx context.Context, _ int) error {
+		itemCount := 0
+		for item, err := range tenant.Scan(ctx, client.ScanQuery{}, option) {
+			if err := errors.Join(err, checkDatasetItem(itemCount, patternValueBytes, item.Key, item.Value)); err != nil {
+				return err
+			}
+			itemCount++
+		}
+		return checkAnswer(nil, "the item count", itemCount, expectedCount)
+	}}
+}
+
 // measureIncreasingKeys writes the same keys in ascending order to one tenant, and in scattered order to another.
 func (b *patternsBenchmark) measureIncreasingKeys(ctx context.Context, data *dataset) error {
 	scattered, err := createDataset(ctx, b.connection, "scattered", 1, patternValueBytes)
@@ -129,7 +143,11 @@ func (b *patternsBenchmark) measureQueue(ctx context.Context, data *dataset) err
 			return err
 		}
 	}
-	return data.tenants[0].DeleteSnapshot(ctx, snapshot.ID)
+	if err := data.put(ctx, 0); err != nil {
+		return err
+	}
+	err = b.target.printSteps(ctx, "queue", loneCallCount, 1, newScanStep("scan_after_live_key", data.tenants[0], 1, client.ReadOption{}))
+	return errors.Join(err, data.tenants[0].DeleteSnapshot(ctx, snapshot.ID))
 }
 
 // measureBursts sends simultaneous calls to all shards after each idle period, and the same calls again at once.

@@ -36,18 +36,6 @@ func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) 
 	if err := b.target.printSteps(ctx, "snapshot_held", b.versionCount, writerCount, overwrite); err != nil {
 		return err
 	}
-	newScan := func(name string, option client.ReadOption) step {
-		return step{name, func(ctx context.Context, _ int) error {
-			itemCount := 0
-			for item, err := range tenant.Scan(ctx, client.ScanQuery{}, option) {
-				if err := errors.Join(err, checkDatasetItem(itemCount, patternValueBytes, item.Key, item.Value)); err != nil {
-					return err
-				}
-				itemCount++
-			}
-			return checkAnswer(nil, "the item count", itemCount, versionedKeyCount)
-		}}
-	}
 	// newHistory expects versionCount versions, in descending order.
 	newHistory := func(versionCount int) step {
 		return step{"history", func(ctx context.Context, _ int) error {
@@ -76,13 +64,13 @@ func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) 
 		return checkAnswer(err, "the version at the snapshot", result.Version, first.Version)
 	}}
 	currentSteps := []step{
-		{"get", func(ctx context.Context, _ int) error { return data.verify(ctx, versionedIndex) }}, newScan("scan", client.ReadOption{}), overwrite,
+		{"get", func(ctx context.Context, _ int) error { return data.verify(ctx, versionedIndex) }}, newScanStep("scan", tenant, versionedKeyCount, client.ReadOption{}), overwrite,
 		{"idempotent_put", func(ctx context.Context, _ int) error {
 			_, err := tenant.Put(ctx, key, first.Value, client.IdempotencyKey(b.connection.SessionTimestamp().String()))
 			return err
 		}},
 	}
-	if err := b.target.printSteps(ctx, "snapshot_held", loneCallCount, 1, append(currentSteps, getAt, newScan("scan_at", client.At(snapshot.Timestamp)))...); err != nil {
+	if err := b.target.printSteps(ctx, "snapshot_held", loneCallCount, 1, append(currentSteps, getAt, newScanStep("scan_at", tenant, versionedKeyCount, client.At(snapshot.Timestamp)))...); err != nil {
 		return err
 	}
 	if err := tenant.DeleteSnapshot(ctx, snapshot.ID); err != nil {

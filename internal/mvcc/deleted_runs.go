@@ -16,11 +16,13 @@ const (
 	maxDeletedRuns = 512
 	// minRunSteps is the fewest versions that a scan passes before it records a run.
 	minRunSteps = 32
+	// A scan looks for a run at its start, and after absentKeysBeforeSkip consecutive absent keys.
+	absentKeysBeforeSkip = 128
 	// minRunAge keeps the newest tombstones out of a run, so that concurrent scans at slightly lower timestamps can use it.
 	minRunAge = 100 * time.Millisecond
 )
 
-// deletedRuns remembers the consecutive deleted keys that scans have found at their start. Without it, each
+// deletedRuns remembers the consecutive deleted keys that scans have passed. Without it, each
 // read of a queue's head passes every item that was consumed within the retention period.
 //
 // A Reader misses the puts that are committed after it is opened, so one scan only proposes a range. From
@@ -51,6 +53,7 @@ type deletedRun struct {
 // skipDeletedKeys moves cursor, which is at the start of keys, past the deleted keys there. It ends at the newest version of a key.
 func (r *Reader) skipDeletedKeys(cursor *versionCursor, keys keyRange, at hlc.Timestamp) {
 	passed := keyRange{start: r.engine.deleted.findEnd(keys.start, at), end: keys.end}
+	initialStepCount := cursor.stepCount
 	cursor.advanceTo(passed.start)
 	var deletedBy hlc.Timestamp
 	for ; cursor.isPositioned(); cursor.advanceTo(r.key) {
@@ -63,8 +66,8 @@ func (r *Reader) skipDeletedKeys(cursor *versionCursor, keys keyRange, at hlc.Ti
 		}
 		deletedBy, r.key = max(deletedBy, entry.timestamp), appendPrefixEnd(r.key[:0], getPrefix(cursor.key))
 	}
-	if cursor.stepCount >= minRunSteps && !passed.isEmpty() && cursor.iterator.Error() == nil {
-		r.engine.deleted.record(keyRange{passed.start, bytes.Clone(passed.end)}, deletedBy, r.proposalCount)
+	if cursor.stepCount-initialStepCount >= minRunSteps && !passed.isEmpty() && cursor.iterator.Error() == nil {
+		r.engine.deleted.record(keyRange{bytes.Clone(passed.start), bytes.Clone(passed.end)}, deletedBy, r.proposalCount)
 	}
 }
 

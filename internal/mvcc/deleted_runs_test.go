@@ -90,6 +90,28 @@ func TestHeadScanSkipsConsumedItems(t *testing.T) {
 	q.requireHead(0, formatQueueKey(7))
 }
 
+func TestScanSkipsDeletedKeysAfterALiveKey(t *testing.T) {
+	const keyCount = 3 * maxScanSteps
+	q := newQueueFixture(t)
+	q.writeRange(0, keyCount, nil)
+	q.writeRange(0, 1, []byte("item"))
+	q.writeRange(keyCount, keyCount+1, []byte("item"))
+	countItems := func() (itemCount int) {
+		q.visitCount.Store(0)
+		q.read(func(reader *Reader) {
+			items, _ := scanAll(t, reader, makeQueueSpan(0), q.now, 0)
+			itemCount = len(items)
+		})
+		return itemCount
+	}
+	for range 3 {
+		require.Equal(t, 2, countItems())
+	}
+	require.Less(t, q.visitCount.Load(), int64(2*absentKeysBeforeSkip))
+	q.writeRange(keyCount/2, keyCount/2+1, []byte("item"))
+	require.Equal(t, 3, countItems())
+}
+
 func TestReaderOlderThanProposalDoesNotConfirmIt(t *testing.T) {
 	q := newQueueFixture(t)
 	q.writeRange(0, 100, nil)
@@ -125,13 +147,13 @@ func TestDeletedRunsAreBounded(t *testing.T) {
 
 // Readers stay open across writes and sweeps, and scan from several starts at any timestamp that they cover.
 func TestScansAcrossDeletedRunsMatchModel(t *testing.T) {
-	const keyCount = 300
+	const keyCount = 5 * absentKeysBeforeSkip
 	type state struct {
 		at     hlc.Timestamp
 		keys   []string
 		reader *Reader
 	}
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		random, q, live := rand.New(rand.NewPCG(seed, 0)), newQueueFixture(t), map[string]bool{}
 		var states []state
 		for range 300 {

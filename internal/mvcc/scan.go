@@ -75,11 +75,16 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 		r.skipDeletedKeys(cursor, keys, at)
 	}
 	var prefix, target []byte
-	for cursor.isPositioned() {
+	for absentCount := 0; cursor.isPositioned(); absentCount++ {
 		r.engine.options.Pace()
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
 		if bounded != nil && cursor.stepCount > maxScanSteps {
 			return prefix, nil
+		}
+		if bounded != nil && absentCount > absentKeysBeforeSkip {
+			r.skipDeletedKeys(cursor, keyRange{prefix, keys.end}, at)
+			absentCount = 0
+			continue
 		}
 		target = appendSeekSuffix(append(target[:0], prefix...), at)
 		cursor.advanceTo(target)
@@ -94,6 +99,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 					return nil, err
 				}
 				visit(prefix, entry.timestamp, value)
+				absentCount = 0
 			}
 		}
 		target = appendPrefixEnd(target[:0], prefix)
