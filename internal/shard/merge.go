@@ -76,6 +76,9 @@ func (r *Replica) ObserveLock(left *wire.Descriptor, leftWatermark hlc.Timestamp
 	case r.state.Shard.Generation > generation:
 		return MergeOutcome{IsAborted: true}
 	case r.state.Shard.Generation < generation:
+	case merge.IsFrozen() && (merge.Partner.ID() != left.ID() || merge.Partner.Generation != left.Generation):
+		// The freeze answers another lock. This replica may be left over from a merge that its node skipped by a snapshot.
+		return MergeOutcome{IsAborted: true}
 	case merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED:
 		return MergeOutcome{Sealed: new(r.CloneStored())}
 	case merge.IsFrozen():

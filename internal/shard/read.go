@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -153,9 +154,10 @@ func (r *Replica) submitReplicaRead(call *Call) {
 	read := r.newRead(call, hlc.Timestamp(call.Request.At))
 	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
 	// Only a leader with a lease knows the shard's watermark; others need a bound on it, above or below.
+	// Only the tenant's own snapshots lower that bound, because the shard may have split from the others.
 	// A checksum is about this replica alone.
 	knowsWatermark := isChecksum || read.getOldestTimestamp() < r.state.Watermark ||
-		hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(r.view.Span) ||
+		hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(keyspace.TenantSpan(call.tenant())) ||
 		(r.leader != nil && r.leader.phase == phaseServing && r.hasLease())
 	switch at := call.Request.At; {
 	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
