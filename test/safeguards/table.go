@@ -205,7 +205,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "G1-snapshot-hold", guard: inSimulation("TestTenantSnapshotOutlastsTheRetention"), expected: `cleanup violated.*snapshot`,
-		edits: []edit{{"internal/store/safe_point.go", "limit = hold.Timestamp", ""}},
+		edits: []edit{{"internal/store/safe_point.go", "limit = min(limit, hold.timestamp)", ""}},
 	},
 	{
 		name: "G1-running-time", guard: test{"internal/catalog", "TestForwardClockStepSweepsNothingEarly"}, expected: `Should be zero, but was`,
