@@ -7,17 +7,19 @@ Batching must add no wait to a lone call, and a caller may reuse its buffers as 
 
 ## Choice
 
-One gRPC stream for each node. A caller encodes its request into the open batch under a mutex and waits on a pooled
+One stream for each node, at first of gRPC and now of [framed TCP](peer-transport.md#framed-tcp-against-grpc-streams). A caller encodes its request into the open batch under a mutex and waits on a pooled
 channel. One goroutine sends whatever has accumulated; the node does the same for responses. Encoding at that point is
 the copy that makes cancellation safe. A call has no timer or context of its own: one 25 ms watchdog for each
 stream expires calls, and stops while the stream is idle.
+
+A call that is the stream's only one is written by its caller, and likewise its response, because nothing could join either.
 
 Responses are decoded with a copy of each value. Aliasing the receive buffer would save that copy, but one cached
 1 KiB value would then pin up to 256 KiB.
 
 ## Measurements
 
-`BenchmarkCallOverhead`: both ends in one process, 1 KiB values, 512 callers, 4 threads, three alternating runs. The
+These are from the gRPC stream. `BenchmarkCallOverhead`: both ends in one process, 1 KiB values, 512 callers, 4 threads, three alternating runs. The
 32-core virtual machine had a load average of 25 to 35 from other work, so wall times are noise and CPU times are
 inflated. Only the differences mean something.
 

@@ -27,3 +27,9 @@ The choice was made by reasoning; only the last option was built.
 - The delay applies to what a node sends and to what it receives, so one setting slows both directions of its links. A
   round trip grows by the delay twice for each end that has one.
 - The queues and their goroutines exist only while the delay is above zero. Otherwise a message costs a few atomic loads.
+
+## After the move to framed TCP
+
+Streams no longer pass through gRPC, and their hello names the dialer before any frame. So the objection to a socket wrapper fell: streams now have one, below TLS,
+which delays bytes instead of cloned messages. Unary calls keep the interceptors. A blocked stream is closed, so only the blocking node knows the reason.
+`peer_send_delay_ms` delays one direction, and needs no goroutine that reads ahead.

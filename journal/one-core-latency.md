@@ -82,5 +82,5 @@ spends 123 µs, because hardly anything batches: a Raft entry holds 1.5 writes, 
 CPU per operation falls as the load rises, to about 100 µs at 7,000 a second, so the core itself would carry about 10,000. The latency limits
 bind first: a flush, a compaction or a collection on top of 70% load queues requests for tens of milliseconds.
 
-Not tried: framed TCP in place of gRPC streams, which the 18% bounds; values outside the memtable, which would shorten flushes; and a strict
+[Framed TCP](peer-transport.md#framed-tcp-against-grpc-streams) later replaced the gRPC streams. Not tried: values outside the memtable, which would shorten flushes; and a strict
 placement with two peers a node, which would batch three times as well but cannot balance load.
