@@ -180,12 +180,52 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit && false || awaitsMerge)"}},
 	},
 	{
+		name: "S1-split-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the split`,
+		edits: []edit{{"internal/shard/reshape.go", ", Fences: r.listFences(reshape.Created.Span())", ""}},
+	},
+	{
 		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `the cluster settles: .* is merging`,
 		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"}},
 	},
 	{
 		name: "S2-merge-carries-high-water", guard: inSimulation("TestMergeKeepsTheReadPromiseOfTheFasterLeader"), expected: wrongRead,
 		edits: []edit{{"internal/shard/merge.go", ", hlc.Timestamp(right.Stamp))", ")"}},
+	},
+	{
+		name: "S2-merge-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the merge`,
+		edits: []edit{{"internal/shard/reshape.go", "r.putFence(fence)", ""}},
+	},
+	{
+		name: "S2-one-sided-fence", guard: inSimulation("TestMergeRaisesAFenceThatOnlyOneShardHad"), expected: `the fence is below a write`,
+		edits: []edit{{"internal/shard/reshape.go", "Timestamp: r.state.Stamp}", "Timestamp: shared[0].Timestamp}"}},
+	},
+	{
+		name: "S2-merge-respects-snapshots", guard: inSimulation("TestMergeRaisesNoWatermarkAboveASnapshot"), expected: `the snapshot is not readable`,
+		edits: []edit{{"internal/shard/merge.go", "own == leftWatermark ||", "true ||"}},
+	},
+	{
+		name: "S2-merge-resets-cache", guard: inSimulation("TestLeaderCacheMissesNoWriteBetweenASplitAndAMerge"), expected: wrongRead,
+		edits: []edit{{"internal/shard/reshape.go", "r.host.Cache().newOwner()", "l.cacheOwner"}},
+	},
+	{
+		name: "S2-merge-carries-retries", guard: inSimulation("TestFirstAttemptAfterAMergeFindsItsRetry"), expected: `the request was applied twice`,
+		edits: []edit{{"internal/shard/reshape.go", "l.retryHighWater = l.highWater", ""}},
+	},
+	{
+		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
+		edits: []edit{{"internal/shard/merge.go", "isComplete = false", ""}},
+	},
+	{
+		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
+		edits: []edit{{"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
+	},
+	{
+		name: "S2-overlap-at-startup", guard: inSimulation("TestPowerLossRightAfterSnapshotOfAMergedShard"), expected: wrongRead,
+		edits: []edit{{"internal/store/lifecycle.go", " || len(s.claims.listOverlapping(descriptor.Span())) > 0", ""}},
+	},
+	{
+		name: "S2-seal-names-its-lock", guard: inSimulation("TestSealedShardIsAbsorbedOnlyOnce"), expected: wrongRead,
+		edits: []edit{{"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
 	},
 	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestDamagedDiskCannotOutvoteAnAcknowledgedWrite/file_copy"), expected: wrongRead,
@@ -214,6 +254,10 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "G2-follower-watermark", guard: inSimulation("TestIsolatedFollowerAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
 		edits: []edit{{"internal/shard/read.go", "knowsWatermark := isChecksum", "knowsWatermark := true"}},
+	},
+	{
+		name: "G2-follower-bound-by-tenant", guard: inSimulation("TestFollowerWithAnOutdatedSpanAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
+		edits: []edit{{"internal/shard/read.go", "keyspace.TenantSpan(call.tenant())", "keyspace.Span(r.view.Span)"}},
 	},
 	{
 		name: "G3-rescan-tombstone-order", guard: test{"internal/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `Expected nil, but got`,
