@@ -193,6 +193,10 @@ func (r *Replica) wake() bool {
 		return false
 	}
 	if r.host.Conditions().WaitsForWitnesses {
+		// An unapplied entry may name further voters.
+		if r.HasUnappliedEntries() {
+			return false
+		}
 		for _, member := range r.state.Shard.Replicas {
 			if member.IsVoter() && member.ID() != r.id && !r.getPeer(member.Node()).HasVouched {
 				return false
@@ -226,7 +230,7 @@ func (r *Replica) holdsKey(call *Call) bool {
 func (r *Replica) Tick() bool {
 	r.resubmitParked()
 	if !r.wake() {
-		return false
+		return r.HasUnappliedEntries()
 	}
 	if merge := r.state.Merge; merge != nil && !merge.IsFrozen() {
 		r.host.QueryMergeOutcome(r.Status(), merge.Partner)
