@@ -254,3 +254,20 @@ func TestFutileLoadSplitIsNotRepeatedAtOnce(t *testing.T) {
 	require.Nil(t, c.buildShardView(right, startTime).load.loadSplitKey)
 	require.NotNil(t, c.buildShardView(right, startTime.Add(futileSplitDelay)).load.loadSplitKey)
 }
+
+func TestCatalogReportsDisplaceOtherLoad(t *testing.T) {
+	plan := makePlan(t, 4, 20, 20, 20)
+	c := loadPlan(plan, 1)
+	require.InDelta(t, 60, c.buildShardView(c.shards[0], startTime).load.rate, 0.01)
+
+	m, load := newModel(t, 400, 20, 20, 20), newZipfLoad(9000, 60_000)
+	m.shards[0].load.rate = 600
+	load.converge(t, m)
+	var ledRate float64
+	for _, shard := range m.shards[1:] {
+		if shard.leader == m.shards[0].leader {
+			ledRate += shard.load.rate
+		}
+	}
+	require.Less(t, ledRate, 600.0, "the mean is 1,000")
+}

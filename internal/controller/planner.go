@@ -221,11 +221,10 @@ func (p *planner) countShard(shard *shardView) {
 
 // addLeaderLoad adds the shard's load to its leader, or subtracts it if sign is -1. Any member may succeed a leader that is leaving.
 func (p *planner) addLeaderLoad(shard *shardView, sign int) {
-	if shard.isCatalog() {
-		return
-	}
 	if leader := p.getNode(shard.leader); slices.Contains(shard.members, leader) {
-		leader.leaderCount += sign
+		if !shard.isCatalog() {
+			leader.leaderCount += sign
+		}
 		leader.leaderRate += float64(sign) * shard.load.rate
 		return
 	}

@@ -123,6 +123,10 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 		wasMoved: now.Sub(entry.movedAt) < c.policy.Cooldown, wasTransferred: now.Sub(entry.transferredAt) < c.policy.Cooldown,
 		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
+	if view.isCatalog() {
+		// The catalog's lasting load is the nodes' reports, which in a large cluster equal a node's share of the requests.
+		view.load.rate = float64(c.nodeCount) / maxReportInterval.Seconds()
+	}
 	if sibling := entry.sibling; sibling != nil && sibling.sibling == entry &&
 		now.Sub(entry.splitAt) < futileSplitDelay && futileSplitRatio*sibling.load.rate < entry.load.rate {
 		view.load.loadSplitKey = nil
