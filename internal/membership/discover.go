@@ -50,7 +50,7 @@ func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
 		if found != nil {
 			return found, nil
 		}
-		for _, answer := range m.exchangeWith(ctx, m.selectTargets(contacts)) {
+		for _, answer := range m.exchangeWith(ctx, m.selectTargets(contacts, false)) {
 			if answer.err == nil {
 				m.evaluateAnswer(answer.announcement)
 			}

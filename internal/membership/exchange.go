@@ -10,8 +10,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxFieldBytes bounds each text field of a node's record.
-const maxFieldBytes = 512
+const (
+	// maxFieldBytes bounds each text field of a node's record.
+	maxFieldBytes = 512
+	// maxSeedCallers is the expected number of connected nodes that call the seeds when every node runs a round.
+	maxSeedCallers = 16
+)
 
 // answer is the result of one exchange: a valid announcement, or an error.
 type answer struct {
@@ -100,11 +104,15 @@ func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire
 }
 
 // selectTargets returns the addresses of one round: the seeds, the priority addresses and a sample of known.
-func (m *Member) selectTargets(known addressSet) []string {
+// isConnected says that a member answered in the previous round.
+func (m *Member) selectTargets(known addressSet, isConnected bool) []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var targets addressSet
-	targets.add(m.config.Seeds...)
+	// In a large cluster a failed zone starts rounds on every node, which together would overload the seeds.
+	if !isConnected || m.config.Runtime.Uint64()%uint64(max(len(known), 1)) < maxSeedCallers {
+		targets.add(m.config.Seeds...)
+	}
 	targets.add(m.priorityAddresses.sample(m.config.Runtime, maxConcurrentExchanges/2)...)
 	targets.add(slices.DeleteFunc(slices.Clone(known), m.ownAddresses.contains).sample(m.config.Runtime, sampleSize)...)
 	m.priorityAddresses = nil

@@ -248,6 +248,29 @@ func TestExchangesAreRateLimited(t *testing.T) {
 	})
 }
 
+func TestFailureInALargeClusterDoesNotConcentrateOnTheSeed(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		addresses := make([]string, 64)
+		for index := range addresses {
+			addresses[index] = fmt.Sprintf("n%d:1", index)
+		}
+		nodes := network.startCluster(addresses...)
+		failed := nodes[len(nodes)-1]
+		failed.stop()
+		network.takeExchangeCount()
+		var group sync.WaitGroup
+		for _, node := range nodes[1 : len(nodes)-1] {
+			group.Go(func() { failConnections(node, failed) })
+		}
+		group.Wait()
+		network.mutex.Lock()
+		defer network.mutex.Unlock()
+		// Every round calls the failed node.
+		require.Positive(t, network.exchangeCounts[addresses[0]])
+		require.Less(t, network.exchangeCounts[addresses[0]], network.exchangeCounts[addresses[len(nodes)-1]]/2)
+	})
+}
+
 func TestInvalidAnnouncementIsRefused(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.startCluster("a:1")[0]

@@ -29,11 +29,11 @@ var noUnsyncedData = vfs.CrashCloneCfg{}
 type testNetwork struct {
 	t *testing.T
 
-	mutex         sync.Mutex
-	nodes         map[string]*testNode
-	joinedIDs     map[string]uint64
-	exchangeCount int
-	log           bytes.Buffer
+	mutex          sync.Mutex
+	nodes          map[string]*testNode
+	joinedIDs      map[string]uint64
+	exchangeCounts map[string]int
+	log            bytes.Buffer
 }
 
 type testNode struct {
@@ -48,7 +48,7 @@ type testNode struct {
 
 func runWithNetwork(t *testing.T, test func(t *testing.T, network *testNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &testNetwork{t: t, nodes: map[string]*testNode{}, joinedIDs: map[string]uint64{}})
+		test(t, &testNetwork{t: t, nodes: map[string]*testNode{}, joinedIDs: map[string]uint64{}, exchangeCounts: map[string]int{}})
 	})
 }
 
@@ -58,7 +58,7 @@ func (n *testNetwork) Exchange(ctx context.Context, address string, request *wir
 		return nil, err
 	}
 	n.mutex.Lock()
-	n.exchangeCount++
+	n.exchangeCounts[address]++
 	node := n.nodes[address]
 	n.mutex.Unlock()
 	if node == nil {
@@ -84,7 +84,10 @@ func (n *testNetwork) getLog() string {
 func (n *testNetwork) takeExchangeCount() (count int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	count, n.exchangeCount = n.exchangeCount, 0
+	for _, addressCount := range n.exchangeCounts {
+		count += addressCount
+	}
+	clear(n.exchangeCounts)
 	return count
 }
 

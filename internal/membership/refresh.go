@@ -56,14 +56,16 @@ func (m *Member) Run(ctx context.Context) error {
 	if found != nil && found.isOwnPlan {
 		m.exchangeWith(ctx, slices.DeleteFunc(collectAddresses(found.plan.Nodes), func(address string) bool { return address == m.config.Address }))
 	}
-	for interval := minRefreshInterval; ; {
+	for interval, isConnected := minRefreshInterval, false; ; {
 		m.mutex.Lock()
 		isDue := m.isRefreshDue
 		m.isRefreshDue = false
 		clear(m.lookupCounts)
 		m.mutex.Unlock()
-		if isDue && !m.refreshAddresses(ctx) {
-			m.requestRefresh()
+		if isDue {
+			if isConnected = m.refreshAddresses(ctx, isConnected); !isConnected {
+				m.requestRefresh()
+			}
 		}
 		if !isDue || m.hasUnsavedAddresses() {
 			interval = minRefreshInterval
@@ -84,9 +86,9 @@ func (m *Member) Run(ctx context.Context) error {
 }
 
 // refreshAddresses runs one round. It reports false if there are other nodes to ask and no member answered.
-func (m *Member) refreshAddresses(ctx context.Context) bool {
+func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
 	identity := m.config.Storage.Identity()
-	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.Directory().Nodes)))
+	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.Directory().Nodes), isConnected))
 	hasAnswer := len(answers) == 0
 	for _, answer := range answers {
 		if peer := answer.announcement; peer.GetClusterId() != "" && peer.Sender.DiskToken != identity.DiskToken {
