@@ -150,7 +150,12 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 		if hotIndex := index - len(s.parcels); hotIndex >= 0 {
 			index = len(s.parcels) + hotIndex*p.ProcessCount + p.ProcessIndex
 		}
-		return p.loadKey(ctx, random, s, index)
+		start := time.Now()
+		err := p.loadKey(ctx, random, s, index)
+		if excess := time.Since(start) - slowLoadLatency; excess > 0 {
+			sleep(ctx, min(slowLoadPauseFactor*excess, p.Timeout))
+		}
+		return err
 	})
 	if err != nil {
 		return err
@@ -160,6 +165,13 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 	}
 	return p.WaitForProcesses(ctx, "loaded")
 }
+
+// A loader pauses after a slow write. Otherwise all loaders of all processes queue at the
+// largest tenant's one shard, whose node is then too busy to split and move it.
+const (
+	slowLoadLatency     = 150 * time.Millisecond
+	slowLoadPauseFactor = 8
+)
 
 // loadStride is a prime above every key count. It permutes the keys, so that all shards load at once.
 const loadStride = 2_654_435_761

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// snapshotUseTime bounds the scans at one snapshot, after the period in which they may start.
 	snapshotUseTime     = 30 * time.Second
+	snapshotRetryDelay  = time.Second
 	billingPollInterval = 2 * time.Millisecond
 )
 
@@ -26,11 +28,16 @@ func (p *parcelWorkload) callInBackground(ctx context.Context, call func(context
 func (p *parcelWorkload) holdSnapshot(ctx context.Context, t *tenant, period time.Duration, use func(*snapshot)) {
 	var held *snapshot
 	isCreated := p.callInBackground(ctx, func(ctx context.Context) (err error) {
-		held, err = p.session.createSnapshot(ctx, t, 2*(period+snapshotUseTime))
+		// A fresh cluster snapshot costs the controller a request to every shard, so only one process takes those.
+		var at hlc.Timestamp
+		if p.ProcessIndex > 0 {
+			at = p.session.client.SessionTimestamp()
+		}
+		held, err = p.session.createSnapshot(ctx, t, at, 2*(period+snapshotUseTime))
 		return err
 	})
 	if !isCreated {
-		sleep(ctx, retryDelay)
+		sleep(ctx, snapshotRetryDelay)
 		return
 	}
 	use(held)

@@ -277,15 +277,16 @@ type snapshot struct {
 	usableUntil time.Time
 }
 
-func (s *session) createSnapshot(ctx context.Context, t *tenant, ttl time.Duration) (*snapshot, error) {
+// createSnapshot takes a fresh timestamp if at is zero.
+func (s *session) createSnapshot(ctx context.Context, t *tenant, at hlc.Timestamp, ttl time.Duration) (*snapshot, error) {
 	created := &snapshot{tenant: t, usableUntil: time.Now().Add(ttl / 2)}
-	r := history.Record{Kind: history.KindCreateSnapshot, Tenant: getTenantID(t), Detail: &history.Detail{TTL: ttl}}
+	r := history.Record{Kind: history.KindCreateSnapshot, Tenant: getTenantID(t), At: at, Detail: &history.Detail{TTL: ttl}}
 	id := s.begin(&r, nil)
 	var err error
 	if t == nil {
-		created.Snapshot, err = s.client.CreateSnapshot(ctx, ttl)
+		created.Snapshot, err = s.client.CreateSnapshot(ctx, ttl, listReadOptions(at)...)
 	} else {
-		created.Snapshot, err = t.handle.CreateSnapshot(ctx, ttl)
+		created.Snapshot, err = t.handle.CreateSnapshot(ctx, ttl, listReadOptions(at)...)
 	}
 	r.SnapshotID, r.Timestamp = created.ID, created.Timestamp
 	return created, s.finish(id, &r, nil, err)
