@@ -18,6 +18,8 @@ import (
 const (
 	// reportTimeout is short, so that a report is never much older than its arrival.
 	reportTimeout = time.Second
+	// newsInterval separates the checks for an early report.
+	newsInterval = 600 * time.Millisecond
 	// leaderlessDelay is how long a replica has no leader before the agent asks whether it has been removed.
 	leaderlessDelay = 3 * time.Second
 	// auditCount is how many other replicas each report asks about, in turn. A removed one may still believe in a leader.
@@ -90,8 +92,10 @@ func (a *Agent) Run(ctx context.Context) {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { a.meter.run(ctx) })
+	// retryInterval grows with the cluster, so that failed reports do not add to the load of a slow controller.
+	retryInterval := busyInterval
 	for warnAt := runtime.Now().Add(unreachableDelay); ; {
-		interval, askedAt := busyInterval, runtime.Now()
+		interval, askedAt := retryInterval, runtime.Now()
 		response, err := a.sendReport(ctx)
 		switch now := runtime.Now(); {
 		case response.GetDecommissioned():
@@ -107,6 +111,7 @@ func (a *Agent) Run(ctx context.Context) {
 				a.config.Store.ConfirmSafePoint(askedAt)
 			}
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, minTickInterval), maxReportInterval)
+			retryInterval = max(busyInterval, interval-steadyReportInterval)
 			warnAt = now.Add(unreachableDelay)
 		case wire.CodeOf(err) == wire.Code_CODE_PERMISSION_DENIED:
 			a.config.Logger.Error("the controller refused this node", "error", err)
@@ -119,10 +124,32 @@ func (a *Agent) Run(ctx context.Context) {
 			warnAt = now.Add(unreachableDelay)
 		}
 		// The jitter separates nodes that a new controller answered at the same moment.
-		if runtime.Sleep(ctx, interval-task.RandomDuration(runtime, interval/8)) != nil {
+		if a.awaitNextReport(ctx, interval-task.RandomDuration(runtime, interval/8)) != nil {
 			return
 		}
 	}
+}
+
+// awaitNextReport ends a long interval early if placement is waiting for this node's news.
+func (a *Agent) awaitNextReport(ctx context.Context, interval time.Duration) error {
+	for ; interval > steadyReportInterval; interval -= newsInterval {
+		if err := a.config.Runtime.Sleep(ctx, newsInterval); err != nil || (a.baseSequence != 0 && a.hasPlacementNews()) {
+			return err
+		}
+	}
+	return a.config.Runtime.Sleep(ctx, interval)
+}
+
+// hasPlacementNews reports whether a served shard has a term, descriptor or load split key that the controller lacks.
+func (a *Agent) hasPlacementNews() bool {
+	return slices.ContainsFunc(a.config.Store.ListReplicas(), func(replica store.ReplicaStatus) bool {
+		if !replica.IsLeader || !replica.IsServing {
+			return false
+		}
+		route, last := replica.Route, a.acknowledged[replica.Route.Shard.ID()]
+		return last == nil || last.term != route.Term || last.generation != route.Shard.Generation ||
+			(last.load.GetLoadSplitKey() == nil && a.meter.getLoad(route).GetLoadSplitKey() != nil)
+	})
 }
 
 func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {

@@ -28,7 +28,8 @@ func (w *weights) add(other weights, factor float64) {
 
 const (
 	// baseSizeDivisor sets the weight of an empty replica, as a fraction of Policy.SplitBytes.
-	baseSizeDivisor = 64
+	// It also hides the error of sizes that omit the memtable, which otherwise moves shards whenever a node flushes.
+	baseSizeDivisor = 8
 	sizeTolerance   = 0.12
 	// replicaRateShare narrows the tolerance for metricRate, which leaves the rest of it to the leaders.
 	replicaRateShare = 0.75
@@ -100,7 +101,8 @@ func (p *planner) balanceReplicas() {
 	scales := computeMeans(p.active)
 	sizeScale, rateScale := max(scales[metricSize], 1), max(scales[metricRate], p.policy.getLowLoadRate())
 	b := balancer{planner: p, factors: weights{1 / (sizeScale * sizeScale), rateImportance / (rateScale * rateScale)}}
-	for b.metric = range metricCount {
+	// Load comes first, because both metrics share the limits on copies.
+	for _, b.metric = range []metric{metricRate, metricSize} {
 		for _, group := range groups {
 			b.balanceGroup(slices.Clone(group))
 		}

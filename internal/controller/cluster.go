@@ -14,8 +14,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// nodeTimeout is the silence after which a node is not live.
-const nodeTimeout = 3 * time.Second
+// nodeTimeout is the silence after which a node is not live, in a cluster of up to 250 nodes.
+const nodeTimeout = 3 * steadyReportInterval
+
+func computeNodeTimeout(reportInterval time.Duration) time.Duration {
+	return max(nodeTimeout, 3*reportInterval)
+}
 
 // cluster is one controller's knowledge of nodes and shards: the catalog's records plus the reports
 // since it took over. It does no I/O. Its nodes, routes and descriptors are immutable once stored.
@@ -71,8 +75,8 @@ type nodeEntry struct {
 	mode    wire.NodeMode
 	version uint64
 	// report is the last accepted one, without its lists, or nil.
-	report     *wire.NodeReport
-	reportedAt time.Time
+	report    *wire.NodeReport
+	liveUntil time.Time
 	// servedTerms holds the term of each shard that the node served as of report.
 	servedTerms map[keyspace.ShardID]uint64
 	mergedAt    time.Time
@@ -81,7 +85,7 @@ type nodeEntry struct {
 }
 
 func (n *nodeEntry) isLive(now time.Time) bool {
-	return n != nil && !n.isRetired && n.report != nil && now.Sub(n.reportedAt) < nodeTimeout
+	return n != nil && !n.isRetired && n.report != nil && now.Before(n.liveUntil)
 }
 
 type loadedDescriptor struct {
@@ -107,7 +111,7 @@ type storedState struct {
 func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	c := &cluster{
 		id: stored.clusterID, epoch: stored.epoch, lastInitialShard: stored.lastInitialShard, policy: config.Policy, repairDelay: config.RepairDelay,
-		tickInterval: min(max(config.GCInterval, minTickInterval), maxReportInterval),
+		tickInterval: min(max(config.GCInterval, minTickInterval), steadyReportInterval),
 		startedAt:    now, plannedAt: now, busyUntil: now.Add(busyPeriod), routeBudget: rate.NewLimiter(routeRate, routeRate),
 		nodesByID: map[keyspace.NodeID]*nodeEntry{}, claims: map[string]addressClaim{},
 		shardsByID: map[keyspace.ShardID]*shardEntry{}, replicaCounts: map[keyspace.NodeID]int{},
@@ -180,9 +184,10 @@ func (c *cluster) admitJoin(node *wire.Node, now time.Time) error {
 	if slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool { return entry.node.DiskToken == node.DiskToken }) {
 		return nil
 	}
-	if claim, isClaimed := c.claims[node.Address]; isClaimed && claim.diskToken != node.DiskToken && now.Sub(claim.activeAt) < nodeTimeout {
+	timeout := computeNodeTimeout(c.getMinReportInterval())
+	if claim, isClaimed := c.claims[node.Address]; isClaimed && claim.diskToken != node.DiskToken && now.Sub(claim.activeAt) < timeout {
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE,
-			"a node with another data directory has been active at %s within the last %v", node.Address, nodeTimeout)
+			"a node with another data directory has been active at %s within the last %v", node.Address, timeout)
 	}
 	c.claims[node.Address] = addressClaim{diskToken: node.DiskToken, activeAt: now}
 	return nil

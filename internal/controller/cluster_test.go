@@ -269,3 +269,12 @@ func BenchmarkReportRound(b *testing.B) {
 		}
 	}
 }
+
+func TestLargeClusterReportsLessOften(t *testing.T) {
+	plan := makePlan(t, 6, 200, 200, 200)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	response, _ := sendReports(t, c, startTime, reports...)
+	require.EqualValues(t, 2400, response.IntervalMs, "even in a busy period")
+	requireShardCounts(t, c.getStatus(startTime.Add(7*time.Second)), 0, 0)
+	requireShardCounts(t, c.getStatus(startTime.Add(8*time.Second)), 7, 7)
+}

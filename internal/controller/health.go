@@ -120,7 +120,7 @@ func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.Sha
 			if shard.load.rate > 0 {
 				active = append(active, shard)
 			}
-		case min(now.Sub(shard.splitAt), now.Sub(shard.transferredAt)) < firstReportsTimeout:
+		case min(now.Sub(shard.splitAt), now.Sub(shard.transferredAt)) < c.getFirstReportsTimeout():
 			handoverCount++
 		case len(unavailable) < maxListedShards:
 			unavailable = append(unavailable, shard.summarize())

@@ -47,7 +47,7 @@ func TestHealthOfLargeClusterIsBounded(t *testing.T) {
 	require.Len(t, hot, maxListedShards)
 	require.EqualValues(t, 4001, hot[0].ShardId)
 
-	later := startTime.Add(nodeTimeout)
+	later := startTime.Add(computeNodeTimeout(maxReportInterval))
 	sendReports(t, c, later, reports[100:]...)
 	c.shardsByID[reports[0].Serving[0].Route.Shard.ID()].transferredAt = later
 	unavailable, _, handoverCount := c.listNotableShards(later)

@@ -64,13 +64,14 @@ func (l *limitTable) answerReport(report *wire.NodeReport, response *wire.Report
 	if l.settings.GetVersion() > report.SettingsVersion {
 		response.Settings = l.settings
 	}
+	timeout := computeNodeTimeout(time.Duration(response.IntervalMs) * time.Millisecond)
 	for _, reported := range report.Demands {
 		demands, isLimited := l.demands[reported.TenantId]
 		if !isLimited {
 			continue
 		}
 		demands = slices.DeleteFunc(demands, func(demand nodeDemand) bool {
-			return demand.node == report.Node.Id || now.Sub(demand.reportedAt) >= nodeTimeout
+			return demand.node == report.Node.Id || now.Sub(demand.reportedAt) >= timeout
 		})
 		others := &wire.TenantRate{TenantId: reported.TenantId}
 		for _, demand := range demands {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// minMetricsInterval is the shortest time over which a node measures its rates.
-	minMetricsInterval = maxReportInterval * 3 / 4
+	minMetricsInterval = steadyReportInterval * 3 / 4
 	// logStallTimeout is far above the interval between syncs of an idle node, which records the ceilings that it grants.
 	logStallTimeout = 3 * time.Second
 )

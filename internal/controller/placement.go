@@ -16,18 +16,22 @@ const (
 	// pendingTimeout is how long an action is assumed to succeed, and so also the delay before a failed one is repeated.
 	pendingTimeout    = 5 * time.Second
 	actionTimeout     = time.Second
-	actionConcurrency = 256
+	actionConcurrency = 128
 )
 
 // runPlacement plans and executes actions until ctx is done.
 func (s *session) runPlacement(ctx context.Context) {
 	runtime := s.config.Runtime
-	for {
+	for previous := runtime.Now(); ; {
 		interval := s.cluster.getPlanInterval(runtime.Now())
 		if runtime.Sleep(ctx, interval) != nil {
 			return
 		}
-		if input, isDue := s.cluster.preparePass(runtime.Now(), interval); isDue {
+		// The limit keeps a pause of this process from counting as the nodes' silence.
+		now := runtime.Now()
+		elapsed := min(now.Sub(previous), interval+actionTimeout)
+		previous = now
+		if input, isDue := s.cluster.preparePass(now, elapsed); isDue {
 			actions := planActions(input)
 			s.cluster.markPending(actions, runtime.Now())
 			task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
@@ -119,7 +123,7 @@ func (c *cluster) getPlanInterval(now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now.Before(c.busyUntil) {
-		return busyInterval
+		return min(max(busyInterval, c.getMinReportInterval()/2), planInterval)
 	}
 	return planInterval
 }

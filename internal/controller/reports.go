@@ -12,13 +12,15 @@ import (
 )
 
 const (
-	// maxReportInterval is the interval between a node's reports in a steady cluster.
-	maxReportInterval = time.Second
+	// steadyReportInterval is the interval between a node's reports in a steady cluster of up to 250 nodes.
+	steadyReportInterval = time.Second
 	// busyInterval is the interval between reports and planning passes for busyPeriod after a start or an action.
 	busyInterval = 200 * time.Millisecond
 	busyPeriod   = 3 * time.Second
-	// reportSpacing keeps shorter intervals from raising the rate of all reports above 1,000 a second.
-	reportSpacing = time.Millisecond
+	// reportSpacing limits all reports to 250 a second, unless a node's interval would exceed maxReportInterval.
+	// At 1,000 a second, a catalog leader with one core missed its heartbeats: see journal/fleet.md.
+	reportSpacing     = 4 * time.Millisecond
+	maxReportInterval = 2500 * time.Millisecond
 	// routeRate bounds the routes a second that are sent to nodes that are more than minPageChanges behind.
 	routeRate      = 100_000
 	minPageChanges = 100
@@ -91,7 +93,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	if !report.ClockHealthy || report.Node.StartCount != entry.report.GetNode().GetStartCount() {
 		entry.healthyFor = 0
 	}
-	entry.reportedAt, entry.silentFor = now, 0
+	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{
 		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull,
 		Metrics: report.Metrics,
@@ -141,7 +143,16 @@ func (c *cluster) getReportInterval(now time.Time) time.Duration {
 	if now.Before(c.busyUntil) {
 		interval = min(interval, busyInterval)
 	}
-	return min(max(interval, time.Duration(c.nodeCount)*reportSpacing), maxReportInterval)
+	return max(interval, c.getMinReportInterval())
+}
+
+func (c *cluster) getMinReportInterval() time.Duration {
+	return min(time.Duration(c.nodeCount)*reportSpacing, maxReportInterval)
+}
+
+// getSteadyReportInterval is the longest interval that a node is given at the cluster's present size.
+func (c *cluster) getSteadyReportInterval() time.Duration {
+	return max(steadyReportInterval, c.getMinReportInterval())
 }
 
 // listDirectoryChanges returns one page of changes, or nil, and the version that includes it.

@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// firstReportsTimeout is how long after its start a controller still expects the first report of a live node.
-const firstReportsTimeout = maxReportInterval * 3 / 2
+// getFirstReportsTimeout is how long after its start a controller still expects the first report of a live node.
+func (c *cluster) getFirstReportsTimeout() time.Duration { return c.getSteadyReportInterval() * 3 / 2 }
 
 // isListed is false for a retired node that holds no replica.
 func (c *cluster) isListed(entry *nodeEntry) bool {
@@ -20,7 +20,7 @@ func (c *cluster) isListed(entry *nodeEntry) bool {
 func (c *cluster) isAwaitingReports(now time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return now.Sub(c.startedAt) < firstReportsTimeout &&
+	return now.Sub(c.startedAt) < c.getFirstReportsTimeout() &&
 		slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool { return !entry.isRetired && entry.report == nil })
 }
 

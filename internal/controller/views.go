@@ -20,6 +20,8 @@ const (
 	// The load is changing while the total rate differs by more than maxLoadChange from its average over loadAveragePeriod.
 	maxLoadChange     = 0.2
 	loadAveragePeriod = 2 * time.Second
+	// reportCost is the number of requests that load a node as much as one report, with the placement that follows from it.
+	reportCost = 4
 	// If one half of a split is left with under 1/futileSplitRatio of the other's load, the load is moving through
 	// the key space, as with increasing keys. The other half then does not split by load for futileSplitDelay.
 	futileSplitRatio = 8
@@ -99,7 +101,7 @@ func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 	case n.report == nil && n.silentFor < startTimeout:
 		view.state = nodeStarting
 	// A silence that an earlier controller stored may have ended since.
-	case n.silentFor >= c.repairDelay && now.Sub(c.startedAt) >= firstReportsTimeout:
+	case n.silentFor >= c.repairDelay && now.Sub(c.startedAt) >= c.getFirstReportsTimeout():
 		view.state = nodeDead
 	default:
 		view.state = nodeSilent
@@ -124,8 +126,8 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
 	if view.isCatalog() {
-		// The catalog's lasting load is the nodes' reports, which in a large cluster equal a node's share of the requests.
-		view.load.rate = float64(c.nodeCount) / maxReportInterval.Seconds()
+		// The catalog's lasting load is the nodes' reports, which in a large cluster exceed a node's share of the requests.
+		view.load.rate = reportCost * float64(c.nodeCount) / c.getSteadyReportInterval().Seconds()
 	}
 	if sibling := entry.sibling; sibling != nil && sibling.sibling == entry &&
 		now.Sub(entry.splitAt) < futileSplitDelay && futileSplitRatio*sibling.load.rate < entry.load.rate {
@@ -148,7 +150,7 @@ func (c *cluster) listSilences() *wire.NodeSilences {
 	defer c.mutex.Unlock()
 	stored := &wire.NodeSilences{}
 	for _, entry := range c.nodes {
-		if !entry.isRetired && entry.silentFor >= maxReportInterval {
+		if !entry.isRetired && entry.silentFor >= c.getSteadyReportInterval() {
 			stored.Silences = append(stored.Silences, &wire.NodeSilences_Silence{NodeId: entry.node.Id, DurationNs: int64(entry.silentFor)})
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// One request in sampleInterval leaves its key in a ring of maxSampleCount. The interval is prime, so it follows no batch size.
-	sampleInterval = 61
+	sampleInterval = 17
 	maxSampleCount = 256
 )
 
