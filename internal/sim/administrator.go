@@ -31,6 +31,13 @@ func (a *administrator) prepare() {
 	a.faults.announceChange()
 }
 
+func (a *administrator) forceChanges(count int, changes ...func()) {
+	for range count {
+		a.prepare()
+		drawElement(a.random, changes...)()
+	}
+}
+
 func (a *administrator) transferLeader() {
 	if routes := a.ListRoutes(); len(routes) > 0 {
 		descriptor := drawElement(a.random, routes...).Shard
