@@ -91,6 +91,32 @@ func TestMergeRaisesAFenceThatOnlyOneShardHad(t *testing.T) {
 	})
 }
 
+// The next watermark entry would hide a lost watermark, so each check follows its change at once.
+func TestWatermarkSurvivesSplitAndMerge(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		f := newMergeFixture(c)
+		getWatermark := func() uint64 { return f.findState(f.leader, f.findDescriptor(f.leader, "right").ID()).Watermark }
+		applyChange := func(name string, expectedOwner func(*wire.Descriptor) bool, change func() error) {
+			expected := getWatermark()
+			c.Go(func() { require.NoError(c, change()) })
+			f.waitForStep("the leader applies the "+name, func() bool {
+				owner := f.findDescriptor(f.leader, "right")
+				return owner != nil && expectedOwner(owner)
+			})
+			require.GreaterOrEqual(c, getWatermark(), expected, "the watermark fell in the %s", name)
+		}
+		// The left shard has no garbage, so its watermark stays behind.
+		c.Sleep(8 * time.Second)
+		write := f.client.MustPut(f.tenant, "right")
+		c.WaitUntil("the right shard's watermark passes the write", func() bool { return getWatermark() > uint64(write.Timestamp) })
+		isLeft := func(owner *wire.Descriptor) bool { return owner.ID() == f.left.ID() }
+		applyChange("merge", isLeft, func() error { return f.client.Merge(f.left, f.right) })
+		c.WaitUntilSettled()
+		merged, _ := c.Locate(f.tenant.ID, "right")
+		applyChange("split", func(owner *wire.Descriptor) bool { return !isLeft(owner) }, func() error { return f.client.Split(merged, f.right.StartKey) })
+	})
+}
+
 func TestMergeRaisesNoWatermarkAboveASnapshot(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)

@@ -184,6 +184,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/reshape.go", ", Fences: r.listFences(reshape.Created.Span())", ""}},
 	},
 	{
+		name: "S1-split-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the split`,
+		edits: []edit{{"internal/shard/reshape.go", "= r.state.Stamp, r.state.Watermark", "= r.state.Stamp, 0"}},
+	},
+	{
 		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `the cluster settles: .* is merging`,
 		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"}},
 	},
@@ -194,6 +198,10 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "S2-merge-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the merge`,
 		edits: []edit{{"internal/shard/reshape.go", "r.putFence(fence)", ""}},
+	},
+	{
+		name: "S2-merge-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the merge`,
+		edits: []edit{{"internal/shard/reshape.go", "r.state.Watermark = max(r.state.Watermark, right.Watermark)", ""}},
 	},
 	{
 		name: "S2-one-sided-fence", guard: inSimulation("TestMergeRaisesAFenceThatOnlyOneShardHad"), expected: `the fence is below a write`,
@@ -230,6 +238,10 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestDamagedDiskCannotOutvoteAnAcknowledgedWrite/file_copy"), expected: wrongRead,
 		edits: []edit{{"internal/store/host.go", "s.awaitsAllWitnesses.Load() || ", ""}},
+	},
+	{
+		name: "S4-replay-before-witnesses", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames"), expected: wrongRead,
+		edits: []edit{{"internal/shard/replica.go", "if r.HasUnappliedEntries() {", "if false {"}, {"internal/shard/replica.go", "return r.HasUnappliedEntries()", "return false"}},
 	},
 	{
 		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving`,
