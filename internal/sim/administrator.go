@@ -31,13 +31,6 @@ func (a *administrator) prepare() {
 	a.faults.announceChange()
 }
 
-func (a *administrator) forceChanges(count int, changes ...func()) {
-	for range count {
-		a.prepare()
-		drawElement(a.random, changes...)()
-	}
-}
-
 func (a *administrator) transferLeader() {
 	if routes := a.ListRoutes(); len(routes) > 0 {
 		descriptor := drawElement(a.random, routes...).Shard

@@ -113,6 +113,13 @@ func (r *reshaper) replaceFollower() {
 	}
 }
 
+func (r *reshaper) forceChanges(count int, changes ...func()) {
+	for range count {
+		r.prepare()
+		drawElement(r.random, changes...)()
+	}
+}
+
 // interruptChange requests change, and calls fault right after the first replica has applied one of
 // the next stepCount descriptors. It returns without a fault if those do not appear within 2 s.
 func (r *reshaper) interruptChange(change func(), stepCount int, fault func()) {

@@ -1,9 +1,8 @@
 // Package sim runs whole clusters of the production code (package core and everything below it)
 // in virtual time, on simulated clocks, disks and networks. One seed determines a run.
 //
-// RunSeed draws a cluster, a workload and faults. RunReshapeSeed and RunStepSeed aim those at splits, merges and replacements.
-// RunScript runs a directed scenario. All then heal every fault, require that the cluster recovers, and pass the clients'
-// history to package checker.
+// RunSeed draws a cluster, a workload and faults, and RunReshapeSeed aims those at splits and merges. RunScript runs a directed
+// scenario. All then heal every fault, require that the cluster recovers, and pass the clients' history to package checker.
 //
 //	go test ./internal/sim                                             the default seeds and the scenarios
 //	go test ./internal/sim -run TestSeeds -seeds 100000 -timeout 0 -v  a long run, with its totals

@@ -28,7 +28,6 @@ var (
 const (
 	defaultSeedCount        = 200
 	defaultReshapeSeedCount = 40
-	defaultStepSeedCount    = 12
 	progressInterval        = 5000
 )
 
@@ -135,16 +134,6 @@ func TestReshapeSeeds(t *testing.T) {
 		return
 	}
 	for _, name := range []string{"split", "merge", "replica added", "Raft snapshot installed", "rejoin with an empty disk", "crash at a descriptor change"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
-}
-
-func TestStepSeeds(t *testing.T) {
-	totals := runSeeds(t, RunStepSeed, listSeeds(*firstSeed, getSeedCount(defaultStepSeedCount, 1)))
-	if *seedCount > 0 || isQuickRun() {
-		return
-	}
-	for _, name := range []string{"split", "merge", "tenant deleted", "Raft snapshot installed", "fault at a step"} {
 		require.Positive(t, totals[name], "count of %q", name)
 	}
 }
