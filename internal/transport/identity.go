@@ -12,8 +12,8 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// protocolVersion covers the Peer service and the encoding of the frames and payloads that it carries.
-const protocolVersion = "1"
+// ProtocolVersion is the only version that this build accepts. It covers the Peer service, and the encoding of frames and payloads.
+const ProtocolVersion = "1"
 
 const (
 	versionHeader  = "driftproof-protocol-version"
@@ -29,7 +29,7 @@ func formatNodeID(node keyspace.NodeID) string { return strconv.FormatUint(uint6
 // attachIdentity returns a context whose RPCs and streams only node `to` of this cluster accepts.
 func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) context.Context {
 	return metadata.AppendToOutgoingContext(ctx,
-		versionHeader, protocolVersion,
+		versionHeader, ProtocolVersion,
 		clusterHeader, t.config.ClusterID,
 		senderHeader, formatNodeID(t.config.Self),
 		receiverHeader, formatNodeID(to))
@@ -40,7 +40,7 @@ func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) cont
 func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) {
 	getHeader := func(name string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",") }
 	for _, expected := range []struct{ description, header, value string }{
-		{"protocol version", versionHeader, protocolVersion},
+		{"protocol version", versionHeader, ProtocolVersion},
 		{"cluster ID", clusterHeader, t.config.ClusterID},
 		{"node ID", receiverHeader, formatNodeID(t.config.Self)},
 	} {

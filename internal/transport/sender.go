@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,15 +15,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/driftproof/driftproof/internal/framing"
-)
-
-const (
-	// maxQueueBytes bounds one queue, and so one frame: maxQueueBytes < wire.MaxMessageBytes.
-	maxQueueBytes = 48 << 20
-	// frameOverheadBytes is charged for each frame. It exceeds the encoding overhead and bounds the frame count.
-	frameOverheadBytes = 64
-	// maxDirectBytes is the largest frame that Send writes itself. A larger one would delay its caller by more than a wake-up does.
-	maxDirectBytes = 16 << 10
 )
 
 var (
@@ -35,7 +25,7 @@ var (
 // sender owns the queue and the stream of one class of frames to one peer.
 //
 // It uses the stream that the peer has opened, if there is one, and otherwise dials. TCP's
-// acknowledgements then ride on the frames of the other direction, and need no packets of their own.
+// acknowledgements are then piggybacked on the frames of the other direction, and need no packets of their own.
 // If both nodes dial at once, the stream of the lower node ID stays.
 type sender struct {
 	transport *Transport
@@ -69,68 +59,14 @@ func newSender(transport *Transport, key senderKey) *sender {
 	return &sender{transport: transport, key: key, logger: logger, notify: make(chan struct{}, 1), cancelAttempt: func(error) {}}
 }
 
-// enqueue returns the open stream if frame is the first in the queue, and otherwise nil.
-func (s *sender) enqueue(frame []byte) *framing.Stream {
-	size := len(frame) + frameOverheadBytes
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queueBytes+size > maxQueueBytes {
-		s.transport.framesDropped.Add(1)
-		return nil
-	}
-	s.isActive.Store(true)
-	s.queue, s.queueBytes = append(s.queue, frame), s.queueBytes+size
-	if len(s.queue) > 1 {
-		return nil
-	}
-	if s.stream == nil {
-		select {
-		case s.notify <- struct{}{}:
-		default:
-		}
-	}
-	return s.stream
-}
-
-func (s *sender) isEmpty() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.queue) == 0
-}
-
-// takeFrames is the stream's framing.Source.
-func (s *sender) takeFrames(buffer []byte) (extended []byte, hasMore bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count := 0
-	for ; count < len(s.queue) && len(buffer) < framing.WriteBytes; count++ {
-		buffer = framing.AppendFrame(buffer, s.queue[count])
-		s.queueBytes -= len(s.queue[count]) + frameOverheadBytes
-	}
-	if count > 0 {
-		s.queue = slices.Delete(s.queue, 0, count)
-		s.transport.messagesSent.Add(1)
-		s.transport.framesSent.Add(uint64(count))
-	}
-	return buffer, len(s.queue) > 0
-}
-
-// dropQueue drops frames that would be stale when the peer returns.
-func (s *sender) dropQueue() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.transport.framesDropped.Add(uint64(len(s.queue)))
-	s.queue, s.queueBytes = nil, 0
-}
-
 func (s *sender) setStream(stream *framing.Stream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stream = stream
 }
 
-// offer makes the next attempt adopt stream. A peer dials only when it has given up its earlier streams.
-func (s *sender) offer(stream *framing.Stream) {
+// offerStream makes the next attempt adopt stream. A peer dials only when it has given up its earlier streams.
+func (s *sender) offerStream(stream *framing.Stream) {
 	s.isActive.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -174,7 +110,7 @@ func (s *sender) run() {
 	ctx := s.transport.ctx
 	s.idleTicker = time.NewTicker(s.transport.config.IdleTimeout)
 	defer s.idleTicker.Stop()
-	defer s.offer(nil) // Closes a stream that no attempt has adopted.
+	defer s.offerStream(nil) // Closes a stream that no attempt has adopted.
 	for s.waitForFrames(ctx) == nil {
 		nextAttempt := time.After(dialInterval)
 		err := s.runStream(ctx)
@@ -193,7 +129,7 @@ func (s *sender) run() {
 	}
 }
 
-// logFailure logs a new error once. A stream that the peer has closed is none; if the peer is gone, the next dial fails.
+// logFailure logs a new error once. A stream that the peer has closed is not an error; if the peer is gone, the next dial fails.
 func (s *sender) logFailure(err error) {
 	if err == io.EOF { //nolint:errorlint // A wrapped one ended a handshake.
 		return
@@ -272,7 +208,7 @@ func (s *sender) openStream(ctx context.Context, cancel context.CancelCauseFunc)
 	return stream, nil
 }
 
-// connect does not collect frames for a peer that has failed and is silent.
+// connect drops the queue at each further dial attempt to a peer whose last stream failed.
 func (s *sender) connect(ctx context.Context, address string) (net.Conn, error) {
 	hasFailed := s.lastFailure != ""
 	var attemptCount atomic.Int64

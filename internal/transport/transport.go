@@ -147,7 +147,7 @@ func (t *Transport) offerStream(key senderKey, stream *framing.Stream) *sender {
 		return nil
 	}
 	accepting := t.getOrStartSender(key)
-	accepting.offer(stream)
+	accepting.offerStream(stream)
 	return accepting
 }
 

@@ -269,7 +269,7 @@ func TestMalformedIdentityIsRefused(t *testing.T) {
 	node := startNode(t, Config{Self: 2, ClusterID: "x"})
 	for expectedMessage, headers := range map[string][]string{
 		`protocol version "2", but this node has "1"`: {versionHeader, "2", senderHeader, "1"},
-		`sender "one" is not a positive node ID`:      {versionHeader, protocolVersion, senderHeader, "one"},
+		`sender "one" is not a positive node ID`:      {versionHeader, ProtocolVersion, senderHeader, "one"},
 	} {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(append(headers, clusterHeader, "x", receiverHeader, "2")...))
 		_, err := node.service.Call(ctx, &wire.CallRequest{})
