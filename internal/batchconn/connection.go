@@ -8,21 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// maxBatchBytes bounds a batch in either direction, unless it is a single larger message.
-	maxBatchBytes = 256 << 10
-	// maxQueuedBatches bounds the unsent batches. Further calls wait.
-	maxQueuedBatches = 32
-	// requestsField is the number of RequestBatch.requests.
-	requestsField protowire.Number = 1
-)
+// maxQueuedBatches bounds the unsent batches. Further calls wait.
+const maxQueuedBatches = 32
 
 var errQueueFull = fmt.Errorf("%w: the send queue stayed full until the timeout", router.ErrNotSent)
 
@@ -40,15 +32,6 @@ type callResult struct {
 }
 
 var callPool = sync.Pool{New: func() any { return &call{result: make(chan callResult, 1)} }}
-
-// encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
-// is what lets the caller reuse its buffers after a cancellation.
-type encodedBatch struct {
-	data   []byte
-	lastID uint64
-}
-
-var batchPool = sync.Pool{New: func() any { return &encodedBatch{} }}
 
 // connection holds the calls to one address, across the streams that run opens in turn.
 type connection struct {
@@ -191,16 +174,8 @@ func (c *connection) appendRequest(request *wire.Request) int {
 		c.queue = append(c.queue, batchPool.Get().(*encodedBatch))
 	}
 	batch := c.queue[len(c.queue)-1]
-	data := protowire.AppendVarint(protowire.AppendTag(batch.data, requestsField, protowire.BytesType), uint64(size))
-	batch.data, batch.lastID = appendMessage(data, request, size), c.lastID
+	batch.data, batch.lastID = appendRequestField(batch.data, request, size), c.lastID
 	return size
-}
-
-// appendMessage encodes a message whose SizeVT is size.
-func appendMessage(buffer []byte, message interface{ MarshalToSizedBufferVT([]byte) (int, error) }, size int) []byte {
-	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
-	_, _ = message.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // Generated marshalers of proto3 messages never fail.
-	return buffer
 }
 
 // appendPing times the ping unless an earlier one is being timed. It requires c.mutex.

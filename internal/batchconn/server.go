@@ -2,11 +2,8 @@ package batchconn
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -78,32 +75,6 @@ type serverStream struct {
 type queuedResponse struct {
 	response *wire.Response
 	cost     int
-}
-
-// maxRequestFields is above the step count of the catalog's largest transaction.
-const maxRequestFields = 1 << 16
-
-// decodeBatch refuses a large batch of small requests, or a request of many small steps, which would
-// take a hundred times its size to decode. The requests alias data.
-func decodeBatch(data []byte) ([]*wire.Request, error) {
-	if _, _, firstLength := protowire.ConsumeField(data); len(data) > 2*maxBatchBytes && firstLength != len(data) {
-		return nil, fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
-	}
-	// A field has at least 2 bytes, so only a long request can exceed maxRequestFields.
-	for rest := data; len(rest) > 2*maxRequestFields; {
-		_, _, tagLength := protowire.ConsumeTag(rest)
-		_, _, length := protowire.ConsumeField(rest)
-		if length < 0 {
-			return nil, protowire.ParseError(length)
-		}
-		if request, _ := protowire.ConsumeBytes(rest[tagLength:length]); len(request) > 2*maxRequestFields && wire.CountFields(request) > maxRequestFields {
-			return nil, fmt.Errorf("a request has more than %d fields and steps, which is the limit", maxRequestFields)
-		}
-		rest = rest[length:]
-	}
-	var batch wire.RequestBatch
-	err := batch.UnmarshalVTUnsafe(data)
-	return batch.Requests, err
 }
 
 // awaitCapacity blocks while the client does not read its responses. It returns false once ctx is done.

@@ -1,0 +1,64 @@
+package batchconn
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxBatchBytes bounds a batch in either direction, unless it is a single larger message.
+	maxBatchBytes = 256 << 10
+	// maxRequestFields is above the step count of the catalog's largest transaction.
+	maxRequestFields = 1 << 16
+	// requestsField is the number of RequestBatch.requests.
+	requestsField protowire.Number = 1
+)
+
+// encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
+// is what lets the caller reuse its buffers after a cancellation.
+type encodedBatch struct {
+	data   []byte
+	lastID uint64
+}
+
+var batchPool = sync.Pool{New: func() any { return &encodedBatch{} }}
+
+// appendRequestField adds a request whose SizeVT is size to an encoded RequestBatch.
+func appendRequestField(batch []byte, request *wire.Request, size int) []byte {
+	return appendMessage(protowire.AppendVarint(protowire.AppendTag(batch, requestsField, protowire.BytesType), uint64(size)), request, size)
+}
+
+// appendMessage encodes a message whose SizeVT is size.
+func appendMessage(buffer []byte, message interface{ MarshalToSizedBufferVT([]byte) (int, error) }, size int) []byte {
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	_, _ = message.MarshalToSizedBufferVT(buffer[len(buffer)-size:]) // Generated marshalers of proto3 messages never fail.
+	return buffer
+}
+
+// decodeBatch refuses a large batch of small requests, or a request of many small steps, which would
+// take a hundred times its size to decode. The requests alias data.
+func decodeBatch(data []byte) ([]*wire.Request, error) {
+	if _, _, firstLength := protowire.ConsumeField(data); len(data) > 2*maxBatchBytes && firstLength != len(data) {
+		return nil, fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
+	}
+	// A field has at least 2 bytes, so only a long request can exceed maxRequestFields.
+	for rest := data; len(rest) > 2*maxRequestFields; {
+		_, _, tagLength := protowire.ConsumeTag(rest)
+		_, _, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return nil, protowire.ParseError(length)
+		}
+		if request, _ := protowire.ConsumeBytes(rest[tagLength:length]); len(request) > 2*maxRequestFields && wire.CountFields(request) > maxRequestFields {
+			return nil, fmt.Errorf("a request has more than %d fields and steps, which is the limit", maxRequestFields)
+		}
+		rest = rest[length:]
+	}
+	var batch wire.RequestBatch
+	err := batch.UnmarshalVTUnsafe(data)
+	return batch.Requests, err
+}
