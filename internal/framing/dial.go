@@ -49,20 +49,21 @@ func (d Dialer) Open(ctx context.Context, address, service string) (*Stream, err
 	if err != nil {
 		return nil, err
 	}
-	secured, socket, err := d.secure(ctx, address, connection)
+	secured, socket, err := d.runHandshake(ctx, address, connection)
 	if err != nil {
 		_ = connection.Close()
 		return nil, err
 	}
 	stream := newStream(ctx, secured, socket)
-	if err := d.sendHello(stream, address, service); err != nil {
+	if err := d.exchangeHello(stream, address, service); err != nil {
 		stream.Close()
 		return nil, err
 	}
 	return stream, nil
 }
 
-func (d Dialer) secure(ctx context.Context, address string, connection net.Conn) (net.Conn, *bufferedSocket, error) {
+// runHandshake returns the socket, and the connection on top of it that has completed any TLS handshake.
+func (d Dialer) runHandshake(ctx context.Context, address string, connection net.Conn) (net.Conn, *bufferedSocket, error) {
 	socket, err := newSocket(connection)
 	if err != nil {
 		return nil, nil, err
@@ -77,7 +78,8 @@ func (d Dialer) secure(ctx context.Context, address string, connection net.Conn)
 	return secured, socket, nil
 }
 
-func (d Dialer) sendHello(stream *Stream, address, service string) error {
+// exchangeHello returns nil once the server has accepted the stream, whose writes then no longer block.
+func (d Dialer) exchangeHello(stream *Stream, address, service string) error {
 	headers, _ := metadata.FromOutgoingContext(stream.ctx)
 	encoded, err := json.Marshal(hello{Service: service, Headers: metadata.Join(d.Headers, headers)})
 	if err != nil {

@@ -80,7 +80,7 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 	d.server.running.Go(func() {
 		defer stream.Close()
 		if err == nil {
-			err = d.server.serve(stream, encoded)
+			err = d.server.serveStream(stream, encoded)
 		}
 		if err != nil {
 			stream.reportError(err)
@@ -89,7 +89,7 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-func (s *Server) serve(stream *Stream, encodedHello []byte) error {
+func (s *Server) serveStream(stream *Stream, encodedHello []byte) error {
 	if err := stream.SetUserTimeout(serverUserTimeout); err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func encodeError(err error) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))|errorFlag), message...)
 }
 
-// ReadFrame returns the next frame, in buffer if that has the capacity. The error with which the other end closed the stream is a gRPC status.
+// ReadFrame returns the next frame, in buffer if that has the capacity. An error frame, or one above wire.MaxMessageBytes, becomes a gRPC status.
 func (s *Stream) ReadFrame(buffer []byte) ([]byte, error) {
 	frame, err := s.readFrame(buffer[:0], wire.MaxMessageBytes)
 	if err != nil && s.ctx.Err() != nil {

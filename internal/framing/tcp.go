@@ -62,7 +62,7 @@ func (s *tcpSocket) Read(buffer []byte) (int, error) {
 }
 
 // maxTransferBytes bounds one system call, which the runtime cannot preempt.
-const maxTransferBytes = 4 * WriteBytes
+const maxTransferBytes = 4 * TargetWriteBytes
 
 func (s *tcpSocket) TryWrite(data []byte) (int, error) {
 	s.write.data = data[:min(len(data), maxTransferBytes)]

@@ -5,8 +5,12 @@ import (
 	"sync"
 )
 
-// WriteBytes is the size at which a Source should stop appending frames.
-const WriteBytes = 256 << 10
+const (
+	// TargetWriteBytes is the size at which a Source should stop appending frames.
+	TargetWriteBytes = 256 << 10
+	// maxPooledBytes is the capacity above which a write buffer is not reused.
+	maxPooledBytes = 16 * TargetWriteBytes
+)
 
 // Source moves frames from its owner's queue to buffer, and reports whether more are queued. It is never called concurrently.
 type Source func(buffer []byte) (extended []byte, hasMore bool)
@@ -91,7 +95,7 @@ func (s *Stream) writeOnce() (hasMore bool) {
 			s.cancel(err)
 		}
 	}
-	if cap(*buffer) <= 16*WriteBytes {
+	if cap(*buffer) <= maxPooledBytes {
 		writeBuffers.Put(buffer)
 	}
 	return hasMore

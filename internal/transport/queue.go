@@ -49,7 +49,7 @@ func (s *sender) takeFrames(buffer []byte) (extended []byte, hasMore bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	count := 0
-	for ; count < len(s.queue) && len(buffer) < framing.WriteBytes; count++ {
+	for ; count < len(s.queue) && len(buffer) < framing.TargetWriteBytes; count++ {
 		buffer = framing.AppendFrame(buffer, s.queue[count])
 		s.queueBytes -= len(s.queue[count]) + frameOverheadBytes
 	}
