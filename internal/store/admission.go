@@ -19,7 +19,7 @@ const (
 	// A queue above the limit for burstTimeout is overload, not a burst. Shedding then lasts until recoveryTimeout after the last excess.
 	burstTimeout    = 250 * time.Millisecond
 	recoveryTimeout = 500 * time.Millisecond
-	// lightTenantLimit is the number of requests in progress up to which a tenant is spared from shedding.
+	// lightTenantLimit is the number of requests in progress up to which a tenant is exempt from shedding.
 	lightTenantLimit = 4
 	tenantSlotCount  = 1024
 )
@@ -57,8 +57,7 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	}
 	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
 	isShedding := a.observeQueue(requestCount > int64(standingQueueLimit*len(s.workers)) || byteCount > byteLimit/2, now)
-	isSpared := !isShedding || tenantCount <= lightTenantLimit || (s.throttle.getDominantTenants() != nil && !s.throttle.isDominant(request))
-	if byteCount > byteLimit || !isSpared {
+	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !s.throttle.isOtherTenant(request)) {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
 	// A timestamp read names the first tenant of its span, and may be part of a snapshot of the whole cluster.

@@ -66,6 +66,11 @@ func (t *throttle) isDominant(request *wire.Request) bool {
 	return slices.Contains(t.getDominantTenants(), keyspace.TenantID(request.TenantId))
 }
 
+// isOtherTenant reports whether some tenants are dominant, and that of request is not among them.
+func (t *throttle) isOtherTenant(request *wire.Request) bool {
+	return t.getDominantTenants() != nil && !t.isDominant(request)
+}
+
 func (t *throttle) appliesTo(request *wire.Request) bool {
 	return t.windowBytes.Load() > 0 && t.isDominant(request) && !isExempt(request)
 }
@@ -79,7 +84,7 @@ func (t *throttle) observe(request *wire.Request, latency time.Duration) {
 			fastest = latency
 		}
 	}
-	if t.getDominantTenants() != nil && !t.isDominant(request) && !isExempt(request) {
+	if t.isOtherTenant(request) && !isExempt(request) {
 		t.otherCount.Add(1)
 		if latency > jitterFactor*fastest+delay {
 			t.slowCount.Add(1)
