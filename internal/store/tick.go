@@ -19,35 +19,14 @@ const (
 	catchUpTimeout = time.Minute
 	// workerStallTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
 	workerStallTimeout = 3 * time.Second
-	// A tick that comes pauseTimeout after the previous one shows that the process did not run.
-	pauseTimeout = 150 * time.Millisecond
-	// resumeTickCount ticks are enough to read the frames that arrived meanwhile, or a new heartbeat from each peer.
-	resumeTickCount = 8
 )
-
-// pauseDetector keeps a node from taking its own pause for the silence of its peers. Ending an epoch later is always safe.
-type pauseDetector struct {
-	tickedAt time.Duration
-	// remainingTickCount is not renewed while positive, so a node that is always late still detects failures.
-	remainingTickCount int
-}
-
-func (d *pauseDetector) trustsSilence(now time.Duration) bool {
-	if d.remainingTickCount > 0 {
-		d.remainingTickCount--
-	} else if now-d.tickedAt > pauseTimeout {
-		d.remainingTickCount = resumeTickCount
-	}
-	d.tickedAt = now
-	return d.remainingTickCount == 0
-}
 
 func (s *Store) tick() {
 	if s.awaitsAllWitnesses.Load() && s.IsAwake() {
 		s.awaitsAllWitnesses.Store(false)
 	}
 	now := s.config.Clock.Read()
-	if s.pause.trustsSilence(now.Monotonic) {
+	if s.pause.recordTick(now.Monotonic) {
 		s.peers.EndSilentEpochs(now)
 	}
 	s.safePoints.advance(now.Monotonic)

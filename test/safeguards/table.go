@@ -340,7 +340,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `Should be zero, but was`,
-		edits: []edit{{"internal/store/tick.go", "s.pause.trustsSilence(now.Monotonic)", "true"}},
+		edits: []edit{{"internal/store/tick.go", "s.pause.recordTick(now.Monotonic)", "true"}},
 	},
 	{
 		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `expected: 0xc\s+actual  : `,
