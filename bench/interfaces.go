@@ -23,8 +23,10 @@ import (
 const (
 	// maxStepBytes bounds the values of one step, and so its calls.
 	maxStepBytes = 64 << 20
-	// A step has at most loneCallCount calls from one caller, and concurrentCallCount from many.
-	loneCallCount, concurrentCallCount = 200, 10_000
+	// A step has at most serialCallCount calls from one caller, and concurrentCallCount from many.
+	serialCallCount, concurrentCallCount = 200, 10_000
+	// maxCatalogCallCount replaces concurrentCallCount in the steps on tenants and snapshots.
+	maxCatalogCallCount = 1000
 	// slowCallDivisor reduces the calls of a step that starts processes, and again of one that lists tenants.
 	slowCallDivisor = 20
 	// A scan or batch has maxPageItems, or as many as fill maxPageBytes.
@@ -107,7 +109,7 @@ func (b *interfacesBenchmark) run(ctx context.Context, target *servers) error {
 }
 
 func (b *interfacesBenchmark) measureInterface(ctx context.Context, name string, a api) error {
-	for _, pass := range []struct{ callCount, callerCount int }{{loneCallCount, 1}, {concurrentCallCount, b.callerCount}} {
+	for _, pass := range []struct{ callCount, callerCount int }{{serialCallCount, 1}, {concurrentCallCount, b.callerCount}} {
 		if name == "cli" {
 			pass.callCount /= slowCallDivisor
 		}
@@ -117,7 +119,7 @@ func (b *interfacesBenchmark) measureInterface(ctx context.Context, name string,
 				return err
 			}
 		}
-		if err := b.measureAdministration(ctx, name, a, min(pass.callCount, loneCallCount*5), pass.callerCount); err != nil {
+		if err := b.measureAdministration(ctx, name, a, min(pass.callCount, maxCatalogCallCount), pass.callerCount); err != nil {
 			return err
 		}
 	}

@@ -136,7 +136,7 @@ func (b *patternsBenchmark) measureQueue(ctx context.Context, data *dataset) err
 			return err
 		}
 		head = max(head, tombstoneCount)
-		err = b.target.printSteps(ctx, "queue_"+strconv.Itoa(tombstoneCount), loneCallCount, 1,
+		err = b.target.printSteps(ctx, "queue_"+strconv.Itoa(tombstoneCount), serialCallCount, 1,
 			step{"cycle", func(ctx context.Context, _ int) error { return runCycle(ctx, nil) }},
 			step{"cycle_with_start", func(ctx context.Context, _ int) error { return runCycle(ctx, formatDatasetKey(head-1)) }})
 		if err != nil {
@@ -146,7 +146,7 @@ func (b *patternsBenchmark) measureQueue(ctx context.Context, data *dataset) err
 	if err := data.put(ctx, 0); err != nil {
 		return err
 	}
-	err = b.target.printSteps(ctx, "queue", loneCallCount, 1, newScanStep("scan_after_live_key", data.tenants[0], 1, client.ReadOption{}))
+	err = b.target.printSteps(ctx, "queue", serialCallCount, 1, newScanStep("scan_after_live_key", data.tenants[0], 1, client.ReadOption{}))
 	return errors.Join(err, data.tenants[0].DeleteSnapshot(ctx, snapshot.ID))
 }
 
@@ -195,7 +195,7 @@ func (b *patternsBenchmark) measureClients(ctx context.Context, data *dataset) e
 		defer connection.Close()
 		return view.verify(ctx, 0)
 	}}
-	if err := errors.Join(b.target.printSteps(ctx, "clients", loneCallCount, 1, session), b.target.printSteps(ctx, "clients", sessionsPerStep, readerCount, session)); err != nil {
+	if err := errors.Join(b.target.printSteps(ctx, "clients", serialCallCount, 1, session), b.target.printSteps(ctx, "clients", sessionsPerStep, readerCount, session)); err != nil {
 		return err
 	}
 	views := make([]*dataset, b.clientCount)

@@ -36,8 +36,8 @@ func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) 
 	if err := b.target.printSteps(ctx, "snapshot_held", b.versionCount, writerCount, overwrite); err != nil {
 		return err
 	}
-	// newHistory expects versionCount versions, in descending order.
-	newHistory := func(versionCount int) step {
+	// newHistoryStep expects versionCount versions, in descending order.
+	newHistoryStep := func(versionCount int) step {
 		return step{"history", func(ctx context.Context, _ int) error {
 			itemCount, previous := 0, ^client.Timestamp(0)
 			for query := (client.HistoryQuery{Key: key}); itemCount == 0 || query.PageToken != ""; {
@@ -56,7 +56,7 @@ func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) 
 			return checkAnswer(nil, "the version count", itemCount, versionCount)
 		}}
 	}
-	if err := b.target.printSteps(ctx, "snapshot_held", 1, 1, newHistory(b.versionCount+1)); err != nil {
+	if err := b.target.printSteps(ctx, "snapshot_held", 1, 1, newHistoryStep(b.versionCount+1)); err != nil {
 		return err
 	}
 	getAt := step{"get_at", func(ctx context.Context, _ int) error {
@@ -70,7 +70,7 @@ func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) 
 			return err
 		}},
 	}
-	if err := b.target.printSteps(ctx, "snapshot_held", loneCallCount, 1, append(currentSteps, getAt, newScanStep("scan_at", tenant, versionedKeyCount, client.At(snapshot.Timestamp)))...); err != nil {
+	if err := b.target.printSteps(ctx, "snapshot_held", serialCallCount, 1, append(currentSteps, getAt, newScanStep("scan_at", tenant, versionedKeyCount, client.At(snapshot.Timestamp)))...); err != nil {
 		return err
 	}
 	if err := tenant.DeleteSnapshot(ctx, snapshot.ID); err != nil {
@@ -81,7 +81,7 @@ func (b *patternsBenchmark) measureSnapshot(ctx context.Context, data *dataset) 
 		return err
 	}
 	fmt.Printf("snapshot_garbage_gone_seconds=%.1f\n", sweepTime.Seconds())
-	return b.target.printSteps(ctx, "snapshot_released", loneCallCount, 1, append([]step{newHistory(1)}, currentSteps...)...)
+	return b.target.printSteps(ctx, "snapshot_released", serialCallCount, 1, append([]step{newHistoryStep(1)}, currentSteps...)...)
 }
 
 // measureHolds gives many tenants a snapshot each, and times calls once all of them hold back cleanup.
