@@ -37,8 +37,17 @@ linters:
             - github.com/driftproof/driftproof/internal/task
         io:
           list-mode: lax
-          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/faults/*.go", "**/internal/framing/*.go", "**/internal/transport/*.go", "**/internal/router/*.go",
+          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/framing/*.go", "**/internal/router/*.go",
             "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
+          deny: *module
+          allow:
+            - github.com/driftproof/driftproof/internal/hlc
+            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/wire
+        network:
+          list-mode: lax
+          files: ["!$test", "**/internal/faults/*.go", "**/internal/transport/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/framing
@@ -172,7 +181,7 @@ linters:
             - { pkg: github.com/driftproof/driftproof/internal/sim, desc: *above }
             - { pkg: github.com/driftproof/driftproof/internal/workload, desc: *above }
         no-server-code:
-          files: ["!$test", "**/client/*.go", "**/internal/kv/*.go", "**/internal/router/*.go", "**/internal/batchconn/*.go", "**/internal/checker/*.go",
+          files: ["!$test", "**/client/*.go", "**/internal/kv/*.go", "**/internal/router/*.go", "**/internal/batchconn/*.go", "**/internal/framing/*.go", "**/internal/checker/*.go",
             "**/internal/auth/*.go", "**/internal/apijson/*.go", "**/internal/bulk/*.go", "**/internal/backup/*.go", "**/internal/history/*.go", "**/internal/workload/*.go"]
           deny:
             - { pkg: github.com/cockroachdb/pebble, desc: &server-only clients and the checker link no server code }
