@@ -34,3 +34,26 @@ An early snapshot is still exempt if no acknowledged deletion shows who had the 
 - `test/blackbox` repeats parts of `test/harness`, because it is meant to be independent.
 - `datadir` and `raftlog` each create directories durably, and differ. Only `raftlog` syncs a directory that a killed process may have left unsynced.
   That covers the data directory's own entry, but not those of its ancestors. Merging them changes the I/O of a start, which this review did not do.
+
+## Second review: `efaefcf` to `ad66396`
+
+Another language model that wrote none of the code read `framing`, `transport`, `batchconn` and the socket faults in full. It read the
+other changes as diffs, without their tests, `sim` or the models. It ran the duplicate search and `deadcode` on the whole tree.
+
+| Check | Found | Done |
+| --- | --- | --- |
+| Framed TCP against the gRPC streams: buffer ownership, partial writes, goroutines, authentication, size limits, "not sent" | No difference that matters, by reading | |
+| Shutdown | gRPC's `Stop` waits for every handshake, by default for two minutes. With one silent connection, a node was still running 25 s after SIGTERM | A handshake has 5 s, as on the dialing side. The node then exited after 4.7 s |
+| Layers | `framing` was allowed to the whole I/O layer, so deterministic packages could import sockets. The client links it, but the rule against server code omitted it | A rule of its own for `transport` and `faults`. Two deliberate violations were reported |
+| One job a file | `transport/options.go` and `sender.go`, the batch encoding, the pause detector, the benchmark's client interface | Split or moved |
+| Logic twice | The test for a tenant that is not dominant; two names for the peer protocol's version. The search itself found no new copy | Merged |
+| `deadcode -test`, leftovers of the gRPC streams | No function or option; one comment | Corrected |
+| Vocabulary | `trustsSilence`, `isSpared`, `loneCallCount`, `WriteBytes` and a few bare verbs | Renamed |
+| Docs | The package table, and the report interval beyond 250 nodes | Corrected |
+
+Left as it is:
+
+- `framing` uses gRPC's credentials, metadata and status types. That is what lets both protocols share one authentication.
+- `bench`, `chaos` and `workload` each compute quantiles: of sorted durations, of unsorted numbers and of histogram buckets. Each takes a few lines.
+- `bench` has three implementations of one interface, which look alike because they call three different APIs.
+- `mvcc`'s `visitValues` takes a nil page to mean "no bound", and tests that four times. Its two callers otherwise share the loop.
