@@ -130,13 +130,13 @@ func TestSnapshotBeforeRecreationHoldsThePredecessor(t *testing.T) {
 		predecessor := f.createTenant("acme")
 		deletedAt := f.deleteTenant(predecessor.Id)
 		successor := f.createTenant("acme")
-		for _, at := range []hlc.Timestamp{deletedAt - 1, deletedAt} {
-			_, err := f.createSnapshot(successor.Id, time.Hour, at)
-			require.NoError(f, err)
-		}
+		_, err := f.createSnapshot(successor.Id, time.Hour, deletedAt-1)
+		require.NoError(f, err)
+		_, err = f.createSnapshot(successor.Id, time.Hour, deletedAt)
+		requireCode(f, wire.Code_CODE_TENANT_NOT_FOUND, err)
 		safePoint := f.advanceFor(2 * retention)
 		require.Equal(f, deletedAt-1, catalog.GetTenantSafePoint(safePoint, keyspace.TenantID(predecessor.Id)))
-		require.Equal(f, deletedAt, catalog.GetTenantSafePoint(safePoint, keyspace.CatalogTenant))
+		require.Len(f, safePoint.Holds, 1)
 	})
 }
 

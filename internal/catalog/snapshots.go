@@ -87,7 +87,10 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, requ
 	if err != nil {
 		return 0, 0, err
 	}
-	return max(readAt, at), owner.GetId(), nil
+	if owner == nil { // No shard could be held, so reads at the snapshot would later be below_watermark.
+		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
+	}
+	return max(readAt, at), owner.Id, nil
 }
 
 // checkSnapshot reports why stored cannot be created.
