@@ -16,6 +16,8 @@ type claim struct {
 	merge      *wire.Merge
 	// span is the descriptor's, or longer while a snapshot replaces a longer shard.
 	span keyspace.Span
+	// isReserved is set until the engine holds the snapshot that descriptor is from. A crash would bring back the older replica.
+	isReserved bool
 }
 
 // claims keeps replicas on different workers from writing or clearing each other's keys.
@@ -92,15 +94,16 @@ func (c *claims) listOverlapping(span keyspace.Span) []*claim {
 // isAwaitedBy reports whether left's replica will absorb the data of frozen claim c when it applies their merge.
 func (c *claim) isAwaitedBy(left *claim) bool {
 	return c.merge.IsFrozen() && left != nil && left.descriptor.ShardId == c.merge.Partner.ShardId &&
-		left.descriptor.Generation <= c.merge.Partner.Generation
+		(left.isReserved || left.descriptor.Generation <= c.merge.Partner.Generation)
 }
 
 // isAwaited reports whether a shard that was merged away must keep its data on this node for now.
+// One without a claim is being absorbed, and dropAbsorbed destroys it afterwards.
 func (c *claims) isAwaited(id keyspace.ShardID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	right := c.byShard[id]
-	return right != nil && right.isAwaitedBy(c.byShard[keyspace.ShardID(right.merge.GetPartner().GetShardId())])
+	return right == nil || right.isAwaitedBy(c.byShard[keyspace.ShardID(right.merge.GetPartner().GetShardId())])
 }
 
 // reservation is the part of the engine that a snapshot replaces.
@@ -130,7 +133,7 @@ func (c *claims) reserve(state *wire.ShardState, shouldClaim bool) (reservation,
 		}
 	}
 	if shouldClaim {
-		c.put(&claim{descriptor: descriptor, merge: state.Merge, span: result.span})
+		c.put(&claim{descriptor: descriptor, merge: state.Merge, span: result.span, isReserved: true})
 	}
 	return result, nil
 }

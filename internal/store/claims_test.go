@@ -112,7 +112,6 @@ func makeMergingClaims() (merging *claims, right *wire.ShardState) {
 func TestFrozenClaimIsAwaitedUntilItsPartnerChanges(t *testing.T) {
 	for name, change := range map[string]func(*claims){
 		"unlocked":  func(c *claims) { c.update([]*wire.ShardState{makeCellState(2, 6, 0, 2)}) },
-		"absorbed":  func(c *claims) { c.update([]*wire.ShardState{makeCellState(2, 6, 0, 4)}) },
 		"destroyed": func(c *claims) { c.release(2) },
 	} {
 		merging, _ := makeMergingClaims()
@@ -120,6 +119,15 @@ func TestFrozenClaimIsAwaitedUntilItsPartnerChanges(t *testing.T) {
 		require.True(t, merging.isAwaited(3))
 		change(merging)
 		require.False(t, merging.isAwaited(3), name)
+	}
+}
+
+func TestFrozenReplicaIsKeptWhileASnapshotOfItsPartnerIsInstalled(t *testing.T) {
+	for name, end := range map[string]int{"split again": 2, "merged": 4} {
+		merging, _ := makeMergingClaims()
+		_, err := merging.reserve(makeCellState(2, 7, 0, end), true)
+		require.NoError(t, err)
+		require.True(t, merging.isAwaited(3), name)
 	}
 }
 
