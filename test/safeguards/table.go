@@ -228,6 +228,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
 	},
 	{
+		name: "S2-reservation-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard"), expected: lostWrite,
+		edits: []edit{{"internal/store/claims.go", "left.isReserved || ", ""}},
+	},
+	{
 		name: "S2-overlap-at-startup", guard: inSimulation("TestPowerLossRightAfterSnapshotOfAMergedShard"), expected: wrongRead,
 		edits: []edit{{"internal/store/lifecycle.go", " || len(s.claims.listOverlapping(descriptor.Span())) > 0", ""}},
 	},

@@ -1,0 +1,80 @@
+# Review of merges, cleanup and copied disks
+
+## The problem
+
+The [review of splits](split-review.md) found four bugs that 300,000 random seeds had missed. Each depended on state that one node had in
+memory only, or had skipped by a snapshot. Merges, cleanup and rolled-back disks had not been read that way.
+
+## Method
+
+Read each place that clears keys, trusts a local replica of another shard, or trusts a descriptor. Ask what an outdated one would do
+there, and what a crash would leave. Script each suspicion.
+
+Below, L and R are the left and the right shard of a merge. C is a node that lags, and X one whose data directory is a file copy.
+
+## Findings
+
+Each scenario failed in 6 of 6 seeds before its fix.
+
+| Effect | Sequence | Fix |
+| --- | --- | --- |
+| **Acknowledged writes are lost** | L absorbs R and splits again. C starts to install a snapshot of L, whose claim has the new generation at once. R seems no longer needed, and is destroyed with its keys. C loses power before the installation ends. Another leader sends it the merge and the split, so its right half is empty | 36670a7: a reserved claim keeps R |
+| **Acknowledged writes are lost** | L absorbs R and splits at the same key. C skips both by a snapshot, keeps its sealed R, and leads L. A merge request from an outdated directory names R. L absorbs it again, and displaces the new right half | 14612df: a seal counts only for the lock that it answered |
+| **An acknowledged write is lost** | D replaces a voter, and X has not flushed that when it is copied. Only D and X log a write. D stops, and X is restored. The two voters that its engine lists vouch for it | f1e9cb6: apply the log before asking |
+| A read below the watermark is answered, with the exact value | A follower has not applied a split, so a snapshot of a tenant in the other half lowers its bound on the watermark | 14612df: bound it by the read's tenant |
+
+In a variant of the first, the new right half's snapshot arrived before the split. The split then reset that replica below its log, and
+the node took its intact disk for a rolled-back one. A second path to that state, a destruction that was queued before the
+reservation, was found by reading and has no scenario.
+
+The random seeds are unlikely to reach the first. An installation takes no virtual time, whereas a real one waits for a flush. Its
+scenario sets the scheduler's latency to zero so that the destruction comes first.
+
+## Two losses that remain
+
+Both were scripted, and failed in 6 of 6 seeds. Both need a voter that has heard nothing from X since the copy, while every witness is unreachable.
+
+- X is partitioned and copied. D replaces a voter, and only D talks to X. D and X log a write, D stops, and X is restored. The voters that X lists vouch for it.
+- X is copied, and then becomes a voter of a shard. After the restore it has nothing to wait for. The lagging voter sends it a snapshot, and gets its vote.
+
+| Option | Result |
+| --- | --- |
+| A vote request carries the generation, and a copy ignores higher ones until it has followed a leader | About 10 lines. It fixed the first in 6 of 6 seeds, and the second in none. Two lagging copies could block each other |
+| Treat every copy as an empty disk (not built) | Complete, but moving a directory or changing its owner would rebuild the node, and doing that to two nodes would stop their shards |
+| State the limit (chosen) | A copy cannot know its later witnesses. The guarantees had claimed that it waits for all voters |
+
+## Suspicions that did not hold
+
+These were settled by reading, unless a test is named.
+
+| Suspicion | Why not |
+| --- | --- |
+| An absorb is replayed after R's destruction | The destruction flushes the engine, and with it the absorb |
+| The startup takes a live shard for an absorbed one | An installation flushes first, and a claim is released only after a flush (`TestPowerLossRightAfterSnapshotOfAMergedShard`) |
+| A node is two adjacent merges behind | Each seal needs its flush of the previous result |
+| The leader's cache misses a write to keys that left and returned | Each split and merge changes the cache's owner (`TestLeaderCacheMissesNoWriteBetweenASplitAndAMerge`) |
+| A fence that the left half keeps outside its span replaces a newer one | The right shard's fence overwrites it, and has at least its fields |
+| A replay or an outdated garbage index resurrects a value | A crash keeps a prefix of all batches. A tombstone goes only with all older versions, whatever the index says |
+| An outdated predecessor deletes a live version | It is always below a version at or below the watermark |
+| A run of deleted keys hides a key after a snapshot or a destruction | An installation clears all runs, and a reader from before it cannot confirm a later proposal |
+| A replica that is replaced or added again forgets its binding or floor | Both belong to the node's slot for the shard |
+| A wiped voter stalls or splits a joint configuration | The entry that leaves it is on both majorities, and learners vote when asked |
+
+## Seeds that aim at the steps of a merge
+
+Commit d001ad6 added seeds that stop a node right after a step of a merge or replacement, change the shards again, and name obsolete
+shards in requests. Commit ad66396 removed them. They found nothing in 2,000 seeds with 5,698 merges, on code that had all four bugs.
+They also caught fewer removed rules than the mixed seeds, in a similar CPU time.
+
+| Rule removed | Failures in 100 aimed seeds | In 400 mixed seeds | Scenario now |
+| --- | --- | --- | --- |
+| The seal waits for every replica | 1 | 13 | yes |
+| A split passes on the watermark | 5 | 1 | yes |
+| A sealed replica keeps its keys | 0 | 1 | yes |
+| The newer of two overlapping states wins at startup | 0 | 0 | yes |
+| A merge takes the higher watermark | 0 | 0 | yes |
+| The engine is flushed before the seal | 0 | 0 | no |
+| A snapshot of a frozen replica replaces only its state | 0 | 0 | no |
+| A frozen follower answers no read | 0 | 0 | no |
+
+Random seeds say little about the merge protocol, and no model covers it.
