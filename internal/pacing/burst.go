@@ -49,9 +49,7 @@ func (p *Pacer) pauseAfterBursts() {
 		case <-p.closed:
 			return
 		case start := <-p.burstStarts:
-			for metrics.Read(runnable); runnable[0].Value.Uint64() > 0; metrics.Read(runnable) {
-				runtime.Gosched()
-			}
+			waitForBurst(runnable)
 			if pause := computePause(time.Since(start)); pause > 0 && !p.hasWaiters() {
 				sleepWithSlot(pause - timerSlack)
 			} else {
@@ -60,6 +58,26 @@ func (p *Pacer) pauseAfterBursts() {
 			p.isInBurst.Store(false)
 		}
 	}
+}
+
+// waitForBurst returns once no other goroutine is runnable. Go does not poll the network until then, and its
+// own sweeper stays runnable for several milliseconds after each collection. A long burst therefore forces polls.
+func waitForBurst(runnable []metrics.Sample) {
+	polledAt := time.Now()
+	for metrics.Read(runnable); runnable[0].Value.Uint64() > 0; metrics.Read(runnable) {
+		if time.Since(polledAt) > maxBurstPeriod {
+			yieldToSyncs()
+			pollNetwork()
+			polledAt = time.Now()
+		}
+		runtime.Gosched()
+	}
+}
+
+// pollNetwork stops the world, which is cheap on one core, because the runtime polls as it restarts. No call only polls.
+func pollNetwork() {
+	var unused runtime.MemStats
+	runtime.ReadMemStats(&unused)
 }
 
 // hasWaiters reports whether background work waits in Pace, and so has a use for the time of a pause.

@@ -42,3 +42,12 @@ func TestSeveralCoresHaveNoBursts(t *testing.T) {
 	pacer.BeginTask()
 	require.False(t, pacer.isInBurst.Load())
 }
+
+// This fails if a new version of Go no longer polls when it restarts the world.
+func TestPollNetworkWakesAReadyReader(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	requireReaderRunsDuring(t, func() {
+		pollNetwork()
+		runtime.Gosched()
+	})
+}

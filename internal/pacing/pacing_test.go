@@ -20,16 +20,19 @@ func startPacer(t *testing.T) *Pacer {
 	return pacer
 }
 
-func TestPaceRunsAReadyReaderFirst(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	pacer := startPacer(t)
+// requireReaderRunsDuring fails unless most calls of step let a goroutine read a byte that was written just before.
+// Without a poll, the reader would run only once the caller blocks.
+func requireReaderRunsDuring(t *testing.T, step func()) {
+	t.Helper()
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	defer reader.Close()
 	var readCount atomic.Int64
 	var group sync.WaitGroup
 	group.Go(func() {
-		for _, err := reader.Read(make([]byte, 1)); err == nil; _, err = reader.Read(make([]byte, 1)) {
+		// One read takes all bytes, so late reads lower the count.
+		buffer := make([]byte, 4096)
+		for _, err := reader.Read(buffer); err == nil; _, err = reader.Read(buffer) {
 			readCount.Add(1)
 		}
 	})
@@ -37,13 +40,20 @@ func TestPaceRunsAReadyReaderFirst(t *testing.T) {
 	for range writeCount {
 		_, err := writer.Write([]byte{0})
 		require.NoError(t, err)
-		pacer.quantumEnd.Store(0)
-		pacer.Pace()
+		step()
 	}
-	// Without the poll, the reader would run only once this goroutine blocks.
 	require.Greater(t, readCount.Load(), int64(writeCount/2))
 	require.NoError(t, writer.Close())
 	group.Wait()
+}
+
+func TestPaceRunsAReadyReaderFirst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	pacer := startPacer(t)
+	requireReaderRunsDuring(t, func() {
+		pacer.quantumEnd.Store(0)
+		pacer.Pace()
+	})
 }
 
 func TestFSWritesAndSyncsAndReportsErrors(t *testing.T) {
