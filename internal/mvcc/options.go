@@ -88,6 +88,10 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	// Reads of hot keys must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = e.getValueSeparationPolicy
+	// A table's value blocks stay on the Go heap until it is finished, in 32 KiB each. Large values are in blob files anyway.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	if e.options.ManualFlush {
 		// Memtables start at 256 KiB and double, and Pebble flushes them at half of this size.
 		options.MemTableSize = 512 << 20
