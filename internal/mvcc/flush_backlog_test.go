@@ -14,7 +14,7 @@ func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
 	const memtableBytes, valueBytes = 1 << 20, 16 << 10
 	resumeFlushes := make(chan struct{})
 	engine, err := Open(testDirectory, Options{
-		FS: vfs.NewMem(), MemoryBytes: 8 * memtableBytes, Logger: slog.New(slog.DiscardHandler), Pace: func() { <-resumeFlushes },
+		FS: vfs.NewMem(), MemoryBytes: 4 * memtableBytes, Logger: slog.New(slog.DiscardHandler), Pace: func() { <-resumeFlushes },
 	})
 	require.NoError(t, err)
 	f, keyCount := &fixture{Engine: engine, t: t}, 0

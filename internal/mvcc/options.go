@@ -53,7 +53,7 @@ func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 32 }
 
 // makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
-	memtableBytes := min(max(e.options.MemoryBytes/8, 256<<10), 128<<20)
+	memtableBytes := min(max(e.options.MemoryBytes/4, 256<<10), 128<<20)
 	options := &pebble.Options{
 		FS:                          &tableFS{e.options.FS, e.options.Pace},
 		Comparer:                    comparer,
