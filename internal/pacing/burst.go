@@ -11,11 +11,15 @@ import (
 // a burst, as a network card moderates its interrupts, and the next burst handles all that has arrived.
 // The pause keeps the only scheduler slot, so no thread waits in the poller and senders have none to wake.
 //
-// The pause is proportional to the burst, so a lightly loaded node has none. It also vanishes as bursts
-// approach maxBurstPeriod, so it takes no capacity. See journal/one-core-throughput.md.
+// A pause slows clients that wait for each response, so there is none unless bursts have recently taken over
+// half of the time. It also vanishes as bursts approach maxBurstPeriod. See journal/one-core-throughput.md.
 const (
-	pauseFactor    = 2
-	maxBurstPeriod = time.Millisecond
+	pauseFactor    = 3
+	maxBurstPeriod = 1500 * time.Microsecond
+	// maxBalance bounds how long the past load counts.
+	maxBalance = 5 * time.Millisecond
+	// pollInterval is the time between two polls of the network in a long burst.
+	pollInterval = time.Millisecond
 	// minPause is the shortest pause that repays its timer.
 	minPause = 100 * time.Microsecond
 	// timerSlack is what Linux adds to a sleep.
@@ -34,9 +38,18 @@ func (p *Pacer) BeginTask() {
 	runtime.Gosched()
 }
 
-// computePause returns 0 if no pause follows a burst of the given duration.
-func computePause(burst time.Duration) time.Duration {
-	if pause := min(pauseFactor*burst, maxBurstPeriod-burst); pause >= minPause {
+// burstMeter chooses the pauses.
+type burstMeter struct {
+	lastEnd time.Time
+	// balance is the time in bursts less the time between them; -maxBalance <= balance <= maxBalance.
+	balance time.Duration
+}
+
+// recordBurst returns the pause that follows the burst, or 0.
+func (m *burstMeter) recordBurst(start, end time.Time) time.Duration {
+	burst, gap := end.Sub(start), min(start.Sub(m.lastEnd), 2*maxBalance)
+	m.lastEnd, m.balance = end, min(max(m.balance-gap, -maxBalance)+burst, maxBalance)
+	if pause := min(pauseFactor*burst, maxBurstPeriod-burst); pause >= minPause && m.balance > 0 {
 		return pause
 	}
 	return 0
@@ -44,13 +57,14 @@ func computePause(burst time.Duration) time.Duration {
 
 func (p *Pacer) pauseAfterBursts() {
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	var meter burstMeter
 	for {
 		select {
 		case <-p.closed:
 			return
 		case start := <-p.burstStarts:
 			waitForBurst(runnable)
-			if pause := computePause(time.Since(start)); pause > 0 && !p.hasWaiters() {
+			if pause := meter.recordBurst(start, time.Now()); pause > 0 && !p.hasWaiters() {
 				sleepWithSlot(pause - timerSlack)
 			} else {
 				yieldToSyncs()
@@ -65,7 +79,7 @@ func (p *Pacer) pauseAfterBursts() {
 func waitForBurst(runnable []metrics.Sample) {
 	polledAt := time.Now()
 	for metrics.Read(runnable); runnable[0].Value.Uint64() > 0; metrics.Read(runnable) {
-		if time.Since(polledAt) > maxBurstPeriod {
+		if time.Since(polledAt) > pollInterval {
 			yieldToSyncs()
 			pollNetwork()
 			polledAt = time.Now()

@@ -9,15 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPauseVanishesWhenIdleAndWhenSaturated(t *testing.T) {
-	for burst, expected := range map[time.Duration]time.Duration{
-		20 * time.Microsecond:  0,
-		100 * time.Microsecond: 200 * time.Microsecond,
-		700 * time.Microsecond: 300 * time.Microsecond,
-		950 * time.Microsecond: 0,
-		time.Second:            0,
+func TestOnlyABusyNodeWithSpareTimePauses(t *testing.T) {
+	var meter burstMeter
+	now := time.Now()
+	// The cases share the meter, so each also shows that it forgets the previous load.
+	for _, load := range []struct{ burst, gap, expectedPause time.Duration }{
+		{burst: 100, gap: 150, expectedPause: 0},
+		{burst: 100, gap: 50, expectedPause: 300},
+		{burst: 900, gap: 600, expectedPause: 600},
+		{burst: 1450, gap: 0, expectedPause: 0},
+		{burst: 300, gap: 900, expectedPause: 0},
 	} {
-		require.Equal(t, expected, computePause(burst), "burst of %s", burst)
+		var pause time.Duration
+		for range 200 {
+			start := now.Add(load.gap * time.Microsecond)
+			now = start.Add(load.burst * time.Microsecond)
+			pause = meter.recordBurst(start, now)
+		}
+		require.Equal(t, load.expectedPause*time.Microsecond, pause, "bursts of %d µs, gaps of %d µs", load.burst, load.gap)
 	}
 }
 
