@@ -3,6 +3,7 @@ package pacing
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // NewFS returns the operating system's file system, with syncs that let other goroutines run.
+// On Linux, a file from OpenReadWrite writes whole blocks past the page cache, and has one writer at a time.
 func NewFS() vfs.FS { return yieldingFS{vfs.Default} }
 
 type yieldingFS struct{ vfs.FS }
@@ -21,7 +22,11 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (fs yieldingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrapFile(fs.FS.OpenReadWrite(name, category, options...))
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return addDirectWrites(yieldingFile{file}, name)
 }
 
 func (fs yieldingFS) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }

@@ -26,11 +26,11 @@ func exitSyscall()
 //
 //go:nosplit
 //go:norace
-func runBlockingSyscall(number, descriptor uintptr) syscall.Errno {
+func runBlockingSyscall(number, descriptor, address, length, offset uintptr) (uintptr, syscall.Errno) {
 	enterBlockingSyscall()
-	_, _, errno := syscall.RawSyscall6(number, descriptor, 0, 0, 0, 0, 0)
+	result, _, errno := syscall.RawSyscall6(number, descriptor, address, length, offset, 0, 0)
 	exitSyscall()
-	return errno
+	return result, errno
 }
 
 // syncCount is the number of the process's threads that are in a sync.
@@ -50,16 +50,19 @@ func sleepWithSlot(duration time.Duration) {
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 }
 
-func syncDescriptor(name string, number, descriptor uintptr) error {
+// runSync makes a system call that waits for the disk to sync. address may be a converted pointer.
+//
+//go:uintptrescapes
+func runSync(name string, number, descriptor, address, length, offset uintptr) (int, error) {
 	syncCount.Add(1)
 	defer syncCount.Add(-1)
 	for {
-		switch errno := runBlockingSyscall(number, descriptor); errno {
+		switch result, errno := runBlockingSyscall(number, descriptor, address, length, offset); errno {
 		case 0:
-			return nil
+			return int(result), nil
 		case unix.EINTR:
 		default:
-			return os.NewSyscallError(name, errno)
+			return 0, os.NewSyscallError(name, errno)
 		}
 	}
 }
@@ -67,8 +70,12 @@ func syncDescriptor(name string, number, descriptor uintptr) error {
 // yieldingFile is a file of the operating system whose syncs let other goroutines run.
 type yieldingFile struct{ vfs.File }
 
-func (f yieldingFile) Sync() error { return syncDescriptor("fsync", unix.SYS_FSYNC, f.Fd()) }
+func (f yieldingFile) Sync() error {
+	_, err := runSync("fsync", unix.SYS_FSYNC, f.Fd(), 0, 0, 0)
+	return err
+}
 
 func (f yieldingFile) SyncData() error {
-	return syncDescriptor("fdatasync", unix.SYS_FDATASYNC, f.Fd())
+	_, err := runSync("fdatasync", unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0)
+	return err
 }

@@ -14,3 +14,5 @@ type yieldingFile struct{ vfs.File }
 func yieldToSyncs() {}
 
 func sleepWithSlot(time.Duration) {}
+
+func addDirectWrites(file vfs.File, _ string) (vfs.File, error) { return file, nil }

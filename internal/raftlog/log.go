@@ -1,7 +1,7 @@
 // Package raftlog is a node's durable Raft log, shared by all of its replicas.
 //
 // Mutators encode records into one buffer. Sync writes the buffer as a frame at
-// the end of the active segment file, with one fdatasync for all groups, while
+// the end of the active segment file, with one sync for all groups, while
 // mutators fill the next buffer. An index in memory locates each entry.
 // Truncate copies what is still needed out of the oldest segments, and recycles
 // their files. Open replays the segments that the manifest lists.

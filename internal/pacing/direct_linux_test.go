@@ -1,0 +1,91 @@
+package pacing
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+type syncCountingFile struct {
+	vfs.File
+	syncCount int
+}
+
+func (f *syncCountingFile) SyncData() error {
+	f.syncCount++
+	return f.File.SyncData()
+}
+
+func openDirectFile(t *testing.T) *directFile {
+	t.Helper()
+	file, err := NewFS().OpenReadWrite(filepath.Join(t.TempDir(), "segment"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	direct, isDirect := file.(*directFile)
+	if !isDirect {
+		t.Skipf("the file system of %s has no O_DIRECT", os.TempDir())
+	}
+	return direct
+}
+
+func TestOnlySynchronousWritesSkipTheSync(t *testing.T) {
+	file := openDirectFile(t)
+	flags, err := unix.FcntlInt(file.direct.Fd(), unix.F_GETFL, 0)
+	require.NoError(t, err)
+	require.Equal(t, unix.O_DSYNC|unix.O_DIRECT, flags&(unix.O_DSYNC|unix.O_DIRECT))
+	buffered := &syncCountingFile{File: file.File}
+	file.File = buffered
+	var expected []byte
+	for index, step := range []struct{ byteCount, expectedSyncCount int }{
+		{directAlignment, 1}, // The first sync also covers an earlier process's writes.
+		{3 * directAlignment, 1},
+		{512, 2},
+		{directAlignment, 3}, // Its offset is not aligned.
+		{directAlignment - 512, 4},
+		{directAlignment, 4},
+	} {
+		data := bytes.Repeat([]byte{byte(index + 1)}, step.byteCount+1)[1:]
+		count, err := file.WriteAt(data, int64(len(expected)))
+		require.NoError(t, err)
+		require.Equal(t, len(data), count)
+		require.NoError(t, file.SyncData())
+		require.Equal(t, step.expectedSyncCount, buffered.syncCount, "step %d", index)
+		expected = append(expected, data...)
+	}
+	content, err := os.ReadFile(file.direct.Name())
+	require.NoError(t, err)
+	require.Equal(t, expected, content)
+}
+
+// A reader of the Raft log's synced prefix reads ahead into the blocks that are being overwritten.
+func TestReadsSeeDirectWritesDespiteConcurrentReadahead(t *testing.T) {
+	const blockCount = 200
+	file := openDirectFile(t)
+	_, err := file.WriteAt(make([]byte, blockCount*directAlignment), 0)
+	require.NoError(t, err)
+	var reader errgroup.Group
+	reader.Go(func() error {
+		for buffer := make([]byte, blockCount*directAlignment); buffer[len(buffer)-1] == 0 && t.Context().Err() == nil; {
+			if _, err := file.ReadAt(buffer, 0); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	actual := make([]byte, directAlignment)
+	for index := range int64(blockCount) {
+		expected := bytes.Repeat([]byte{byte(index + 1)}, directAlignment)
+		_, err := file.WriteAt(expected, index*directAlignment)
+		require.NoError(t, err)
+		_, err = file.ReadAt(actual, index*directAlignment)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "block %d", index)
+	}
+	require.NoError(t, reader.Wait())
+}
