@@ -38,7 +38,9 @@ func (s *tableStager) startRange(keys keyRange) error {
 	// Periodic writeback keeps the final sync from delaying the syncs of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebbleOptions.BytesPerSync})
 	s.paths = append(s.paths, path)
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(0, e.db.TableFormat()))
+	options := e.pebbleOptions.MakeWriterOptions(0, e.db.TableFormat())
+	options.DisableValueBlocks = true // They would keep every old version on the Go heap, at eight times its size.
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	s.keys, s.tableBytes = keys, 0
 	return nil
 }
