@@ -19,10 +19,10 @@ const (
 	// dataBytesPerNode is the default size of the live data of one node's replicas. It exceeds the
 	// storage engine's half of the default memory budget, of which the cache is a part.
 	dataBytesPerNode = 160 << 20
-	screeningStep    = 2
+	screeningStep    = 1.5
 	laterProbeWarmup = 6 * time.Second
 	// A full-length run that misses a limit is repeated at backoffFactor times its rate.
-	backoffFactor = 0.8
+	backoffFactor = 0.85
 	maxRunCount   = 3
 
 	backlogSampleInterval = 2 * time.Second
@@ -59,7 +59,7 @@ func newParcelCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Lookup("keys").Usage = "number of keys (default: 160 MiB of replicas for each node)"
 	flags.Float64Var(&b.spec.Rate, "rate", 0, "operations a second in one run (default: a search)")
-	flags.Float64Var(&b.startRatePerCore, "start-rate-per-core", 2000, "first rate of the search, for each server core")
+	flags.Float64Var(&b.startRatePerCore, "start-rate-per-core", 4000, "first rate of the search, for each server core")
 	flags.IntVar(&b.probeCount, "probes", 5, "short runs that choose the rate of the full-length run")
 	flags.DurationVar(&b.probeDuration, "probe-duration", 8*time.Second, "measured time of a short run")
 	flags.DurationVar(&b.spec.ClockOffset, "clock-offset", 300*time.Millisecond, "clocks are spread from minus to plus this")
