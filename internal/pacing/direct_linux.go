@@ -9,10 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// directAlignment is a multiple of what O_DIRECT requires of offsets, lengths and addresses.
-const directAlignment = 4096
+const (
+	// directAlignment is a multiple of what O_DIRECT requires of offsets, lengths and addresses.
+	directAlignment = 4096
+	// Writes up to maxCachedWriteBytes gain little from O_DIRECT, and a follower that catches up
+	// is served faster from the page cache. Go aligns every larger allocation.
+	maxCachedWriteBytes = 32 << 10
+)
 
-// directFile writes whole blocks with O_DIRECT and O_DSYNC, so they are durable when WriteAt returns, exactly
+// directFile makes large aligned writes with O_DIRECT and O_DSYNC, so they are durable when WriteAt returns, exactly
 // as after fdatasync. Everything else uses the page cache, whose copy of a block the kernel drops at such a
 // write. See journal/raft-log.md.
 type directFile struct {
@@ -40,12 +45,12 @@ func (f *directFile) Write(data []byte) (int, error) {
 }
 
 func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
-	if len(data) == 0 || len(data)%directAlignment != 0 || offset%directAlignment != 0 {
+	if len(data) <= maxCachedWriteBytes || (uintptr(len(data))|uintptr(offset)|uintptr(unsafe.Pointer(&data[0])))%directAlignment != 0 {
 		f.isSynced = false
 		return f.File.WriteAt(data, offset)
 	}
 	// After a short write, the next one reports the cause.
-	for rest := alignAddress(data); len(rest) > 0; {
+	for rest := data; len(rest) > 0; {
 		position := offset + int64(len(data)-len(rest))
 		count, err := runSync("pwrite", unix.SYS_PWRITE64, f.direct.Fd(), uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)), uintptr(position))
 		if err != nil {
@@ -55,16 +60,6 @@ func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
 		rest = rest[count:]
 	}
 	return len(data), nil
-}
-
-// alignAddress copies data only if it must. Go aligns every allocation above 32 KiB.
-func alignAddress(data []byte) []byte {
-	if uintptr(unsafe.Pointer(&data[0]))%directAlignment == 0 {
-		return data
-	}
-	buffer := make([]byte, len(data)+directAlignment)
-	start := -uintptr(unsafe.Pointer(&buffer[0])) % directAlignment
-	return append(buffer[start:start], data...)
 }
 
 func (f *directFile) SyncData() (err error) {

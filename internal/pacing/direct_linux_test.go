@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const largeWriteBytes = maxCachedWriteBytes + directAlignment
+
 type syncCountingFile struct {
 	vfs.File
 	syncCount int
@@ -42,15 +44,17 @@ func TestOnlySynchronousWritesSkipTheSync(t *testing.T) {
 	buffered := &syncCountingFile{File: file.File}
 	file.File = buffered
 	var expected []byte
-	for index, step := range []struct{ byteCount, expectedSyncCount int }{
-		{directAlignment, 1}, // The first sync also covers an earlier process's writes.
-		{3 * directAlignment, 1},
-		{512, 2},
-		{directAlignment, 3}, // Its offset is not aligned.
-		{directAlignment - 512, 4},
-		{directAlignment, 4},
+	for index, step := range []struct{ byteCount, addressOffset, expectedSyncCount int }{
+		{largeWriteBytes, 0, 1}, // The first sync also covers an earlier process's writes.
+		{largeWriteBytes, 0, 1},
+		{maxCachedWriteBytes, 0, 2},
+		{largeWriteBytes, 1, 3},
+		{largeWriteBytes + 512, 0, 4},
+		{largeWriteBytes, 0, 5}, // Its file offset is not aligned.
+		{directAlignment - 512, 0, 6},
+		{largeWriteBytes, 0, 6},
 	} {
-		data := bytes.Repeat([]byte{byte(index + 1)}, step.byteCount+1)[1:]
+		data := bytes.Repeat([]byte{byte(index + 1)}, step.addressOffset+step.byteCount)[step.addressOffset:]
 		count, err := file.WriteAt(data, int64(len(expected)))
 		require.NoError(t, err)
 		require.Equal(t, len(data), count)
@@ -64,28 +68,30 @@ func TestOnlySynchronousWritesSkipTheSync(t *testing.T) {
 }
 
 // A reader of the Raft log's synced prefix reads ahead into the blocks that are being overwritten.
-func TestReadsSeeDirectWritesDespiteConcurrentReadahead(t *testing.T) {
-	const blockCount = 200
+func TestReadsSeeMixedWritesDespiteConcurrentReadahead(t *testing.T) {
+	const fileBytes = 50 * (directAlignment + largeWriteBytes)
 	file := openDirectFile(t)
-	_, err := file.WriteAt(make([]byte, blockCount*directAlignment), 0)
+	_, err := file.WriteAt(make([]byte, fileBytes), 0)
 	require.NoError(t, err)
 	var reader errgroup.Group
 	reader.Go(func() error {
-		for buffer := make([]byte, blockCount*directAlignment); buffer[len(buffer)-1] == 0 && t.Context().Err() == nil; {
+		for buffer := make([]byte, fileBytes); buffer[fileBytes-1] == 0 && t.Context().Err() == nil; {
 			if _, err := file.ReadAt(buffer, 0); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	actual := make([]byte, directAlignment)
-	for index := range int64(blockCount) {
-		expected := bytes.Repeat([]byte{byte(index + 1)}, directAlignment)
-		_, err := file.WriteAt(expected, index*directAlignment)
+	for index, offset := 0, int64(0); offset < fileBytes; index++ {
+		expected := bytes.Repeat([]byte{byte(index + 1)}, []int{directAlignment, largeWriteBytes}[index%2])
+		_, err := file.WriteAt(expected, offset)
 		require.NoError(t, err)
-		_, err = file.ReadAt(actual, index*directAlignment)
+		require.NoError(t, file.SyncData())
+		actual := make([]byte, len(expected))
+		_, err = file.ReadAt(actual, offset)
 		require.NoError(t, err)
-		require.Equal(t, expected, actual, "block %d", index)
+		require.Equal(t, expected, actual, "write %d", index)
+		offset += int64(len(expected))
 	}
 	require.NoError(t, reader.Wait())
 }

@@ -3,7 +3,7 @@ package pacing
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // NewFS returns the operating system's file system, with syncs that let other goroutines run.
-// On Linux, a file from OpenReadWrite writes whole blocks past the page cache, and has one writer at a time.
+// On Linux, a file from OpenReadWrite makes large writes past the page cache, and has one writer at a time.
 func NewFS() vfs.FS { return yieldingFS{vfs.Default} }
 
 type yieldingFS struct{ vfs.FS }
