@@ -3,6 +3,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	goclient "github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 )
 
@@ -50,18 +53,7 @@ func TestPromises(t *testing.T) {
 		recordRun(t, c, r)
 	})
 
-	counts := map[string]int{}
-	for _, o := range r.record.Operations {
-		if o.Kind == kindFault {
-			counts["fault:"+o.Key]++
-		} else {
-			counts[o.Code]++
-		}
-	}
-	t.Logf("%d operations in %s: %v", len(r.record.Operations), r.readClock().Round(time.Second), counts)
-	if counts["fault:split"] == 0 {
-		t.Error("no split succeeded")
-	}
+	reportCoverage(t, r)
 	verdict := checkRecord(&r.record)
 	for _, p := range allPromises {
 		violations := verdict.violations[p]
@@ -81,61 +73,137 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-func recordRun(t *testing.T, c *cluster, r *recorder) {
-	var addresses []string
-	for _, n := range c.nodes {
-		addresses = append(addresses, n.HTTPAddress)
-	}
-	clientCount := 0
-	makeClient := func() *client {
-		clientCount++
-		return &client{
-			index: clientCount, recorder: r, addresses: addresses, hasSession: clientCount%2 == 0, node: clientCount % len(addresses),
-			random: rand.New(rand.NewPCG(*seedFlag, uint64(clientCount))), tenantIDs: map[string]uint64{},
+// reportCoverage logs what the run contained, and fails if it lacked a split or, in a long run, a merge.
+func reportCoverage(t *testing.T, r *recorder) {
+	faults, codes, answers := map[string]int{}, map[string]int{}, map[string]int{}
+	var snapshotStarts []time.Duration // of the unexpired short snapshots
+	peakSnapshotCount := 0
+	for _, o := range r.record.Operations {
+		if o.Kind == kindFault {
+			faults[o.Key]++
+			continue
+		}
+		if codes[o.Code]++; o.isAnswered() {
+			answers[string(o.Kind)]++
+			answers[string(cmp.Or(o.Protocol, "other"))]++
+		}
+		if o.Code == "overloaded" && o.Tenant != limitedTenant {
+			codes["overloaded_without_limit"]++
+		}
+		if o.Code == codeOK && o.TTL == retention {
+			for snapshotStarts = append(snapshotStarts, o.Start); len(snapshotStarts) > 0 && snapshotStarts[0]+retention < o.End; {
+				snapshotStarts = snapshotStarts[1:]
+			}
+			peakSnapshotCount = max(peakSnapshotCount, len(snapshotStarts))
 		}
 	}
-	administrator := makeClient()
-	writeInitialData(t, administrator)
+	t.Logf("%d operations in %s, at most %d snapshots at once\nfaults: %v\ncodes: %v\nanswers: %v",
+		len(r.record.Operations), r.readClock().Round(time.Second), peakSnapshotCount, faults, codes, answers)
+	if faults["split"] == 0 || (*durationFlag > 0 && faults["merge"] == 0) {
+		t.Errorf("%d splits and %d merges succeeded", faults["split"], faults["merge"])
+	}
+}
 
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	stopClients := func() { cancel(); group.Wait() }
-	defer stopClients()
-	startClients := func(count int, runStep func(*client, context.Context)) {
-		for range count {
-			user := makeClient()
-			group.Go(func() {
-				for ctx.Err() == nil {
-					runStep(user, ctx)
-					time.Sleep(2 * time.Millisecond)
-				}
-			})
-		}
+// clientPool makes clients and runs them until it is stopped.
+type clientPool struct {
+	template    client
+	goClients   []*goclient.Client
+	clientCount int
+	ctx         context.Context
+	cancel      context.CancelFunc
+	group       sync.WaitGroup
+}
+
+func newClientPool(c *cluster, r *recorder) *clientPool {
+	p := &clientPool{template: client{recorder: r, targetTenants: allTenants, stubs: c.connectStubs()}, goClients: []*goclient.Client{c.connectGoClient(), c.connectGoClient(), c.connectGoClient()}}
+	for _, n := range c.nodes {
+		p.template.addresses = append(p.template.addresses, n.HTTPAddress)
 	}
-	startClients(24, (*client).runMixedStep)
-	startClients(3, (*client).runFutureStep)
-	startClients(2, (*client).runInsertStep)
-	startClients(8, (*client).runLateRetryStep)
-	startClients(2, (*client).runSnapshotStep)
-	startClients(2, (*client).runWatermarkStep)
-	startClients(1, func(user *client, ctx context.Context) {
+	p.ctx, p.cancel = context.WithCancel(c.t.Context())
+	return p
+}
+
+func (p *clientPool) makeClient(selected protocol) *client {
+	p.clientCount++
+	c := p.template
+	c.index, c.protocol, c.hasSession = p.clientCount, selected, p.clientCount%2 == 0 || selected == protocolGo
+	c.node, c.goClient = c.index%len(c.addresses), p.goClients[c.index%len(p.goClients)]
+	c.random, c.tenantIDs, c.creationTimestamps = rand.New(rand.NewPCG(*seedFlag, uint64(c.index))), map[string]uint64{}, map[uint64]uint64{}
+	return &c
+}
+
+func (p *clientPool) startClients(count int, selected protocol, runStep func(*client, context.Context)) {
+	for range count {
+		user := p.makeClient(selected)
+		p.group.Go(func() {
+			for p.ctx.Err() == nil {
+				runStep(user, p.ctx)
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+	}
+}
+
+func (p *clientPool) stopClients() {
+	p.cancel()
+	p.group.Wait()
+}
+
+func (p *clientPool) startTraffic(c *cluster, backups *backupSeries) {
+	p.startClients(14, protocolHTTP, (*client).runMixedStep)
+	p.startClients(4, protocolGRPC, (*client).runMixedStep)
+	p.startClients(12, protocolGo, (*client).runMixedStep)
+	p.startClients(2, protocolGo, (*client).runBatchStep)
+	p.startClients(3, protocolHTTP, (*client).runFutureStep)
+	p.startClients(8, protocolHTTP, (*client).runLateRetryStep)
+	for _, selected := range []protocol{protocolHTTP, protocolGo} {
+		p.startClients(1, selected, func(user *client, _ context.Context) { user.insertKey(insertTenant) })
+		p.startClients(1, selected, func(user *client, _ context.Context) { user.insertKey(limitedTenant) })
+		p.startClients(1, selected, (*client).runSnapshotStep)
+		p.startClients(1, selected, (*client).runWatermarkStep)
+		p.startClients(1, selected, (*client).runReinsertStep)
+	}
+	p.startClients(1, protocolGo, (*client).runQueueStep)
+	p.startClients(6, protocolHTTP, (*client).runHoldStep)
+	p.startClients(2, protocolGo, (*client).runColdStep)
+	p.startClients(1, protocolGo, (*client).observeShards)
+	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.runCopyStep(ctx, c) })
+	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { backups.runStep(ctx, user) })
+	p.startClients(1, protocolHTTP, func(user *client, ctx context.Context) {
 		user.locateKeys(ctx)
 		sleepWithContext(ctx, 500*time.Millisecond)
 	})
 	for _, name := range recreatedTenants {
-		startClients(1, func(user *client, ctx context.Context) { user.recreateTenant(ctx, name) })
+		p.startClients(1, protocolHTTP, func(user *client, ctx context.Context) { user.recreateTenant(ctx, name) })
 	}
+	floodWriters, floodClient := make([]*client, 128), c.connectGoClient()
+	for index := range floodWriters {
+		floodWriters[index] = p.makeClient(protocolGo)
+		floodWriters[index].goClient = floodClient
+	}
+	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.floodTenant(ctx, floodWriters) })
+}
+
+func recordRun(t *testing.T, c *cluster, r *recorder) {
+	pool := newClientPool(c, r)
+	defer pool.stopClients()
+	administrator := pool.makeClient(protocolHTTP)
+	writeInitialData(t, administrator)
+	require.NoError(t, c.runCommand("tenant", "set-limit", limitedTenant, strconv.Itoa(limitedRate)))
+	backups := &backupSeries{source: c, directory: filepath.Join(c.directory, "backups")}
+	pool.startTraffic(c, backups)
 
 	faults := &injector{cluster: c, recorder: r, random: rand.New(rand.NewPCG(*seedFlag, 0)), isLongRun: *durationFlag > 0}
 	for faults.runRound(); r.readClock() < *durationFlag; {
 		faults.runRound()
 	}
-	stopClients()
+	pool.stopClients()
 	c.stopNodes(syscall.SIGKILL, c.nodes...)
 	c.startNodes(c.nodes...)
 	c.waitForReplication(c.nodes[0], "")
 	readFinalData(t, administrator)
 	waitUntil(t, "equal replicas", func() error { return c.runCommand("cluster", "check") })
+	backups.restoreSelected(t, r)
 }
 
 func writeInitialData(t *testing.T, c *client) {
@@ -149,12 +217,19 @@ func writeInitialData(t *testing.T, c *client) {
 			require.NotNil(t, c.sendUntil(ctx, put, codeOK), "cannot write %v", &put)
 		}
 	}
+	names := []string{queueTenant, limitedTenant, coldTenant}
+	for index := range holdTenantCount {
+		names = append(names, formatHoldTenant(index))
+	}
+	for _, name := range names {
+		require.NotNil(t, c.ensureTenant(ctx, name), "cannot create tenant %s", name)
+	}
 }
 
 func readFinalData(t *testing.T, c *client) {
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
-	for _, name := range append(slices.Clone(allTenants), insertTenant) {
+	for _, name := range append(slices.Clone(allTenants), insertTenant, queueTenant, limitedTenant, coldTenant) {
 		// A deletion that was in progress when the clients stopped may finish at any time.
 		waitUntil(t, "a complete scan of "+name, func() error {
 			c.send(operation{Kind: kindCreateTenant, Tenant: name}, time.Second)

@@ -36,6 +36,14 @@ const (
 	promiseTenantIsolation  promise = "tenant_isolation"
 	promiseTenantExists     promise = "tenant_exists"
 	promiseResponseEncoding promise = "response_encoding"
+	promiseAtMostOnce       promise = "at_most_once"
+	promiseOverloaded       promise = "overloaded"
+	promiseQueueScan        promise = "queue_scan"
+	promiseMultiGet         promise = "multi_get"
+	promiseBatchOrder       promise = "batch_order"
+	promiseChanges          promise = "changes"
+	promiseExport           promise = "export"
+	promiseRestore          promise = "restore"
 )
 
 var allPromises = []promise{
@@ -43,7 +51,8 @@ var allPromises = []promise{
 	promiseNotApplied, promiseIdempotency, promiseConditionHeld, promiseConditionFailed, promisePages, promiseHistory,
 	promiseWatermark, promiseSafePoint, promiseRetention, promiseSnapshotHold, promiseSnapshotFresh, promiseCleanup,
 	promiseSuccessorData, promiseUniqueTenantID, promiseTenantIsolation, promiseTenantExists, promiseSnapshotRelease,
-	promiseResponseEncoding,
+	promiseResponseEncoding, promiseAtMostOnce, promiseOverloaded, promiseQueueScan, promiseMultiGet, promiseBatchOrder,
+	promiseChanges, promiseExport, promiseRestore,
 }
 
 // clockTolerance exceeds the sum of an injected offset within the bound (300 ms), the bound (750 ms) and a ceiling
@@ -101,19 +110,25 @@ func checkRecord(r *record) *model {
 	m.checkRetention()
 	for _, o := range r.Operations {
 		m.verify(promiseResponseEncoding, o.Code != codeMalformed, "the response is not as documented", o)
-		if !o.isRead() && !o.isWrite() {
-			continue
+		if o.isRead() || o.isWrite() {
+			m.checkTenant(o)
+			m.checkRefusal(o, collection)
+			if o.isAnswered() {
+				m.checkTimestamp(o)
+			}
 		}
-		m.checkTenant(o)
-		m.checkRefusal(o, collection)
-		if o.isAnswered() {
-			m.checkTimestamp(o)
-		}
-		if o.Code == codeOK && o.Kind == kindScan {
+		switch {
+		case o.Kind == kindRestore:
+			m.checkRestore(o)
+		case o.Code != codeOK:
+		case o.Kind == kindScan:
 			m.checkScanPage(o)
-		}
-		if o.Code == codeOK && o.Kind == kindHistory {
+		case o.Kind == kindHistory:
 			m.checkHistoryPage(o, collection)
+		case o.Kind == kindChanges:
+			m.checkCopy(promiseChanges, o)
+		case o.Kind == kindExport:
+			m.checkCopy(promiseExport, o)
 		}
 	}
 	return m
@@ -137,6 +152,9 @@ func (m *model) checkObservations(id keyID, k *keyState, collection *collectionI
 		verifyFor(promiseExactRead)
 		if expected.Deleted || expected.write == nil {
 			continue
+		}
+		if count := k.findVersionCount(o.at); id.tenant == queueTenant && o.source.Kind == kindScan && count > 1 && k.versions[count-2].Deleted {
+			verifyFor(promiseQueueScan)
 		}
 		if o.source.IsFinal && expected.write.acknowledged != nil {
 			verifyFor(promiseDurability)
@@ -215,6 +233,12 @@ func (m *model) checkShardOrder() {
 }
 
 func (m *model) checkTimestamp(o *operation) {
+	if o.FirstKeyAt != 0 {
+		m.verify(promiseMultiGet, o.Timestamp == o.FirstKeyAt, "the multi-get used two timestamps", o)
+	}
+	if o.PrecededAt != 0 {
+		m.verify(promiseBatchOrder, o.Timestamp > o.PrecededAt, "the write is not above an earlier one of its batch and key", o)
+	}
 	if requested := o.getRequestedTimestamp(); requested != 0 {
 		p := promiseExactRead
 		if o.PageToken != "" {
@@ -230,12 +254,18 @@ func (m *model) checkWrites(k *keyState) {
 	for _, w := range k.writes {
 		first := w.attempts[0]
 		if w.applyLimit == 0 {
-			m.verify(promiseNotApplied, len(w.timestamps) == 0, "a refused write took effect", w.timestamps, w.attempts)
+			p := promiseNotApplied
+			if first.Code == "overloaded" {
+				p = promiseOverloaded
+			}
+			m.verify(p, len(w.timestamps) == 0, "a refused write took effect", w.timestamps, w.attempts)
 			continue
 		}
+		p := promiseAtMostOnce
 		if len(w.attempts) > 1 {
-			m.verify(promiseIdempotency, len(w.timestamps) <= w.applyLimit, "a write took effect too often", w.timestamps, w.attempts)
+			p = promiseIdempotency
 		}
+		m.verify(p, len(w.timestamps) <= w.applyLimit, "a write took effect too often", w.timestamps, w.attempts)
 		if o := w.acknowledged; o != nil {
 			stamped := time.UnixMilli(int64(o.Timestamp >> logicalBits)).Sub(m.Origin)
 			m.verify(promiseClock, stamped > first.Start-clockTolerance && stamped < o.End+clockTolerance, "the timestamp is far from the real time", stamped, o)

@@ -35,7 +35,7 @@ func (m *model) indexCollection() *collectionIndex {
 			c.watermarks[o.Tenant] = append(c.watermarks[o.Tenant], event{o.End, o.Watermark, o})
 		}
 		if o.Code == codeOK && o.Kind == kindCreateSnapshot {
-			end := min(cmp.Or(releases[o.ID], never), o.Start+snapshotTTL-clockTolerance)
+			end := min(cmp.Or(releases[o.ID], never), o.Start+o.TTL-clockTolerance)
 			c.holds[o.Timestamp] = append(c.holds[o.Timestamp], hold{o, end})
 		}
 	}
@@ -109,7 +109,7 @@ func (m *model) checkSnapshotFreshness() {
 		buildEventIndex(all)
 	}
 	for _, o := range m.Operations {
-		if o.Kind != kindCreateSnapshot || o.Code != codeOK {
+		if (o.Kind != kindCreateSnapshot && o.Kind != kindBackup) || o.Code != codeOK {
 			continue
 		}
 		if o.At != 0 {
@@ -133,7 +133,7 @@ func (m *model) checkSnapshotRelease() {
 		}
 		mayBeReleased[o.SnapshotID] = o.Code == codeOK || o.isUnknown()
 		created := creations[o.SnapshotID]
-		if o.Code == codeOK || (o.Tenant == "" && o.Code == "snapshot_not_found" && created != nil && o.End < created.Start+snapshotTTL-clockTolerance) {
+		if o.Code == codeOK || (o.Tenant == "" && o.Code == "snapshot_not_found" && created != nil && o.End < created.Start+created.TTL-clockTolerance) {
 			m.verify(promiseSnapshotRelease, o.Code == codeOK, "the snapshot cannot be released", o, created)
 		}
 	}

@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	api "github.com/driftproof/driftproof/api/driftproof/v1"
+	goclient "github.com/driftproof/driftproof/client"
 )
 
 const (
@@ -24,19 +27,24 @@ var (
 
 func formatKey(index int) string { return fmt.Sprintf("k%02d", index) }
 
-// client is one sequential user of the HTTP API.
+// client is one sequential user of the cluster.
 type client struct {
-	index      int
-	recorder   *recorder
-	addresses  []string
-	random     *rand.Rand
-	hasSession bool // sends Driftproof-After
-	session    uint64
-	node       int
-	writeCount int
-	tenantIDs  map[string]uint64 // stale on purpose
-	answered   []*operation      // a ring of recent answers, to read at their timestamps again
-	ringIndex  int
+	index              int
+	recorder           *recorder
+	protocol           protocol
+	addresses          []string               // HTTP, by node
+	stubs              []api.DriftproofClient // by node
+	goClient           *goclient.Client       // shared with other clients
+	random             *rand.Rand
+	targetTenants      []string
+	hasSession         bool // sends Driftproof-After
+	session            uint64
+	node               int
+	writeCount         int
+	tenantIDs          map[string]uint64 // stale on purpose
+	creationTimestamps map[uint64]uint64 // by tenant ID
+	answered           []*operation      // a ring of recent answers, to read at their timestamps again
+	ringIndex          int
 }
 
 func chooseElement[T any](random *rand.Rand, elements []T) T {
@@ -48,22 +56,40 @@ func (c *client) send(o operation, timeout time.Duration) *operation {
 	if c.random.IntN(50) == 0 {
 		c.node = c.random.IntN(len(c.addresses))
 	}
-	o.Node, o.Start = c.node, c.recorder.readClock()
-	sendOperation(c.addresses[c.node], &o, timeout)
+	o.Node, o.Protocol, o.Start = c.node, protocolHTTP, c.recorder.readClock()
+	if o.isRead() || o.isWrite() {
+		o.Protocol = c.protocol
+	}
+	switch o.Protocol {
+	case protocolHTTP:
+		callHTTP(c.addresses[c.node], &o, timeout)
+	case protocolGRPC:
+		callGRPC(c.stubs[c.node], &o, timeout)
+	case protocolGo:
+		c.callGoClient(&o, timeout)
+	}
 	o.End = c.recorder.readClock()
-	c.recorder.appendOperation(&o)
-	if o.isAnswered() {
-		if c.hasSession {
-			c.session = max(c.session, o.Timestamp)
-		}
-		if o.isRead() || o.isWrite() {
-			c.rememberAnswer(&o)
-		}
-	} else if o.isUnknown() || o.Code == codeNotSent || statusByCode[o.Code] >= 429 {
+	c.recordResult(&o)
+	if o.isUnknown() || o.Code == codeNotSent || statusByCode[o.Code] >= 429 {
 		c.node = c.random.IntN(len(c.addresses))
 		time.Sleep(5 * time.Millisecond)
 	}
 	return &o
+}
+
+func (c *client) recordResult(o *operation) {
+	c.recorder.appendOperation(o)
+	if !o.isAnswered() {
+		return
+	}
+	if c.hasSession && o.Protocol == c.protocol {
+		c.session = max(c.session, o.Timestamp)
+	}
+	if o.isRead() || o.isWrite() {
+		c.rememberAnswer(o)
+	} else if o.Kind == kindGetTenant {
+		c.creationTimestamps[o.ID] = o.Timestamp
+	}
 }
 
 func (c *client) rememberAnswer(o *operation) {
@@ -88,6 +114,9 @@ func (c *client) sendUntil(ctx context.Context, o operation, codes ...string) *o
 }
 
 func (c *client) chooseTimeout() time.Duration {
+	if c.protocol == protocolGo && c.random.IntN(4) == 0 {
+		return 3 * time.Second // the Go client retries across a failover
+	}
 	return time.Millisecond * chooseElement(c.random, []time.Duration{3, 30, 100, 200, 200, 200, 400, 1000})
 }
 
@@ -98,7 +127,7 @@ func (c *client) makeValue() string {
 
 // chooseTarget picks a tenant and a key, with a few keys far busier than the rest.
 func (c *client) chooseTarget(kind operationKind, keyLimit int) operation {
-	o := operation{Kind: kind, Tenant: chooseElement(c.random, allTenants), After: c.session}
+	o := operation{Kind: kind, Tenant: chooseElement(c.random, c.targetTenants), After: c.session}
 	o.Key = formatKey(c.random.IntN(1 + c.random.IntN(keyLimit)))
 	if c.tenantIDs[o.Tenant] == 0 || c.random.IntN(30) == 0 {
 		if found := c.send(operation{Kind: kindGetTenant, Tenant: o.Tenant}, 200*time.Millisecond); found.Code == codeOK {
@@ -159,6 +188,11 @@ func (c *client) sendPages(o operation, pageLimit int, timeout time.Duration) bo
 	return false
 }
 
+// scanTenant reads all keys at the timestamp, or at the current one if it is 0. It reports whether it reached the last.
+func (c *client) scanTenant(name string, at uint64) bool {
+	return c.sendPages(operation{Kind: kindScan, Tenant: name, At: at, Limit: 10_000}, 1000, 3*time.Second)
+}
+
 // readTarget sends o as a get, a scan or a history.
 func (c *client) readTarget(o operation) {
 	o.AllowFollower = o.At != 0 && c.random.IntN(3) == 0
@@ -203,9 +237,9 @@ func (c *client) runFutureStep(context.Context) {
 	time.Sleep(30 * time.Millisecond)
 }
 
-func (c *client) runInsertStep(context.Context) {
+func (c *client) insertKey(tenant string) {
 	value := c.makeValue()
-	c.send(operation{Kind: kindPut, Tenant: insertTenant, Key: value, Value: value, After: c.session}, c.chooseTimeout())
+	c.send(operation{Kind: kindPut, Tenant: tenant, Key: value, Value: value, After: c.session}, c.chooseTimeout())
 }
 
 // runLateRetryStep repeats an idempotent write, and reads its version, shortly before the retention period ends.
@@ -228,9 +262,9 @@ func sleepWithContext(ctx context.Context, duration time.Duration) {
 	}
 }
 
-// runSnapshotStep holds a snapshot for twice the retention period, and reads at it throughout.
+// runSnapshotStep holds a snapshot for 2.5 retention periods, and reads at it throughout.
 func (c *client) runSnapshotStep(ctx context.Context) {
-	o := operation{Kind: kindCreateSnapshot, Tenant: chooseElement(c.random, allTenants[2:])}
+	o := operation{Kind: kindCreateSnapshot, Tenant: chooseElement(c.random, allTenants[2:]), TTL: snapshotTTL}
 	tenant := o.Tenant
 	if c.random.IntN(6) == 0 {
 		o.Tenant = ""
@@ -242,7 +276,7 @@ func (c *client) runSnapshotStep(ctx context.Context) {
 	if created.Code != codeOK {
 		return
 	}
-	for ctx.Err() == nil && c.recorder.readClock() < created.End+2*c.recorder.record.Retention {
+	for ctx.Err() == nil && c.recorder.readClock() < created.End+c.recorder.record.Retention*5/2 {
 		c.readTarget(operation{Kind: kindGet, Tenant: tenant, Key: formatKey(c.random.IntN(keyCount)), At: created.Timestamp})
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -1,13 +1,14 @@
 package blackbox
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -15,7 +16,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
 
+	api "github.com/driftproof/driftproof/api/driftproof/v1"
+	goclient "github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 )
 
@@ -31,7 +37,7 @@ type node struct {
 	Command       []string `json:"command"`
 }
 
-// cluster controls the processes of `driftproof local`, from the test's goroutine only.
+// cluster controls the processes of `driftproof local`. Other goroutines than the test's may only run CLI commands.
 type cluster struct {
 	t         *testing.T
 	binary    string
@@ -54,6 +60,7 @@ func (c *cluster) startProcess(logName string, arguments ...string) int {
 	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), "DRIFTPROOF_NODE_MERGE_DELAY=1s") // so that split shards merge again during the run
 	require.NoError(c.t, command.Start())
 	go func() { _ = command.Wait() }() // requireRunning detects an unexpected exit
 	return command.Process.Pid
@@ -111,10 +118,9 @@ func (c *cluster) stopNodes(signal syscall.Signal, nodes ...*node) {
 	}
 }
 
-// startNodes runs each node's command, with a short --merge-delay so that split shards merge again during the run.
 func (c *cluster) startNodes(nodes ...*node) {
 	for _, n := range nodes {
-		n.PID = c.startProcess(filepath.Base(n.DataDirectory)+".restarted.log", slices.Concat(n.Command, []string{"--merge-delay", "3s"})...)
+		n.PID = c.startProcess(filepath.Base(n.DataDirectory)+".restarted.log", n.Command...)
 	}
 }
 
@@ -159,15 +165,48 @@ func (c *cluster) waitForReplication(n *node, formerID string) (id string) {
 	return id
 }
 
-// runCommand runs a CLI command against the cluster.
-func (c *cluster) runCommand(arguments ...string) error {
-	var endpoints []string
+func (c *cluster) listEndpoints() (endpoints []string) {
 	for _, n := range c.nodes {
 		endpoints = append(endpoints, n.Address)
 	}
-	output, err := exec.Command(c.binary, append(arguments, "--endpoints", strings.Join(endpoints, ","))...).CombinedOutput()
+	return endpoints
+}
+
+// captureCommand runs a CLI command against the cluster and returns its standard output.
+func (c *cluster) captureCommand(arguments ...string) ([]byte, error) {
+	var standardError bytes.Buffer
+	command := exec.Command(c.binary, append(arguments, "--endpoints", strings.Join(c.listEndpoints(), ","))...)
+	command.Stderr = &standardError
+	output, err := command.Output()
 	if err != nil {
-		return fmt.Errorf("%v: %w: %s", arguments, err, output)
+		return nil, fmt.Errorf("%v: %w: %s%s", arguments, err, output, &standardError)
 	}
-	return nil
+	return output, nil
+}
+
+func (c *cluster) runCommand(arguments ...string) error {
+	_, err := c.captureCommand(arguments...)
+	return err
+}
+
+func (c *cluster) connectGoClient() *goclient.Client {
+	ctx, cancel := context.WithTimeout(c.t.Context(), recoveryTimeout)
+	defer cancel()
+	connected, err := goclient.Connect(ctx, c.listEndpoints())
+	require.NoError(c.t, err)
+	c.t.Cleanup(connected.Close)
+	return connected
+}
+
+// connectStubs returns a gRPC stub for each node, which reconnects soon after a restart.
+func (c *cluster) connectStubs() (stubs []api.DriftproofClient) {
+	const delay = 100 * time.Millisecond
+	parameters := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: delay, Multiplier: 1, MaxDelay: delay}, MinConnectTimeout: time.Second}
+	for _, endpoint := range c.listEndpoints() {
+		connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { _ = connection.Close() })
+		stubs = append(stubs, api.NewDriftproofClient(connection))
+	}
+	return stubs
 }

@@ -37,6 +37,14 @@ func removeUndeletedItem(c *collectionIndex, o *operation) bool {
 	return timestamp < watermark.timestamp && len(c.keys[keyID{o.Tenant, o.Key}].listUnresolvedStarts(kindDelete)) == 0
 }
 
+func removeCopiedItem(o *operation) bool {
+	if o.Code != codeOK || len(o.Copy) == 0 {
+		return false
+	}
+	o.Copy = o.Copy[1:]
+	return true
+}
+
 // findFirstAttempt returns the first attempt of o's idempotent write if o is a later one.
 func findFirstAttempt(c *collectionIndex, o *operation) *operation {
 	if o.IdempotencyKey != "" {
@@ -163,7 +171,11 @@ var corruptions = []corruption{
 	}},
 	{"stale snapshot", promiseSnapshotFresh, func(_ *collectionIndex, o *operation) bool {
 		o.Timestamp = 1
-		return o.Kind == kindCreateSnapshot && o.Code == codeOK && o.At == 0
+		return o.Kind == kindCreateSnapshot && o.Code == codeOK && o.At == 0 && isStable(o)
+	}},
+	{"stale backup", promiseSnapshotFresh, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp = 1
+		return o.Kind == kindBackup && o.Code == codeOK
 	}},
 	{"snapshot that cannot be released", promiseSnapshotRelease, func(c *collectionIndex, o *operation) bool {
 		if !isCurrentGet(o) {
@@ -200,11 +212,59 @@ var corruptions = []corruption{
 		o.Code, o.Items = "tenant_not_found", nil
 		return isSuitable
 	}},
+	{"write applied twice", promiseAtMostOnce, func(c *collectionIndex, o *operation) bool {
+		if !isCurrentGet(o) {
+			return false
+		}
+		w := c.findVisible(keyID{o.Tenant, o.Key}, o.Timestamp).write
+		o.Items[0].Timestamp = o.Timestamp
+		return w != nil && isPlainPut(w.attempts[0]) && w.acknowledged.Timestamp < o.Timestamp &&
+			!slices.ContainsFunc(c.keys[keyID{o.Tenant, o.Key}].versions, func(v version) bool { return v.Timestamp == o.Timestamp })
+	}},
+	{"shed write that is visible", promiseOverloaded, func(_ *collectionIndex, o *operation) bool {
+		isSuitable := o.Kind == kindPut && o.Code == codeOK && o.Tenant == limitedTenant && o.Key == o.Value
+		o.Code, o.Timestamp = "overloaded", 0
+		return isSuitable
+	}},
+	{"re-inserted key skipped", promiseQueueScan, func(c *collectionIndex, o *operation) bool {
+		if o.Kind != kindScan || o.Tenant != queueTenant || len(o.Items) < 2 {
+			return false
+		}
+		k := c.keys[keyID{o.Tenant, o.Items[0].Key}]
+		count := k.findVersionCount(o.Timestamp)
+		o.Items = o.Items[1:]
+		return count > 1 && k.versions[count-2].Deleted && !k.versions[count-2].isInferred && k.versions[count-1].write.acknowledged != nil &&
+			len(k.listUnresolvedStarts(kindDelete)) == 0 && !slices.ContainsFunc(k.versions, func(v version) bool { return v.isInferred })
+	}},
+	{"multi-get at two timestamps", promiseMultiGet, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp++
+		return o.FirstKeyAt != 0
+	}},
+	{"batch out of order", promiseBatchOrder, func(_ *collectionIndex, o *operation) bool {
+		o.Timestamp = o.PrecededAt - 1
+		return o.Code == codeOK && o.PrecededAt != 0
+	}},
+	{"change omitted", promiseChanges, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindChanges && removeCopiedItem(o) }},
+	{"export line omitted", promiseExport, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindExport && removeCopiedItem(o) }},
+	{"key not restored", promiseRestore, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindRestore && removeCopiedItem(o) }},
+	{"restored under another ID", promiseRestore, func(_ *collectionIndex, o *operation) bool {
+		o.ID++
+		return o.Kind == kindRestore && o.Code == codeOK
+	}},
 	{"undocumented response", promiseResponseEncoding, func(_ *collectionIndex, o *operation) bool {
-		isSuitable := o.Code == codeOK
+		isSuitable := o.Code == codeOK && isStable(o)
 		o.Code = codeMalformed
 		return isSuitable
 	}},
+}
+
+// countViolations checks the operations without the reads, writes and copies of other tenants, which saves time.
+// An empty tenant keeps all.
+func countViolations(r record, tenant string, p promise) int {
+	r.Operations = slices.DeleteFunc(slices.Clone(r.Operations), func(o *operation) bool {
+		return tenant != "" && o.Tenant != tenant && (o.isRead() || o.isWrite() || o.Kind == kindChanges || o.Kind == kindExport || o.Kind == kindRestore)
+	})
+	return len(checkRecord(&r).violations[p])
 }
 
 // checkCorruptions shows that each check can fail. It starts its search for a suitable operation in the middle of the record.
@@ -223,7 +283,7 @@ func checkCorruptions(t *testing.T, original *model) {
 				o := *corrupted.Operations[index]
 				if o.Items = slices.Clone(o.Items); c.corrupt(collection, &o) {
 					corrupted.Operations[index] = &o
-					require.Greater(t, len(checkRecord(&corrupted).violations[c.expected]), len(original.violations[c.expected]), "%v", &o)
+					require.Greater(t, countViolations(corrupted, o.Tenant, c.expected), countViolations(*original.record, o.Tenant, c.expected), "%v", &o)
 					return
 				}
 			}

@@ -1,6 +1,8 @@
 package blackbox
 
 import (
+	"bytes"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -62,6 +64,11 @@ var overlappingFaults = []fault{
 	}},
 }
 
+var restartFault = fault{"restart_all", func(i *injector, _ *node, _ func()) {
+	i.stopNodes(syscall.SIGKILL, i.nodes...)
+	i.startNodes(i.nodes...)
+}}
+
 var exclusiveFaults = []fault{
 	{"skew_beyond_bound", func(i *injector, n *node, hold func()) {
 		offsets := []int{10_000, -10_000, 3_600_000, -3_600_000}
@@ -69,10 +76,7 @@ var exclusiveFaults = []fault{
 		hold()
 		i.setFault(n, "clock_offset_ms", 0)
 	}},
-	{"restart_all", func(i *injector, _ *node, _ func()) {
-		i.stopNodes(syscall.SIGKILL, i.nodes...)
-		i.startNodes(i.nodes...)
-	}},
+	restartFault,
 	{"wipe", func(i *injector, n *node, _ func()) {
 		id := i.waitForReplication(n, "")
 		i.stopNodes(syscall.SIGKILL, n)
@@ -132,10 +136,13 @@ func (i *injector) injectFault(f fault, n *node, hold func()) {
 // splitShard starts a split in the background, so that it races with the next fault. It may fail.
 func (i *injector) splitShard() {
 	tenant, key := chooseElement(i.random, allTenants), chooseElement(i.random, splitKeys)
+	if i.random.IntN(4) == 0 {
+		tenant, key = queueTenant, formatQueueKey(i.random.IntN(queueKeyCount))
+	}
 	delay := time.Duration(i.random.IntN(900)) * time.Millisecond
 	i.splits.Go(func() {
 		time.Sleep(delay)
-		o := &operation{Kind: kindFault, Key: "split", Message: tenant + "/" + key, Start: i.recorder.readClock(), Code: codeOK}
+		o := &operation{Kind: kindFault, Key: "split_request", Message: tenant + "/" + key, Start: i.recorder.readClock(), Code: codeOK}
 		if err := i.runCommand("cluster", "split", "--tenant", tenant, key); err != nil {
 			o.Key, o.Message = "split_failed", err.Error()
 		}
@@ -144,9 +151,48 @@ func (i *injector) splitShard() {
 	})
 }
 
-// runRound injects every fault once, each under new clock offsets of -300, 0 or 300 ms.
+// countMergeRequests counts the merges that the nodes' logs show as begun.
+func (i *injector) countMergeRequests() (count int) {
+	paths, err := filepath.Glob(filepath.Join(i.directory, "node-*.log"))
+	require.NoError(i.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(i.t, err)
+		count += bytes.Count(content, []byte("OPERATION_MERGE"))
+	}
+	return count
+}
+
+// interruptMerge waits for a merge, which needs several seconds without a fault, and injects a fault as it begins.
+// Delayed messages lengthen the merge.
+func (i *injector) interruptMerge() {
+	setDelays := func(milliseconds int) {
+		for _, n := range i.nodes {
+			i.setFault(n, "peer_send_delay_ms", milliseconds)
+		}
+	}
+	setDelays(10)
+	defer setDelays(0)
+	formerCount := i.countMergeRequests()
+	waitUntil(i.t, "a merge", func() error {
+		if i.countMergeRequests() == formerCount {
+			return errors.New("no log shows a new OPERATION_MERGE")
+		}
+		return nil
+	})
+	i.sleepBetween(0, 150*time.Millisecond)
+	f := chooseElement(i.random, append([]fault{restartFault}, overlappingFaults...))
+	f.name += "_in_merge"
+	i.injectFault(f, chooseElement(i.random, i.nodes), i.holdFault)
+}
+
+// runRound interrupts merges, and injects every fault once, each under new clock offsets of -300, 0 or 300 ms.
 func (i *injector) runRound() {
 	defer i.splits.Wait()
+	i.interruptMerge()
+	if i.isLongRun {
+		i.interruptMerge()
+	}
 	faults := append(append([]fault{}, overlappingFaults...), exclusiveFaults...)
 	for _, index := range i.random.Perm(len(faults)) {
 		for _, n := range i.nodes {

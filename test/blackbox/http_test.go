@@ -45,6 +45,12 @@ type responseBody struct {
 
 func formatDecimal(number uint64) string { return strconv.FormatUint(number, 10) }
 
+// parseDecimal returns 0, which is no valid timestamp, for malformed text.
+func parseDecimal(text string) uint64 {
+	number, _ := strconv.ParseUint(text, 10, 64)
+	return number
+}
+
 func buildRequest(ctx context.Context, address string, o *operation, timeout time.Duration) (*http.Request, error) {
 	query := url.Values{"timeout": {timeout.String()}}
 	setParameter := func(name, value string) {
@@ -76,9 +82,9 @@ func buildRequest(ctx context.Context, address string, o *operation, timeout tim
 	case kindDeleteTenant:
 		method, idParameter = http.MethodDelete, "id"
 	case kindCreateSnapshot:
-		method, path, body = http.MethodPost, path+"/snapshots", fmt.Sprintf(`{"ttl":%q}`, snapshotTTL)
+		method, path, body = http.MethodPost, path+"/snapshots", fmt.Sprintf(`{"ttl":%q}`, o.TTL)
 		if o.At != 0 {
-			body = fmt.Sprintf(`{"ttl":%q,"at":"%d"}`, snapshotTTL, o.At)
+			body = fmt.Sprintf(`{"ttl":%q,"at":"%d"}`, o.TTL, o.At)
 		}
 	case kindDeleteSnapshot:
 		method, path = http.MethodDelete, path+"/snapshots/"+formatDecimal(o.SnapshotID)
@@ -113,8 +119,8 @@ func buildRequest(ctx context.Context, address string, o *operation, timeout tim
 	return request, nil
 }
 
-// sendOperation makes one HTTP request and stores the result in o.
-func sendOperation(address string, o *operation, timeout time.Duration) {
+// callHTTP makes one HTTP request and stores the result in o.
+func callHTTP(address string, o *operation, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+responseMargin)
 	defer cancel()
 	request, err := buildRequest(ctx, address, o, timeout)

@@ -24,7 +24,20 @@ const (
 	kindDeleteSnapshot operationKind = "delete_snapshot"
 	kindWatermark      operationKind = "watermark"
 	kindLocate         operationKind = "locate"
+	kindChanges        operationKind = "changes"
+	kindExport         operationKind = "export"
+	kindBackup         operationKind = "backup"
+	kindRestore        operationKind = "restore"
 	kindFault          operationKind = "fault"
+)
+
+// protocol is the way that a client sends reads and writes. All other requests use HTTP.
+type protocol string
+
+const (
+	protocolHTTP protocol = "http"
+	protocolGRPC protocol = "grpc"
+	protocolGo   protocol = "go_client"
 )
 
 // Results that have no error code in the API.
@@ -33,6 +46,8 @@ const (
 	codeNotSent    = "not_sent"    // the connection was refused
 	codeNoResponse = "no_response" // the node may still process the request, at any later time
 	codeMalformed  = "malformed"
+
+	codeCommandFailed = "command_failed" // the CLI's exit status was not 0
 )
 
 // logicalBits is the width of a timestamp's counter.
@@ -46,38 +61,45 @@ type item struct {
 	Deleted   bool `json:",omitzero"`
 }
 
-// operation is one HTTP request with its response, or one fault. Each page and each retry is an operation.
+// operation is one request with its response, or one fault. Each page, retry and element of a batch is an operation.
 type operation struct {
 	Kind       operationKind
 	Start, End time.Duration // monotonic, since record.Origin
 	Node       int
+	Protocol   protocol `json:",omitzero"`
 
-	Tenant         string `json:",omitzero"`
-	TenantID       uint64 `json:",omitzero"` // tenant_id, or the id of a tenant deletion
-	Key            string `json:",omitzero"` // for a scan, its start; for a fault, its name
-	EndKey         string `json:",omitzero"`
-	Value          string `json:",omitzero"` // unique to one write and its retries
-	IdempotencyKey string `json:",omitzero"`
-	IfMatch        uint64 `json:",omitzero"`
-	IfAbsent       bool   `json:",omitzero"`
-	After          uint64 `json:",omitzero"`
-	At             uint64 `json:",omitzero"`
-	Consistency    string `json:",omitzero"`
-	AllowFollower  bool   `json:",omitzero"`
-	Limit          int    `json:",omitzero"`
-	PageToken      string `json:",omitzero"`
-	FirstPageAt    uint64 `json:",omitzero"` // the timestamp of the first page, on later pages
-	Previous       item   `json:",omitzero"` // the last item of the earlier pages
-	SnapshotID     uint64 `json:",omitzero"`
-	LocateRound    int    `json:",omitzero"`
-	IsFinal        bool   `json:",omitzero"` // sent after the last fault
+	Tenant         string        `json:",omitzero"`
+	TenantID       uint64        `json:",omitzero"` // tenant_id, or the id of a tenant deletion
+	Key            string        `json:",omitzero"` // for a scan, its start; for a fault, its name
+	EndKey         string        `json:",omitzero"`
+	Value          string        `json:",omitzero"` // unique to one write and its retries
+	IsPadded       bool          `json:",omitzero"` // the stored value ends with padding
+	IdempotencyKey string        `json:",omitzero"`
+	IfMatch        uint64        `json:",omitzero"`
+	IfAbsent       bool          `json:",omitzero"`
+	After          uint64        `json:",omitzero"`
+	At             uint64        `json:",omitzero"`
+	Since          uint64        `json:",omitzero"`
+	Consistency    string        `json:",omitzero"`
+	AllowFollower  bool          `json:",omitzero"`
+	Limit          int           `json:",omitzero"`
+	PageToken      string        `json:",omitzero"`
+	FirstPageAt    uint64        `json:",omitzero"` // the timestamp of the first page, on later pages
+	Previous       item          `json:",omitzero"` // the last item of the earlier pages
+	FirstKeyAt     uint64        `json:",omitzero"` // in a multi-get, the timestamp of the first result
+	PrecededAt     uint64        `json:",omitzero"` // in a batch, the highest timestamp of the earlier writes to the key
+	SnapshotID     uint64        `json:",omitzero"`
+	TTL            time.Duration `json:",omitzero"`
+	LocateRound    int           `json:",omitzero"`
+	IsFinal        bool          `json:",omitzero"` // sent after the last fault
 
 	Code          string
 	Message       string `json:",omitzero"`
-	Timestamp     uint64 `json:",omitzero"` // Driftproof-Timestamp, created_at, deleted_at, or a snapshot's
+	Timestamp     uint64 `json:",omitzero"` // Driftproof-Timestamp, created_at, deleted_at, a snapshot's or a backup's
 	Items         []item `json:",omitzero"`
+	Copy          []item `json:",omitzero"` // all items of a scan of changes, an export or a restored tenant
 	NextPageToken string `json:",omitzero"`
-	ID            uint64 `json:",omitzero"` // of a tenant, snapshot or shard
+	ID            uint64 `json:",omitzero"` // of a tenant, snapshot, shard or backup
 	Watermark     uint64 `json:",omitzero"`
 	SafePoint     uint64 `json:",omitzero"`
 }

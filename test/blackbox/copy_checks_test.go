@@ -1,0 +1,40 @@
+package blackbox
+
+import "slices"
+
+// listChanges returns each key's net change between two timestamps. With since 0, that is the tenant's content.
+func (m *model) listChanges(tenant string, since, at uint64) (changes []item) {
+	for _, key := range m.sortedKeys[tenant] {
+		id := keyID{tenant, key}
+		if newest := m.findVisible(id, at); !newest.Deleted && newest.Timestamp > since {
+			changes = append(changes, item{Key: key, Value: newest.Value, Timestamp: newest.Timestamp})
+		} else if newest.Deleted && !m.findVisible(id, since).Deleted {
+			changes = append(changes, item{Key: key, Deleted: true})
+		}
+	}
+	return changes
+}
+
+// checkCopy compares a scan of changes or an export with the known versions.
+func (m *model) checkCopy(p promise, o *operation) {
+	expected := m.listChanges(o.Tenant, o.Since, o.At)
+	isEqual := slices.EqualFunc(expected, o.Copy, func(a, b item) bool {
+		if a.Deleted && b.Timestamp > o.Since && b.Timestamp <= o.At {
+			a.Timestamp = b.Timestamp // the model has only a lower bound for some tombstones
+		}
+		return a == b
+	})
+	m.verify(p, isEqual, "the copy differs from the tenant", o, expected)
+}
+
+// checkRestore compares a restored tenant with the original at the backup's timestamp. It may be absent only if its
+// deletion had begun.
+func (m *model) checkRestore(o *operation) {
+	tenant, expected := m.findIncarnation(o.Tenant, o.At), m.listChanges(o.Tenant, 0, o.At)
+	if o.Code == "tenant_not_found" {
+		m.verify(promiseRestore, tenant == nil || tenant.deleteStart < o.End, "the tenant was not restored", o, tenant)
+		return
+	}
+	isEqual := slices.EqualFunc(expected, o.Copy, func(a, b item) bool { return a.Key == b.Key && a.Value == b.Value })
+	m.verify(promiseRestore, o.Code == codeOK && tenant != nil && tenant.id == o.ID && isEqual, "the restored tenant differs", o, tenant, expected)
+}
