@@ -99,6 +99,8 @@ func (e *Engine) Close() error { return errors.Join(e.Flush(), e.db.Close()) }
 
 // Flush makes every committed batch durable.
 func (e *Engine) Flush() error {
+	e.options.SimulateLatency()
+	defer e.options.SimulateLatency()
 	if err := e.getFailure(); err != nil {
 		return err
 	}

@@ -199,6 +199,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		if err := e.db.Ingest(context.Background(), i.tables.paths); err != nil {
 			return e.fail(err)
 		}
+		e.options.SimulateLatency()
 		e.deleted.clear()
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
 		return e.loadGarbageIndexes(makeShardRange(tagGarbage, i.shard.ID()))

@@ -32,6 +32,9 @@ type Options struct {
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
 	// simulator: without compactions, reads slow down with every flush (journal/storage-tuning.md).
 	ManualFlush bool
+	// SimulateLatency, if set, is called before and after each Flush and after each ingestion, on the
+	// caller's goroutine and without a lock. The simulator lets virtual time pass in it.
+	SimulateLatency func()
 }
 
 func (o Options) withDefaults() Options {
@@ -40,6 +43,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Pace == nil {
 		o.Pace = func() {}
+	}
+	if o.SimulateLatency == nil {
+		o.SimulateLatency = func() {}
 	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}

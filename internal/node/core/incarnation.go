@@ -141,7 +141,7 @@ func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
 	config := &c.node.config
 	return mvcc.Open(path, mvcc.Options{
 		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, ManualFlush: config.ManualFlush, Pace: config.Pace,
-		Logger: c.logger, OnFatal: c.tasks.fail,
+		SimulateLatency: config.SimulateEngineLatency, Logger: c.logger, OnFatal: c.tasks.fail,
 	})
 }
 

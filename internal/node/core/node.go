@@ -81,6 +81,8 @@ type Config struct {
 	Exchanger membership.Exchanger
 	// OpenNetwork is called for each identity, after the Network of the previous one is closed.
 	OpenNetwork func(NetworkConfig) Network
+	// SimulateEngineLatency is mvcc.Options.SimulateLatency.
+	SimulateEngineLatency func()
 	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
 	OnStoreOpen func(Components)
 	Logger      *slog.Logger
