@@ -16,7 +16,7 @@ func TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames(t *testing.T) {
 		copied, added := f.lagging, f.findSpare(f.acknowledging)
 		c.HealNetwork()
 		c.WaitUntilSettled()
-		require.NoError(c, copied.instance.components.Engine.Flush())
+		copied.FlushEngine()
 		f.replaceReplica("right", added, f.acknowledging)
 		f.client.MustLead(f.tenant.ID, "right", added)
 		c.Sleep(time.Second)

@@ -51,6 +51,7 @@ var allFaults = []action[*swarm]{
 	{"power loss", 3, func(s *swarm) { s.crashNodes(s.drawNodes(), s.cutPower) }},
 	{"power loss of all nodes", 1, func(s *swarm) { s.crashNodes(s.Nodes, s.cutPower) }},
 	{"power loss after a flush", 3, (*swarm).cutPowerAfterFlush},
+	{"power loss during an engine call", 3, (*swarm).cutPowerDuringEngineCall},
 	{"kill, restart and power loss", 1, (*swarm).cutPowerDuringStart},
 	{"failed sync", 1, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).FailNextSync) }},
 	{"pause", 3, (*swarm).pauseNode},
@@ -107,6 +108,17 @@ func (s *swarm) cutPowerAfterFlush() {
 	}
 	s.sleepUpTo(time.Second)
 	node.Start()
+}
+
+// cutPowerDuringEngineCall does nothing unless a node waits for its engine within maxFaultDuration.
+func (s *swarm) cutPowerDuringEngineCall() {
+	for deadline := min(s.now+maxFaultDuration, s.end); s.config.EngineLatency > 0 && s.now < deadline; {
+		s.Sleep(s.drawDuration(time.Millisecond, s.config.EngineLatency))
+		if node := drawElement(s.random, s.Nodes...); node.IsInEngineCall() {
+			s.crashNodes([]*Node{node}, s.cutPower)
+			return
+		}
+	}
 }
 
 // cutPowerDuringStart interrupts a recovery that has read unsynced writes from the page cache.

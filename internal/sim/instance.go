@@ -47,6 +47,10 @@ type instance struct {
 	failsNextSync, hasFailedSync bool
 	// workerStall is how long the next worker that sends a frame stops in the middle of its cycle.
 	workerStall time.Duration
+	// isFlushingInBackground exempts a flush from delays, because the engine would not wait for it before closing.
+	isFlushingInBackground bool
+	// delayedCallCount is the number of tasks in delayEngineCall.
+	delayedCallCount int
 	// engineCommitCount counts the engine's flushes and ingestions.
 	engineCommitCount atomic.Uint64
 }
@@ -69,8 +73,8 @@ func (i *instance) run(disk *fileSystem) {
 			i.network = &peerNetwork{instance: i, config: config}
 			return i.network
 		},
-		OnStoreOpen: i.observeStore,
-		Logger:      slog.New(logHandler{instance: i}),
+		OnStoreOpen: i.observeStore, SimulateEngineLatency: i.delayEngineCall,
+		Logger: slog.New(logHandler{instance: i}),
 	})
 	if err == nil {
 		i.Go(i.flushPeriodically)
@@ -141,12 +145,34 @@ func (i *instance) collectStats() {
 func (i *instance) flushPeriodically() {
 	c := i.node.cluster
 	for c.sleep(i.ctx, c.drawDuration(0, 2*c.config.FlushInterval)) == nil {
-		if i.isOpen() {
-			if err := i.components.Engine.Flush(); err != nil {
-				c.Errorf("%s: %v", i.node, err)
-			}
-		}
+		i.flushInBackground()
 	}
+}
+
+func (i *instance) flushInBackground() {
+	if i.isOpen() {
+		i.isFlushingInBackground = true
+		if err := i.components.Engine.Flush(); err != nil {
+			i.node.cluster.Errorf("%s: %v", i.node, err)
+		}
+		i.isFlushingInBackground = false
+	}
+}
+
+// delayEngineCall lets other tasks and faults interleave with a flush, an installation or a destruction.
+func (i *instance) delayEngineCall() {
+	if !i.isAttached() || i.isFlushingInBackground {
+		return
+	}
+	c, node := i.node.cluster, i.node
+	i.delayedCallCount++
+	if c.config.EngineLatency > 0 {
+		c.Sleep(c.drawDuration(0, c.config.EngineLatency/drawElement[time.Duration](c.random, 1, 1, 8)))
+	}
+	for i.isAttached() && node.BlocksEngineCalls != nil && node.BlocksEngineCalls() {
+		c.Sleep(pollInterval)
+	}
+	i.delayedCallCount--
 }
 
 // runSync takes virtual time, except in the engine: Pebble syncs on goroutines of its own and under its mutexes.

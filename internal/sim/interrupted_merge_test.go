@@ -81,35 +81,17 @@ func TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard(t *testing.T) {
 		f := newMergeFixture(c)
 		f.mergeWithoutLaggingNode()
 		f.client.MustSplit(f.tenant.ID, "middle")
-		for range 12 {
-			require.True(c, f.client.Write(f.tenant, "left", Write{PaddingBytes: 32 << 10}).IsServed())
-		}
-		// Only the leader truncates its log.
-		require.NoError(c, f.leader.instance.components.Engine.Flush())
-		c.Sleep(3 * time.Second)
+		f.truncateLeaderLog()
 		right, _ := c.Locate(f.tenant.ID, "right")
-		instance := f.lagging.instance
-		isInstalling := func() bool {
-			_, isOpen := instance.components.Store.GetReplica(f.left.ID())
-			return !isOpen && f.findState(f.lagging, f.left.ID()).Merge != nil
-		}
-		hasObserved := false
-		instance.afterStep = func() {
-			switch {
-			case !isInstalling():
-			case f.findState(f.lagging, f.right.ID()) == nil:
-				f.lagging.CutPower(1)
-			case !hasObserved:
-				// An installation takes no virtual time, so only tasks that wake up at once can overtake it.
-				hasObserved, c.maxLatency = true, 0
-				instance.components.Store.ObserveDescriptor(right)
-			}
-		}
 		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == right.ID() }
+		f.lagging.BlocksEngineCalls = func() bool { return true }
 		c.HealNetwork()
-		c.WaitUntil("the installation starts", func() bool { return hasObserved })
+		c.WaitUntil("the installation starts", f.lagging.IsInEngineCall)
+		f.lagging.instance.components.Store.ObserveDescriptor(right)
 		c.Sleep(100 * time.Millisecond)
-		c.maxLatency = c.config.SchedulingLatency
+		f.lagging.FlushEngine()
+		f.lagging.CutPower(1)
+		f.lagging.BlocksEngineCalls = nil
 		f.client.MustLead(f.tenant.ID, "left", f.acknowledging)
 		f.client.MustLead(f.tenant.ID, "right", f.acknowledging)
 		f.lagging.Start()

@@ -63,6 +63,15 @@ func (f *mergeFixture) mergeWithoutLaggingNode() {
 	f.WaitUntil("the leader absorbs the right shard", func() bool { return f.hasAbsorbed(f.leader) })
 }
 
+// truncateLeaderLog needs a cluster with 128 KiB segments and no periodic flushes. The other nodes keep their logs.
+func (f *mergeFixture) truncateLeaderLog() {
+	for range 12 {
+		require.True(f, f.client.Write(f.tenant, "left", Write{PaddingBytes: 32 << 10}).IsServed())
+	}
+	f.leader.FlushEngine()
+	f.Sleep(3 * time.Second)
+}
+
 // readFromLaggingNode heals the network, and adds the lagging node's value of the key "right" to the history.
 func (f *mergeFixture) readFromLaggingNode() {
 	f.HealNetwork()

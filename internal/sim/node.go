@@ -15,6 +15,8 @@ type Node struct {
 	// DropsSnapshot, if not nil, selects the shards whose snapshots do not reach this node. A simulated transfer
 	// takes milliseconds, so this stands in for that of a large shard. A script may change it at any time.
 	DropsSnapshot func(*wire.Descriptor) bool
+	// BlocksEngineCalls, if not nil, suspends the calls that Config.EngineLatency applies to while it returns true.
+	BlocksEngineCalls func() bool
 
 	cluster *Cluster
 	index   int
@@ -40,6 +42,9 @@ func (n *Node) ID() keyspace.NodeID { return n.id }
 
 // IsOpen reports whether a process runs and has opened its store.
 func (n *Node) IsOpen() bool { return n.instance.isOpen() }
+
+// IsInEngineCall reports whether a task of the running process waits in a flush, an installation or a destruction.
+func (n *Node) IsInEngineCall() bool { return n.instance != nil && n.instance.delayedCallCount > 0 }
 
 // ListReplicas returns nothing unless the node's store is open.
 func (n *Node) ListReplicas() []store.ReplicaStatus {
@@ -77,6 +82,9 @@ func (n *Node) Kill() {
 		return
 	}
 	n.cluster.Logf("%s is down", n)
+	if n.IsInEngineCall() {
+		n.cluster.counts["crash during an engine call"]++
+	}
 	n.cluster.scheduleCallback(&killed.process, 0, killed.cancel)
 	n.instance, n.disk = nil, n.disk.fork()
 	killed.collectStats()
@@ -107,6 +115,9 @@ func (n *Node) CutPowerAfterFlush(lossRate float64) {
 		}
 	}
 }
+
+// FlushEngine flushes the engine of an open node, in no virtual time.
+func (n *Node) FlushEngine() { n.instance.flushInBackground() }
 
 // Pause freezes the running process until resume is called. Its clocks keep running.
 func (n *Node) Pause() (resume func()) {

@@ -22,7 +22,7 @@ func (c *Cluster) Heal() {
 	c.HealNetwork()
 	c.config.LossRate, c.config.DuplicationRate, c.config.ReorderRate, c.config.CallLossRate = 0, 0, 0, 0
 	for _, node := range c.Nodes {
-		node.DropsSnapshot = nil
+		node.DropsSnapshot, node.BlocksEngineCalls = nil, nil
 		node.StallDisk(0)
 		node.SetDiskFull(false)
 		if node.clock.offset.Abs() > maxOffset {

@@ -76,6 +76,9 @@ func (r *reshaper) loseDiskDuringCatchUp() {
 	if r.drawBool(0.3) {
 		r.acknowledging.Start()
 	}
+	if r.drawBool(0.3) {
+		r.cutPowerDuringEngineCall()
+	}
 	r.Sleep(r.drawDuration(0, maxFaultDuration))
 	if r.drawBool(0.3) {
 		r.cutPower(drawElement(r.random, r.Nodes...))

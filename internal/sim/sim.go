@@ -52,6 +52,8 @@ type Config struct {
 	// The latencies are upper bounds. LongLatencyRate is the share of wake-ups that take up to 50 ms instead.
 	NetworkLatency, SyncLatency, SchedulingLatency time.Duration
 	LongLatencyRate                                float64
+	// EngineLatency bounds each delay before and after a flush that a task waits for, and after an ingestion. Zero is no delay.
+	EngineLatency time.Duration
 	// These are the shares of the stores' frames that are lost, duplicated and delayed past later ones.
 	LossRate, DuplicationRate, ReorderRate float64
 	// CallLossRate is the share of requests, and of responses, that are lost.

@@ -58,7 +58,7 @@ func TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit(t *testing.
 			runScenario(t, Config{NodeCount: 6, FlushInterval: time.Hour, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
 				f := newSplitFixture(c)
 				f.replaceReplica("a", f.findSpare(f.lagging), f.lagging) // The left neighbour must keep a majority.
-				require.NoError(c, f.acknowledging.instance.components.Engine.Flush())
+				f.acknowledging.FlushEngine()
 				f.client.MustSplit(f.tenant.ID, "middle")
 				f.client.MustPut(f.tenant, "right")
 				f.client.MustLead(f.tenant.ID, "left", f.leader)

@@ -86,6 +86,7 @@ func drawConfig(random *rand.Rand) Config {
 		HasClockErrors:   random.IntN(4) > 0,
 		CommonClockError: drawElement(random, 0, 0, 0, 0, 0, maxCommonClockStep),
 	}
+	config.EngineLatency = drawDuration(time.Millisecond, 0, 5, 50, 300, 300, 1500)
 	// The default thresholds are beyond what a run reaches.
 	if random.IntN(2) == 0 {
 		config.Placement = controller.Policy{

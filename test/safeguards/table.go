@@ -232,6 +232,22 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/store/claims.go", "left.isReserved || ", ""}},
 	},
 	{
+		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
+		edits: []edit{{"internal/store/reshape.go", "s.check(s.config.Engine.Flush())", "true"}},
+	},
+	{
+		name: "S2-state-only-snapshot", guard: inSimulation("TestSnapshotOfAFrozenReplicaKeepsLaterWrites"), expected: lostWrite,
+		edits: []edit{{"internal/store/snapshot_install.go", "slot.replica.HasDataOf(state)", "false"}},
+	},
+	{
+		name: "S2-frozen-follower", guard: inSimulation("TestFrozenFollowerAnswersNoRead"), expected: wrongRead,
+		edits: []edit{{"internal/shard/read.go", " && !r.view.IsFrozen", ""}},
+	},
+	{
+		name: "S2-unclaimed-replica-stays", guard: inSimulation("TestSealedReplicaOutlastsItsClaim"), expected: `gave up ID .* although its disk was intact`,
+		edits: []edit{{"internal/store/claims.go", "right == nil || ", "right != nil && "}},
+	},
+	{
 		name: "S2-overlap-at-startup", guard: inSimulation("TestPowerLossRightAfterSnapshotOfAMergedShard"), expected: wrongRead,
 		edits: []edit{{"internal/store/lifecycle.go", " || len(s.claims.listOverlapping(descriptor.Span())) > 0", ""}},
 	},
