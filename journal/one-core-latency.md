@@ -64,6 +64,8 @@ Recycling goroutines removed `runtime.newstack`, 6% of the profile. Its effect o
 
 ## Distance from the roofline
 
+[one-core-throughput.md](one-core-throughput.md) continues from this state.
+
 The computed floor is 16 µs an operation with everything batched, and 50 µs with one request a message. A one-core node at 6,000 operations a second
 spends 123 µs, because hardly anything batches: a Raft entry holds 1.5 writes, and a node sends 3,900 Raft messages and syncs 400 times a second. Its profile is flat:
 

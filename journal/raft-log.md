@@ -54,13 +54,30 @@ rounds that ran the variants in turn, on 4 cores of an otherwise idle AMD EPYC v
 - **`O_DIRECT` against buffered.** On recycled segments it saves about 5% of the latency and 15% of the CPU, both within the
   overlap of the ranges: 0.15 µs per entry in large batches. It wins clearly only for large frames in new segments, which
   a log in steady state does not write. It would need aligned buffers, code per operating system and a fallback for file
-  systems that refuse it, and a lagging follower would be served from the disk instead of the page cache. Not adopted.
+  systems that refuse it, and a lagging follower would be served from the disk instead of the page cache. Not adopted at first; see below.
 - **A misleading counter.** `getrusage` charged a buffered 4 KiB sync with about 93 KiB of writes, apparently because the
   kernel accounts a whole large folio when one block of it is dirtied. That looked like a decisive case for `O_DIRECT`.
   `/proc/diskstats` showed 189 MiB for both variants. Measure write amplification at the device, not per process.
 
 On a busy machine, opening and closing a new log took 5 to 7 ms, and recovering 4,000 groups with 256,000 entries
 (250 MiB, in the page cache) took 0.30 to 0.40 s. The index takes 24 bytes per entry and holds no pointer.
+
+## Direct writes after all
+
+The benchmark above had the disk to itself. Beside flushes of 6.5 KiB values, the log is half of the traffic through the page cache.
+`95face6` made every log write one `pwrite` with `O_DIRECT` and `O_DSYNC`, which returns after the same device flush as `fdatasync`.
+
+| Case, on 32 cores | Buffered | Direct |
+| --- | --- | --- |
+| `kv`, 6.5 KiB, 256 clients, three alternating runs: thousands a second | 92, 105, 113 | 112, 116, 127 |
+| The same: µs of CPU an operation | 105, 90, 81 | 86, 79, 71 |
+| `parcel`, 6.5 KiB, 2,400 and 3,200 a core, one run: write p99 | 34, 76 ms | 15, 20 ms |
+| `parcel`, 1 KiB, 7,500 a core, one run: µs of CPU an operation | 110, 108 | 110, 108 |
+| `rolling-restart`, one run: write p99, worst latency | 9, 89 ms | 26, 188 ms |
+
+The last row is the cost foreseen above: a worker reads a restarted follower's entries from the disk. Since `bdddcc4` only writes above
+32 KiB are direct, and one run of 25 s instead of 40 gave 13 and 71 ms. Frames grow when the disk is congested, which is when direct writes help.
+Go aligns allocations of that size, so nothing is copied. Under heavy writes a catch-up still reads from the disk.
 
 ## Telling a torn tail from damage
 

@@ -5,7 +5,8 @@
 Values are incompressible, of 1 KiB or 6.5 KiB, and 86% of writes are overwrites that a sweep deletes
 soon afterwards. A plain LSM tree rewrites each value at every level, mostly just before it dies.
 
-The level 0 threshold, the blob garbage ratio and the compactions of a busy node were [revised later](storage-write-cost.md).
+The level 0 threshold, the blob garbage ratio and the compactions of a busy node were [revised later](storage-write-cost.md), and so was
+the [memtable of a small budget](one-core-throughput.md#storage-and-heap).
 
 ## Method
 
