@@ -70,6 +70,16 @@ func TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit(t *testing.
 				f.acknowledging.Kill()
 				changeLeftHalf(f)
 				c.Sleep(3 * time.Second)
+				left, _ = c.Locate(f.tenant.ID, "left")
+				f.acknowledging.Start()
+				// The first cycle replays the split, so the observation must precede it.
+				instance := f.acknowledging.instance
+				instance.afterStep = func() {
+					if store := instance.components.Store; store != nil {
+						store.ObserveDescriptor(left)
+						instance.afterStep = nil
+					}
+				}
 				f.loseLeaderDisk()
 			})
 		})
