@@ -25,10 +25,9 @@ Each scenario failed in 6 of 6 seeds before its fix.
 
 In a variant of the first, the new right half's snapshot arrived before the split. The split then reset that replica below its log, and
 the node took its intact disk for a rolled-back one. A second path to that state, a destruction that was queued before the
-reservation, was found by reading and has no scenario.
+reservation, was found by reading (`TestSealedReplicaOutlastsItsClaim`).
 
-The random seeds are unlikely to reach the first. An installation takes no virtual time, whereas a real one waits for a flush. Its
-scenario sets the scheduler's latency to zero so that the destruction comes first.
+The random seeds were unlikely to reach the first. An installation took no virtual time, whereas a real one waits for a flush.
 
 ## Two losses that remain
 
@@ -73,8 +72,23 @@ They also caught fewer removed rules than the mixed seeds, in a similar CPU time
 | A sealed replica keeps its keys | 0 | 1 | yes |
 | The newer of two overlapping states wins at startup | 0 | 0 | yes |
 | A merge takes the higher watermark | 0 | 0 | yes |
-| The engine is flushed before the seal | 0 | 0 | no |
-| A snapshot of a frozen replica replaces only its state | 0 | 0 | no |
-| A frozen follower answers no read | 0 | 0 | no |
+| The engine is flushed before the seal | 0 | 0 | yes |
+| A snapshot of a frozen replica replaces only its state | 0 | 0 | yes |
+| A frozen follower answers no read | 0 | 0 | yes |
 
 Random seeds say little about the merge protocol, and no model covers it.
+
+## Latency in engine calls
+
+Since 7dbfc03, a seed delays each awaited flush and ingestion by up to 1.5 s at each boundary, and can cut the power meanwhile.
+2,400 mixed and 2,200 reshape seeds passed, 1,000 of the latter with extra pauses around a worker's update of its claims.
+Scenarios can block those calls, which showed that four untested rules are needed.
+
+| Rule removed | Result |
+| --- | --- |
+| The engine is flushed before the seal | After a power loss, L absorbs R before R has replayed 20 MiB of writes, and loses the rest |
+| A snapshot of a frozen replica replaces only its state | The ingestion erases a write that L applied after the merge |
+| A frozen follower answers no read | It reports a key as absent after L's snapshot has cleared it |
+| A replica without a claim is kept | After a power loss, the node takes its intact disk for a rolled-back one |
+
+With these four and the reservation rule all removed, only 2 of 800 mixed seeds and none of 400 reshape seeds failed. The scenarios remain the guard.

@@ -94,8 +94,8 @@ The run of 2400828 was clean although that commit could still lose data. `RunRes
 
 ## What it does not reach
 
-- Engine calls take no virtual time and never fail, because Pebble syncs on its own goroutines and under its mutexes. Power is cut
-  right after a flush or an ingestion, but never inside one. There are no background compactions.
+- Engine calls never fail, because Pebble syncs on its own goroutines and under its mutexes. Time passes and power is cut
+  just before and after a flush or an ingestion, but never inside one. There are no background compactions.
 - Tasks interleave only where they block or send, so data races are left to the race detector.
 - gRPC, TLS, the batching connection and the HTTP server are replaced by a model of their failures.
 - No bit flips, decommissions, backups, tokens or rate limits.
