@@ -49,7 +49,7 @@ func TestDataDirectoriesStayReadable(t *testing.T) {
 		checkReplicas(t, store)
 
 		checkNewWrites(t, store, expected)
-		checkCleanup(t, store, expected)
+		checkCleanup(t, cluster, store, expected)
 		harness.RestartNodes(t, cluster, cluster.Nodes...)
 		for _, record := range listTenantsAt(expected, latest) {
 			requireItems(t, record.listVisible(latest), scanTenant(t, store.OpenTenant(record.getInfo())), "tenant %s after a restart", record.Name)
@@ -202,7 +202,7 @@ func checkNewWrites(t *testing.T, store *client.Client, expected *expectation) {
 }
 
 // checkCleanup releases the snapshots in turn. Each must hold its data until then, and cleanup must then find all old garbage.
-func checkCleanup(t *testing.T, store *client.Client, expected *expectation) {
+func checkCleanup(t *testing.T, cluster *localcluster.Cluster, store *client.Client, expected *expectation) {
 	require.NoError(t, store.SetRetention(t.Context(), time.Second))
 	for _, snapshot := range expected.Snapshots {
 		record := expected.Tenants[max(slices.IndexFunc(expected.Tenants, func(record *tenantRecord) bool { return record.ID == snapshot.TenantID }), 0)]
@@ -222,6 +222,11 @@ func checkCleanup(t *testing.T, store *client.Client, expected *expectation) {
 			}
 			waitForCollection(t, store.OpenTenant(record.getInfo()), write.Key, versionCount)
 		}
+	}
+	for _, node := range cluster.Nodes {
+		harness.WaitUntil(t, node.Name+" sweeps the old tombstones", func() bool {
+			return harness.SumMetric(t, harness.VersionsRemovedMetric, node) >= float64(expected.TombstoneCount)
+		})
 	}
 }
 

@@ -48,6 +48,8 @@ type expectation struct {
 	// CollectedAt is below the watermark. Snapshots are above it, and oldest first; the first holds the whole cluster.
 	CollectedAt client.Timestamp `json:"collected_at"`
 	Snapshots   []snapshotRecord `json:"snapshots"`
+	// TombstoneCount counts deletes of absent keys, which Tenants omits. It exceeds the catalog's garbage in one test.
+	TombstoneCount int `json:"tombstone_count"`
 	// BackupTimestamps has backup number 1 first.
 	BackupTimestamps []client.Timestamp `json:"backup_timestamps"`
 }
@@ -148,7 +150,7 @@ func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Clust
 		require.NoError(collect, err)
 	}, lockTimeout, harness.PollInterval)
 	t.Cleanup(func() { _ = lock.Close() })
-	config.BasePort, config.IsSecure, config.GCInterval = basePort, true, harness.ShortGCInterval
+	config.BasePort, config.IsSecure, config.GCInterval = basePort, true, time.Second
 	config.ExtraFlags = []string{"--merge-delay", "24h"}
 	cluster := clustertest.Start(t, config)
 	return cluster, connectClient(t, cluster, client.WithTokenFile(cluster.Security.AdminTokenFile))
@@ -182,7 +184,7 @@ func readFormats(t *testing.T) json.RawMessage {
 	return runCommand[map[string]json.RawMessage](t, "version")["data_formats"]
 }
 
-// waitForCollection returns once cleanup has left versionCount versions of key.
+// waitForCollection returns once the watermark has left versionCount versions in the history of key.
 func waitForCollection(t *testing.T, tenant *client.Tenant, key []byte, versionCount int) {
 	harness.WaitUntil(t, "cleanup removes the old versions of key "+strconv.Quote(string(key)), func() bool {
 		page, err := tenant.History(t.Context(), client.HistoryQuery{Key: key})

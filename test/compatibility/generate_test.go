@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,7 @@ func TestGenerateFixture(t *testing.T) {
 	g.writeEveryKind(parcels, "flushed")
 	g.writeEveryKind(recreated, "old")
 	g.createTenant("empty")
+	g.writeTombstones(g.createTenant("unsplit"))
 	dropped := g.createTenant("dropped")
 	g.put(dropped, "key", "value")
 	g.takeBackup(contents)
@@ -127,6 +129,20 @@ func (g *generator) writeEveryKind(tenant *tenantRecord, label string) {
 	g.put(tenant, "empty", "")
 	g.put(tenant, "large", strings.Repeat(label, 30_000))
 	g.write(tenant, writeRecord{Key: []byte("idempotent"), Value: []byte(label), IdempotencyKey: label})
+}
+
+// writeTombstones needs a tenant whose shard is never reshaped, so that cleanup finds them only through the stored index.
+func (g *generator) writeTombstones(tenant *tenantRecord) {
+	writes := make([]client.Write, client.MaxBatchLength)
+	for index := range writes {
+		writes[index] = client.Write{Key: []byte(strconv.Itoa(index)), IsDelete: true}
+	}
+	results, err := g.store.OpenTenant(tenant.getInfo()).WriteBatch(g.t.Context(), writes)
+	require.NoError(g.t, err)
+	for _, result := range results {
+		require.NoError(g.t, result.Err)
+	}
+	g.expected.TombstoneCount = len(writes)
 }
 
 // collectOldVersions lets cleanup remove a version and a tombstone, and then stops it.
