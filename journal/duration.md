@@ -1,0 +1,81 @@
+# Two hours under faults
+
+## Problem
+
+`chaos` reported only totals, which hide a leak or a slow decline. Disk, memory, garbage backlog and latency should stay level for two hours.
+
+One run with every fault cannot show that. It kills all nodes every 26 s and replaces a disk every 29 s, so no process and no data directory gets old.
+Two clusters therefore ran side by side: one with every fault, and one without `kill`, `restart`, `kill-all`, `wipe` and `rollback`, whose five
+processes lived for the whole run.
+
+## Method
+
+`driftproof chaos --duration 2h --rate 1200`, built from efaefcf plus the interval report. That predates the framed TCP transport and the later fixes of
+splits and merges. Each cluster had 5 nodes with `--memory 512MiB`. Both, with their generators, shared 5 cores of a 32-core AMD EPYC virtual machine.
+The aim was to leave those cores half idle, but they were only 23 to 33% idle, so latencies include waiting for a core. Unrelated benchmarks shared
+the disk, at load averages up to about 100. Each configuration ran once.
+
+A cell is the median of 15 one-minute intervals, and resources are the mean of the nodes. The memory in parentheses is the highest minute of any node.
+Latency covers successful operations. Some fault is nearly always active, so the p99 is an outage that ended just inside the 1 s timeout, and only the p50 could show a decline.
+
+## Every fault
+
+| Minutes | Shards | Disk MiB | Memory MiB | Goroutines | Garbage backlog | Success | Write p50 / p99 ms | Read p50 / p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 15 | 55 | 43 | 110 (151) | 203 | 10,524 | 78% | 6.4 / 903 | 1.5 / 903 |
+| 15 to 30 | 75 | 43 | 117 (175) | 197 | 11,301 | 78% | 5.6 / 898 | 1.4 / 903 |
+| 30 to 45 | 75 | 45 | 110 (185) | 200 | 9,423 | 79% | 6.3 / 906 | 1.4 / 901 |
+| 45 to 60 | 75 | 45 | 112 (160) | 197 | 7,120 | 80% | 4.3 / 908 | 1.0 / 902 |
+| 60 to 75 | 75 | 48 | 113 (165) | 198 | 10,251 | 77% | 4.2 / 905 | 1.1 / 902 |
+| 75 to 90 | 75 | 49 | 114 (183) | 193 | 8,188 | 80% | 4.7 / 902 | 1.1 / 900 |
+| 90 to 105 | 75 | 50 | 110 (173) | 196 | 9,680 | 78% | 4.0 / 904 | 0.9 / 901 |
+| 105 to 120 | 74 | 52 | 120 (171) | 201 | 9,409 | 81% | 3.3 / 896 | 0.8 / 893 |
+
+Seed 1869673504042146713. Every check passed on 9.9 million recorded calls, and 77.8% of 8.6 million operations succeeded. There were 408 kills, 272 kills of
+all nodes, 126 wipes, 126 rollbacks, 1,088 splits and 979 merges, among other faults.
+
+## No restart
+
+| Minutes | Shards | Disk MiB | Memory MiB | Goroutines | Garbage backlog | Success | Write p50 / p99 ms | Read p50 / p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 15 | 37 | 56 | 279 (300) | 229 | 9,849 | 89% | 5.1 / 885 | 1.2 / 877 |
+| 15 to 30 | 73 | 58 | 293 (306) | 227 | 10,229 | 89% | 4.7 / 872 | 1.1 / 870 |
+| 30 to 45 | 75 | 60 | 299 (316) | 226 | 9,944 | 88% | 5.2 / 887 | 1.3 / 878 |
+| 45 to 60 | 75 | 60 | 301 (328) | 227 | 9,156 | 89% | 3.4 / 871 | 0.8 / 865 |
+| 60 to 75 | 74 | 60 | 301 (340) | 227 | 6,384 | 89% | 3.9 / 878 | 1.0 / 873 |
+| 75 to 90 | 75 | 62 | 304 (342) | 225 | 9,620 | 89% | 4.1 / 883 | 1.0 / 870 |
+| 90 to 105 | 75 | 63 | 315 (342) | 224 | 10,200 | 88% | 3.5 / 876 | 0.9 / 875 |
+| 105 to 120 | 75 | 65 | 324 (343) | 226 | 10,231 | 87% | 2.9 / 877 | 0.7 / 870 |
+
+Seed 13676175093264401051. Every check passed on 10.3 million calls, and 87.9% of 8.6 million operations succeeded. There were 1,194 pauses, 795 partitions,
+686 disk stalls, 1,473 splits and 1,354 merges, among other faults.
+
+The p50 fell in both runs. Less contention from the rest of the machine is the likely cause.
+
+## What grew
+
+| Figure | Growth | Cause |
+| --- | --- | --- |
+| Shards | 12 to about 75 in the first 15 to 25 minutes | Splits take effect more often than merges, until the runner's limit of 64 added shards |
+| Disk | 15% and 7% from the second quarter to the last | Live data. `parcel` does not repeat a failed delete, so its 10,000 keys became 45,905 and 30,878. Of those, 34,446 and 19,561 had a failed delete |
+| Live Go heap, without restarts | 46 MiB at minute 5, 90 at minute 40, 93 at minute 115 | It looked like a leak at first. Heap profiles showed the cache of newest versions filling to its 64 MiB. Resident memory hides this, because the heap is at its soft limit from minute 10 |
+| Memory outside Go, without restarts | 45 MiB at minute 10, 80 at minute 110. The busiest node stayed at 92 to 99 from minute 80 | **Not level, and not explained by a profile.** It rises in steps of about a memtable (32 MiB), so the engine is the suspect. Its budget is 256 MiB |
+| Pebble's manifest | 14 KiB a minute | Pebble starts a new one at 128 MiB |
+| The generator | 330 MiB to 430 by minute 90, and at least 4.9 GB while checking | Not profiled. It keeps state for each key, and `GOGC` is 800. Each history has 0.8 GB, and its check took 35 to 39 s |
+
+The catalog stayed between 1,900 and 2,400 records, in four samples of each cluster. The garbage backlog moves between 6,000 and 11,000 writes with no direction.
+
+One structure has no bound: a node keeps a tombstone on disk and a slot in memory for each shard that was merged away on it. After 1,354 merges
+it was too small to show in the profiles.
+
+## The interval report
+
+Latency comes from following the workload's history file, so the workload needed no hook, and the figures are those of the calls that are checked. The cost is a
+lag of one block. The comparison of quarters is not a check: in a 15-minute run the caches were still filling, and memory rose by a third.
+
+## The stored-format test
+
+Nodes refuse to serve data from their future, so the fixture of `test/compatibility` was written with clocks in 2020. Its retention and snapshots cannot
+expire, because both also count the cluster's running time. Six encodings were changed in turn: the escaping of keys, the tags of retry records and of the garbage index,
+the log's checksum, a catalog prefix and the backup's byte order. The test first missed the garbage index. The wrong guess was that a merge had rescanned the garbage;
+in fact a history hides collected versions whether or not they are swept. The test now requires each node to report 1,000 swept tombstones, and catches that too.
