@@ -46,11 +46,11 @@ const (
 
 func (p *planner) weighReplica(shard *shardView) weights {
 	base := float64(p.policy.SplitBytes) / baseSizeDivisor
-	if !shard.isCatalog() {
-		base += float64(shard.load.sizeBytes)
+	if shard.isCatalog() { // Only its leader has its load.
+		return weights{metricSize: base}
 	}
 	voterCount := min(len(shard.descriptor.Replicas), 3)
-	return weights{metricSize: base, metricRate: shard.load.rate / float64(voterCount)}
+	return weights{metricSize: base + float64(shard.load.sizeBytes), metricRate: shard.load.rate / float64(voterCount)}
 }
 
 // computeGain is proportional to the fall in the sum of squares when weight moves to a node whose total is lower by

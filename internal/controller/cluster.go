@@ -82,6 +82,7 @@ type nodeEntry struct {
 	mergedAt    time.Time
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
+	congestion            congestion
 }
 
 func (n *nodeEntry) isLive(now time.Time) bool {

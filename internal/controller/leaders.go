@@ -62,7 +62,7 @@ func (p *planner) balanceLeaders() {
 }
 
 func canTransfer(source, target *nodeLoad) bool {
-	return target.acceptsBalancing() && max(source.transferCount, target.transferCount) < maxNodeTransfers
+	return target.acceptsBalancing() && !target.isCongested && max(source.transferCount, target.transferCount) < maxNodeTransfers
 }
 
 // shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.

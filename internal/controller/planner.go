@@ -34,6 +34,9 @@ type nodeView struct {
 	isClockUnhealthy, isDiskFull bool
 	// hasMerged is set for Policy.MergeInterval after a merge on the node.
 	hasMerged bool
+	// See congestion.go.
+	isCongested bool
+	surcharge   float64
 }
 
 func (n *nodeView) isLost() bool { return n.state == nodeDead || n.state == nodeRetired }
@@ -196,6 +199,12 @@ func newPlanner(input planInput) *planner {
 	}
 	for _, node := range p.active {
 		p.meanRate += node.leaderRate / float64(len(p.active))
+	}
+	measuredRate := p.meanRate
+	for _, node := range p.active {
+		node.leaderRate += node.surcharge * measuredRate
+		node.totals[metricRate] += node.surcharge * measuredRate
+		p.meanRate += node.surcharge * measuredRate / float64(len(p.active))
 	}
 	return p
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// maxPassSplits bounds the splits of one pass.
 	maxPassSplits = 128
+	// nodesPerMergeMove keeps the copies for merges, which are never urgent, out of the cluster's p99.
+	nodesPerMergeMove = 100
 	// splitExcess is how far above the mean a node must be for a split. Leader transfers start lower, and often suffice.
 	splitExcess = 0.12
 )
@@ -42,6 +44,12 @@ func (p *planner) selectSplitKey(shard *shardView) keyspace.Key {
 
 // planMerges merges small cold neighbours, after moving the smaller one to the other's nodes.
 func (p *planner) planMerges() {
+	moveBudget := 1 + p.nodeCount/nodesPerMergeMove
+	for index := range p.shards {
+		if shard := &p.shards[index]; shard.isCold && shard.destination != nil {
+			moveBudget--
+		}
+	}
 	for index := 1; index < len(p.shards); index++ {
 		left, right := &p.shards[index-1], &p.shards[index]
 		if !p.shouldMerge(left, right) {
@@ -53,9 +61,10 @@ func (p *planner) planMerges() {
 		}
 		switch {
 		case !hasSameNodes(left.members, right.members):
-			if fixed.isReady && p.isMovable(moved) && len(left.members) == len(right.members) &&
+			if moveBudget > 0 && fixed.isReady && p.isMovable(moved) && len(left.members) == len(right.members) &&
 				!slices.ContainsFunc(fixed.members, func(node *nodeLoad) bool { return !node.canReceive() }) {
 				p.startMove(moved, fixed.members)
+				moveBudget--
 			}
 		case left.isReady && right.isReady && !slices.ContainsFunc(left.members, func(node *nodeLoad) bool { return node.hasMerged || !node.isSettled }):
 			for _, node := range left.members {

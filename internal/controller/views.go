@@ -41,6 +41,7 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 			entry.silentFor, entry.healthyFor = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0
 		}
 	}
+	c.updateCongestion(now, elapsed)
 	nodes := c.buildNodeViews(now)
 	if !c.hasChanged && slices.Equal(nodes, c.plannedNodes) && now.Sub(c.plannedAt) < idlePlanInterval {
 		return planInput{}, false
@@ -95,6 +96,7 @@ func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 	switch {
 	case n.isLive(now):
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
+		view.isCongested, view.surcharge = n.congestion.duration > 0, n.congestion.surcharge
 		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
 		view.state = nodeRetired
