@@ -15,7 +15,7 @@ import (
 const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 100 * time.Millisecond
-	// demandTimeout is how long an unreachable address is redialed after the last call to it.
+	// demandTimeout is how long an unreachable address is remembered after the last call to it.
 	demandTimeout = 10 * time.Second
 )
 
@@ -35,15 +35,22 @@ func (c *connection) run(ctx context.Context) {
 		c.timedPingID = 0
 		c.appendPing() // Its response, on the next stream, ends the failure.
 		c.mutex.Unlock()
-		if c.isInDemand.Swap(false) {
-			lastDemand = time.Now()
-		}
-		if ctx.Err() != nil || time.Since(lastDemand) > demandTimeout {
-			return
-		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay)):
-		case <-ctx.Done():
+		// Each redial but the first needs a new call, or else a whole cluster would dial a failed catalog replica ten times a second.
+		for isDue := false; !isDue; {
+			if c.isInDemand.Swap(false) {
+				lastDemand, isDue = time.Now(), true
+			}
+			if ctx.Err() != nil || time.Since(lastDemand) > demandTimeout {
+				return
+			}
+			select {
+			case <-time.After(delay/2 + rand.N(delay)):
+			case <-ctx.Done():
+			}
+			if c.isInDemand.Swap(false) {
+				lastDemand, isDue = time.Now(), true
+			}
+			isDue = isDue || delay == minReconnectDelay
 		}
 		delay = min(2*delay, maxReconnectDelay)
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	// reportTimeout is short, so that a report is never much older than its arrival.
 	reportTimeout = time.Second
+	// retrySpacing times the node count is the longest interval after failed reports.
+	retrySpacing = 3 * reportSpacing / 2
 	// newsInterval separates the checks for an early report.
 	newsInterval = 600 * time.Millisecond
 	// leaderlessDelay is how long a replica has no leader before the agent asks whether it has been removed.
@@ -92,9 +94,10 @@ func (a *Agent) Run(ctx context.Context) {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { a.meter.run(ctx) })
-	// retryInterval grows with the cluster, so that failed reports do not add to the load of a slow controller.
-	retryInterval := busyInterval
-	for warnAt := runtime.Now().Add(unreachableDelay); ; {
+	for warnAt, retryInterval := runtime.Now().Add(unreachableDelay), time.Duration(0); ; {
+		// Failed reports slow down with the cluster's size, so that they do not overload the catalog's replicas.
+		limit := time.Duration(a.config.Router.CountNodes()) * retrySpacing
+		retryInterval = max(busyInterval, min(max(2*retryInterval, limit/4), limit))
 		interval, askedAt := retryInterval, runtime.Now()
 		response, err := a.sendReport(ctx)
 		switch now := runtime.Now(); {
@@ -111,8 +114,7 @@ func (a *Agent) Run(ctx context.Context) {
 				a.config.Store.ConfirmSafePoint(askedAt)
 			}
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, minTickInterval), maxReportInterval)
-			retryInterval = max(busyInterval, interval-steadyReportInterval)
-			warnAt = now.Add(unreachableDelay)
+			warnAt, retryInterval = now.Add(unreachableDelay), 0
 		case wire.CodeOf(err) == wire.Code_CODE_PERMISSION_DENIED:
 			a.config.Logger.Error("the controller refused this node", "error", err)
 			if a.config.OnRetired != nil {

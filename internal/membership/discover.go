@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -13,7 +14,9 @@ const (
 	// The pause between two rounds of Discover, or attempts of Join, doubles from the first to the second.
 	minPollInterval = 50 * time.Millisecond
 	maxPollInterval = time.Second
-	joinTimeout     = 5 * time.Second
+	// maxDiscoverInterval replaces the second in Discover. 600 nodes that polled every second saturated their seeds. Init calls every founder, so it adds no delay.
+	maxDiscoverInterval = 16 * time.Second
+	joinTimeout         = 5 * time.Second
 )
 
 // decision is the cluster that an uninitialized node has found or created.
@@ -43,7 +46,7 @@ func (m *Member) Discover(ctx context.Context) error {
 }
 
 func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	for interval := minPollInterval; ; interval = min(2*interval, maxDiscoverInterval) {
 		m.mutex.Lock()
 		found, contacts := m.decision, slices.Clone(m.contacts)
 		m.mutex.Unlock()
@@ -55,7 +58,7 @@ func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
 				m.evaluateAnswer(answer.announcement)
 			}
 		}
-		if err := m.wakeup.wait(ctx, interval); err != nil {
+		if err := m.wakeup.wait(ctx, interval-task.RandomDuration(m.config.Runtime, interval/2)); err != nil {
 			return nil, err
 		}
 	}

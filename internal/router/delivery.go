@@ -20,7 +20,9 @@ const (
 	// maxAttemptTimeout bounds how long a node holds a request that its caller may have abandoned.
 	maxAttemptTimeout = time.Minute
 	minBackoff        = 2 * time.Millisecond
-	maxBackoff        = 32 * time.Millisecond
+	// Every node calls the controller, so polls that did not slow with the cluster's size would keep the catalog from electing one.
+	controlBackoffPerNode = 2 * time.Millisecond
+	maxBackoff            = 32 * time.Millisecond
 )
 
 // retryClass says what an unresolved attempt, one that may have been executed, means for an operation.
@@ -261,6 +263,9 @@ func (d *delivery) coversAllAttempts(code wire.Code) bool {
 // backOff sleeps for a jittered interval that doubles up to maxBackoff. canAttempt reports cancellation.
 func (d *delivery) backOff(ctx context.Context) {
 	runtime := d.router.runtime
+	if d.request.Operation == wire.Operation_OPERATION_CONTROL {
+		d.backoff = max(d.backoff, time.Duration(d.router.CountNodes())*controlBackoffPerNode)
+	}
 	_ = runtime.Sleep(ctx, min(d.backoff/2+task.RandomDuration(runtime, d.backoff), d.deadline.Sub(d.now)))
 	d.backoff = min(2*d.backoff, maxBackoff)
 }

@@ -180,6 +180,9 @@ func (r *Router) Learn(directory *wire.Directory) {
 // Directory returns the cache, routes by start key and nodes by ID. The caller must not modify the elements.
 func (r *Router) Directory() *wire.Directory { return r.cache.exportDirectory() }
 
+// CountNodes returns the number of cached nodes.
+func (r *Router) CountNodes() int { return len(*r.cache.nodes.Load()) }
+
 // GetClusterID returns the first cluster ID that the router learned, or "".
 func (r *Router) GetClusterID() string { return r.cache.getClusterID() }
 
