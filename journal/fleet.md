@@ -37,7 +37,7 @@ After loading, each cluster ran 500, 900 and 1,333 operations a second a node, a
 | Heartbeats a second, a node | 33 | 95 | 70 |
 
 Bold rates met the limits. By that measure the goal of 85% is missed: 60 nodes reach a third of the rate of 15, and 201 nodes met the limits at no rate tried. At 1,333
-offered, 201 nodes served 99.5% of it. The 201 nodes ran before the last three fixes in the table below, and were not measured again. Earlier builds served
+offered, 201 nodes served 99.5% of it. The 201 nodes ran before the last five changes in the table below, and were not measured again. Earlier builds served
 all of 4,000 a second a node on 15 nodes (write p99 145 ms, billing at half its rate), and refused some requests from 2,000 on 60.
 
 ## What broke
@@ -45,7 +45,7 @@ all of 4,000 a second a node on 15 nodes (write p99 145 ms, billing at half its 
 | Size | Symptom | Cause | Change |
 | --- | --- | --- | --- |
 | 201 | The catalog's leader changed 26 times in five minutes, and balancing stopped | 1,000 reports a second, and 20 processes' fresh snapshots, each of which calls every shard | 250 reports a second; one process takes fresh snapshots. The next run had no unplanned change |
-| 201 | Loading took over five minutes | All loaders queued at one shard, and refusals took its node's core. A split key needed 2,900 requests | Loaders pause after a slow write; keys are sampled 3.6 times as often; an empty replica weighs 64 MiB. Loading then took 3.5 minutes |
+| 201 | Loading took over five minutes | All loaders queued at one shard, and refusals took its node's core. A split key needed 2,900 requests | Loaders pause after a slow write; keys are sampled 3.6 times as often; an empty replica weighs 64 MiB. Loading then took 3.7 minutes |
 | 201 | Some nodes stayed overloaded for minutes | Refused requests are not counted, so those nodes looked light | Congested nodes take nothing and shed load |
 | 201 | The catalog's followers gained and lost up to 70 replicas a minute | A wrong guess: charging the reports to all its replicas. They shed hot shards and were refilled with large cold ones | Only the leader is charged |
 | 201 | 10 to 17 copies a second at 200 operations a second a node | Probably the previous row, and moves for merges | One such move at a time, plus one for each 100 nodes |
