@@ -52,6 +52,11 @@ Seed 13676175093264401051. Every check passed on 10.3 million calls, and 87.9% o
 
 The p50 fell in both runs. Less contention from the rest of the machine is the likely cause.
 
+## A later build
+
+The same pair ran for 10 minutes at bf0cee7, with the framed transport, and passed every check: 77.2% and 88.6% of 720,000 operations succeeded.
+Goroutines stayed at about 86 and 103 a node. That is too short to show level memory, because the caches were still filling.
+
 ## What grew
 
 | Figure | Growth | Cause |
