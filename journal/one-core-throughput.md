@@ -82,9 +82,22 @@ At 9,000 the read p99 was 11.1 and 18.9 without it * and 21.2 and 10.5 with it, 
 It delayed both directions on two zones, so one pair of zones had 4 ms where the workload states 2. Every node now delays what it sends by 1 ms (`30d2440`).
 That came with framed TCP and was not measured by itself. Go's timers and the pauses still add to each millisecond.
 
+## Result
+
+Three searches for each size at `f588a61`, with `--probes 3` and `--start-rate-per-core` 6500 or 2500. Only the run of 60 s counts.
+
+| Values | Per core | Write p99 | Read p99 | µs an operation |
+| --- | --- | --- | --- | --- |
+| 1 KiB | 6,500, 0, 6,500 | 16.9, 15.0 | 7.9, 7.0 | 123, 122 |
+| 6.5 KiB | 1,110, 2,130, 2,500 | 9.0, 15.0, 15.7 | 3.4, 7.0, 9.3 | 387, 280, 253 |
+
+During the search that gave 0, the virtual cores waited 1,164 s for the host's, against 61 and 4 s. Every probe at 7,960 and 9,750 missed, the best of each
+at a write p99 of 19.7 and 21.0 and a read p99 of 10.2 and 11.5. The short runs above flatter: compactions are heavier after a minute.
+Pausing from a third of the time on, not half, took 80 µs at 9,000 for 60 s and still missed, at 20.5 and 10.6. It is not shipped.
+
 ## Profile and roofline
 
-One node at 10,500, which took 76 µs an operation:
+One node at 10,500 with unconditional pauses, which took 76 µs an operation:
 
 | Part | Share |
 | --- | --- |

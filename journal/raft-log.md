@@ -79,6 +79,10 @@ The last row is the cost foreseen above: a worker reads a restarted follower's e
 32 KiB are direct, and one run of 25 s instead of 40 gave 13 and 71 ms. Frames grow when the disk is congested, which is when direct writes help.
 Go aligns allocations of that size, so nothing is copied. Under heavy writes a catch-up still reads from the disk.
 
+With that threshold, the one full `kv` search at 6.5 KiB had probes of 142,000 a second at a write p99 of 17 ms, then of 67,000 at 49 ms, and all four
+full-length runs missed the limit (104,000 at 30 ms down to 47,000 at 22 ms). One of etcd's probes stalled too, so the host's disk may have been slow.
+A cost of mixing both kinds of writes in one file has not been ruled out.
+
 ## Telling a torn tail from damage
 
 These options were compared by reasoning; only the last was built.
