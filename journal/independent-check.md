@@ -62,3 +62,84 @@ No run showed a lost write, a timestamp out of order, a wrong value or a write a
 A delete that reuses a put's `Idempotency-Key` returns 200 with the put's timestamp and deletes nothing. That follows the
 documented scope, but is easy to do by mistake. Just after `cluster split`, `cluster status` counted one shard as
 unavailable although `cluster check` passed.
+
+## The second check
+
+After the last fixes, another model that wrote none of the product listed the promises again from the requirements and `docs/`. It read
+the documentation, journal entries and the Go client's `go doc`, and no implementation beyond a few lines of the safeguard table and the test helpers.
+
+| Promise | Checks in `test/blackbox/README.md`; new ones in bold |
+| --- | --- |
+| An acknowledged write is saved | `durability` |
+| A write applies once at most, and not at all after any error but `outcome_unknown` | `not_applied`, `idempotency`, **`at_most_once`**, **`overloaded`** |
+| Timestamps rise on a shard and in a session | `shard_order`, `session` |
+| Reads at T are exact, and current reads are linearizable | `exact_read`, `linearizable`, `pages`, `history`, **`queue_scan`**, **`multi_get`**, **`changes`** |
+| Conditions hold, and a batch keeps the order of one key | `condition_held`, `condition_failed`, **`batch_order`** |
+| Reads below the watermark are refused, and permitted ones are not | `watermark`, `safe_point`, `retention`, `snapshot_hold`, `snapshot_fresh`, `snapshot_release` |
+| Cleanup removes no live data, nor a successor's | `cleanup`, `successor_data`, `unique_tenant_id`, `tenant_isolation`, `tenant_exists` |
+| No write is stamped wrongly | `clock` |
+| Exports and backups are exact at one timestamp; a restore keeps IDs, the retention and rate limits | **`export`**, **`restore`**, `snapshot_fresh` |
+| Responses are as documented | `response_encoding` |
+
+### Gaps in the first check
+
+- It used only HTTP, so neither gRPC nor the Go client's framing, batching and retries were recorded.
+- It counted a write's effects only if the test itself had repeated the write. A node that applied one request twice would have passed.
+- Its README said that split shards merge again. Under its fault schedule the controller began no merge in 75 s, even with cold shards;
+  without faults it begins one every 5 s. Each round now waits for a merge to appear in the log and injects a fault within 150 ms.
+  With the delayed messages of that step, four merges appeared in the shard list 200 to 440 ms after their log lines.
+
+A coverage build of the nodes confirmed that the new traffic reaches the skipping of deleted keys, shedding and the throttle.
+
+### Runs
+
+Two to six cores each. Faults exclude splits and merges, which are counted from the shard list. All 32 checks had evidence unless stated.
+
+| Product commit | Seed | Nodes | Seconds | Operations | Faults (in a merge) | Splits | Merges | Most snapshots | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `ad66396` | 2 | 3 | 39 | 170,119 | 12 (1) | | 1 | 688 | 192 `snapshot_hold` violations |
+| `cf36bda` | 101 | 3 | 269 | 1,348,767 | 73 (10) | 73 | 15 | 1,321 | No violation |
+| `cf36bda` | 102 | 5 | 262 | 1,087,156 | 63 (10) | 72 | 23 | 830 | No violation |
+| `a5aa7b4` | 103 | 4 | 610 | 2,887,455 | 144 (22) | 130 | 64 | 1,188 | No violation |
+| `f588a61` | 201 | 3 | 331 | 2,014,579 | 74 (12) | 74 | 15 | 1,744 | No violation |
+| `f588a61` | 202 | 5 | 309 | 1,712,053 | 82 (12) | 98 | 44 | 1,183 | No violation |
+| `f588a61` | 203 | 5 | 316 | 1,804,130 | 83 (14) | 109 | 37 | 1,312 | No violation |
+| `1346b6c` | 301 | 3 | 334 | 2,010,003 | 91 (14) | 91 | 24 | 1,820 | No violation |
+| `1346b6c` | 302 | 5 | 98 | 562,598 | 27 (4) | 51 | 9 | 1,312 | Aborted. No violation, and no evidence of `durability` or `restore` |
+| `1346b6c` | 302 | 5 | 207 | 1,576,773 | 54 (8) | 96 | 21 | 3,273 | No violation |
+
+The violations at `ad66396` were of a snapshot at a timestamp before its tenant was created. It was accepted and held nothing. That bug
+was already known, and such a snapshot is now refused.
+
+In the aborted run a node's process ended while it was stopped by SIGSTOP, without a log line, in the second in which the shell that had
+started the test exited. Two `sleep` processes reproduced that: the stopped one ended by SIGHUP and the running one survived. The node's own
+exit status was not recorded; the test now logs it. The seed was repeated under `setsid`.
+
+| `driftproof chaos`, 5 nodes | Seed | Operations | Faults that took effect | Result |
+| --- | --- | --- | --- | --- |
+| `f588a61`, 5 minutes | 1147096879545116647 | 516,992 | 408 | Every check passes |
+| `1346b6c`, 3 minutes | 5300738923444771125 | 222,315 | 228 | Every check passes |
+
+### The check fails on a broken product
+
+Each check has a corruption of the record that it must report. In addition, nodes of `a5aa7b4` were built without nine safeguards of
+`test/safeguards`, for one round each. A first attempt caught none, because its overlay paths were relative and removed nothing.
+
+| Removed | Violations, among others |
+| --- | --- |
+| `retry-deduplication` | 3,735 `idempotency`, 6 `at_most_once` |
+| `G1-snapshot-hold` | 453 `snapshot_hold` |
+| `pending-write-wait` | 3,765 `exact_read`, 1,042 `queue_scan`, 3 `changes` |
+| `tenant-fence` | 1,356 `tenant_isolation` |
+| `tenant-delete-id` | 21,439 `tenant_exists` |
+| `watermark-check` | 6,241 `watermark`, 9,116 `cleanup` |
+| `session-timestamp` | 5,828 `session` |
+| `skew-check` | 29,041 `clock` |
+| `floor` | None in one round. In 161 s, 21 `linearizable` and 12 `exact_read` |
+
+### Not checked
+
+- Loss of unsynced writes in a power failure, block-level rollbacks, damaged files and full disks.
+- Drains, decommissions, more than 5 nodes, and a frozen monotonic clock.
+- Batches, multi-gets and scans of changes over HTTP and gRPC; `import`; credentials and TLS; size limits; a restore under faults.
+- Snapshot expiry, the return of disk space, the cost of ceiling renewal, the accuracy of rate limits, a flood's effect on other tenants, and all latencies.

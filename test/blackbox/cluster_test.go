@@ -57,12 +57,15 @@ func waitUntil(t *testing.T, description string, check func() error) {
 func (c *cluster) startProcess(logName string, arguments ...string) int {
 	logFile, err := os.OpenFile(filepath.Join(c.directory, logName), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(c.t, err)
-	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), "DRIFTPROOF_NODE_MERGE_DELAY=1s") // so that split shards merge again during the run
 	require.NoError(c.t, command.Start())
-	go func() { _ = command.Wait() }() // requireRunning detects an unexpected exit
+	go func() {
+		defer logFile.Close()
+		_ = command.Wait() // requireRunning detects an unexpected exit
+		_, _ = fmt.Fprintf(logFile, "%s: pid %d ended: %s\n", time.Now().Format(time.RFC3339Nano), command.Process.Pid, command.ProcessState)
+	}()
 	return command.Process.Pid
 }
 
