@@ -125,8 +125,8 @@ func (t *throttle) update(start func([]*shard.Call), change func()) {
 
 // adjust ends an interval. admittedBytes measures all of the node's requests in progress.
 func (t *throttle) adjust(admittedBytes int64, start func([]*shard.Call)) {
-	// The minimum doubles in seven seconds unless a write confirms it.
-	t.fastestWrite.Store(min(t.fastestWrite.Load()*101/100, math.MaxInt32))
+	// The minimum doubles in about a minute unless a write confirms it.
+	t.fastestWrite.Store(min(t.fastestWrite.Load()*1001/1000, math.MaxInt32))
 	areOthersSlow := float64(t.slowCount.Swap(0)) > maxSlowFraction*float64(t.otherCount.Swap(0))
 	t.update(start, func() {
 		if t.busyIntervalCount++; admittedBytes < floodBytes {
