@@ -16,7 +16,7 @@ func At(timestamp Timestamp) ReadOption { return ReadOption{at: kv.Explicit(time
 func Quorum() ReadOption { return ReadOption{requireQuorum: true} }
 
 // AllowFollower lets any replica answer a read with [At] or a page token, preferably one in the zone of [WithZone].
-// The answer is exact, but a lagging follower may give it where the leader would return [ErrBelowWatermark].
+// The answer is the same as the leader's, [ErrBelowWatermark] included.
 // A current read always goes to the leader.
 func AllowFollower() ReadOption { return ReadOption{allowFollower: true} }
 

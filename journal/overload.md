@@ -67,6 +67,10 @@ The runs from here on used 12 cores of a 32-core machine whose other cores and d
 - Reads are normal within a second of the end. For about 5 s more, 5 to 35% of the writes take over 20 ms, while the nodes work off their compaction debt
   on the one disk. Keeping that debt at zero during the overload would cost throughput, and was not tried.
 
+With `--duration 20s`, three runs at 36670a7 gave 91, 101 and 101% of peaks of 101,000 to 119,000, and recovered in 0.4, 4.6 and 8.0 s. After the
+[one-core changes](one-core-throughput.md) the peaks rose to between 122,000 and 169,000, while the overloaded nodes stayed at 95,000 to 105,000. So the share fell to 83, 67 and 62%.
+Why they do not keep the gain was not profiled.
+
 ## One tenant floods
 
 `flood --cores-per-node 2 --rate 10000`, one run each:
@@ -84,6 +88,9 @@ Three guards keep it from harming a workload that is merely busy. Dominance is j
 is throttled and would confirm any guess by requests in progress. It needs 128 KiB in progress for 300 ms, which a large tenant within the latency limits
 does not reach. And "slow" is relative to the node's fastest write, so a slow disk or distant zones do not trigger it. That allowance was first a fixed 8 ms. The review simulated
 zones 10 to 20 ms apart, where jitter alone exceeds it: a bulk load fell from 955 to 172 writes a second for nothing. With four times the fastest write it stays at 955.
+
+That made a flood miss again, at 24 / 11 ms in three runs, probably because the fastest write was forgotten within seconds and the threshold rose with the flood. Remembering it for
+a minute gave 25 / 13, 17 / 8 and 15 / 7 ms, on a machine that grew quieter from run to run, so the gain is not proven.
 
 Calls that are stuck on a shard without a majority fill the window, and delay a throttled tenant's other shards on that node until the leader steps down, after a second.
 
