@@ -99,3 +99,9 @@ The run of 2400828 was clean although that commit could still lose data. `RunRes
 - Tasks interleave only where they block or send, so data races are left to the race detector.
 - gRPC, TLS, the batching connection and the HTTP server are replaced by a model of their failures.
 - No bit flips, decommissions, backups, tokens or rate limits.
+
+## A step to a peer's former time
+
+Seed 1001661, one of 100,000, stamped four current reads 2.4 s in the past; their values were right. With one node down, a peer's clock came back from -5 s, and
+35 ms later the leader's own stepped to -4.6 s. That agreed with its last estimate of the peer, so it served until the next heartbeat. After a step beyond the
+bound, only a heartbeat that arrives later can now confirm the clock.

@@ -12,7 +12,7 @@ import (
 // A peer's wall clock is estimated against this node's monotonic clock, not
 // against its wall clock. A step of the local wall clock therefore shows as
 // skew from every peer at the very next reading, with no message exchanged, and
-// ends as soon as the clock is corrected or the peers turn out to have stepped too.
+// ends with the heartbeats that show the clock to be corrected, or the peers to have stepped too.
 
 const (
 	// preciseEstimateWidth is the round trip below which a sample always replaces the previous one.
@@ -67,28 +67,37 @@ type clockVerdict struct {
 	snapshot  *Snapshot
 	reading   hlc.Reading
 	isHealthy bool
+	// steppedAt is the monotonic time at which the local clock was last seen to have stepped beyond the bound, or 0.
+	steppedAt time.Duration
 }
 
 // IsClockHealthy is false while the local clock is outside the bound from most measured peers.
 func (t *Table) IsClockHealthy(now hlc.Reading) bool {
 	snapshot := t.Snapshot()
-	if verdict := t.verdict.Load(); verdict != nil && verdict.snapshot == snapshot {
+	var steppedAt time.Duration
+	if verdict := t.verdict.Load(); verdict != nil {
 		elapsed := now.Monotonic - verdict.reading.Monotonic
-		if step := now.Wall - verdict.reading.Wall - elapsed; step.Abs() < verdictTolerance && elapsed < HeartbeatInterval {
+		step := (now.Wall - verdict.reading.Wall - elapsed).Abs()
+		if verdict.snapshot == snapshot && step < verdictTolerance && elapsed < HeartbeatInterval {
 			return verdict.isHealthy
+		}
+		if steppedAt = verdict.steppedAt; step > t.maxClockSkew {
+			steppedAt = now.Monotonic
 		}
 	}
 	margin := 0
 	for index := range snapshot.peers {
 		switch peer := &snapshot.peers[index]; {
 		case !peer.hasRecentClock(now):
-		case peer.clock.agrees(now, t.maxClockSkew):
-			margin++
-		default:
+		case !peer.clock.agrees(now, t.maxClockSkew):
 			margin--
+		case peer.heartbeatAt >= steppedAt:
+			margin++
+		case peer.IsAlive():
+			margin-- // The peer may have left the wrong time that this clock has stepped to. Its next heartbeat decides.
 		}
 	}
-	t.verdict.Store(&clockVerdict{snapshot: snapshot, reading: now, isHealthy: margin >= 0})
+	t.verdict.Store(&clockVerdict{snapshot: snapshot, reading: now, isHealthy: margin >= 0, steppedAt: steppedAt})
 	return margin >= 0
 }
 

@@ -45,6 +45,16 @@ func TestWallClockStepIsDetectedWithoutAMessage(t *testing.T) {
 	}
 }
 
+func TestStepToAnOutdatedEstimateIsNotHealthy(t *testing.T) {
+	network, nodes := startTriple([3]time.Duration{})
+	nodes[1].wallOffset = -5 * time.Second
+	network.runRounds(3, nodes...)
+	network.runRounds(1)
+	require.True(t, nodes[0].IsClockHealthy(nodes[0].read()))
+	nodes[0].wallOffset, nodes[1].wallOffset = -5*time.Second, 0
+	require.False(t, nodes[0].IsClockHealthy(nodes[0].read()))
+}
+
 func TestClocksThatStepTogetherRecover(t *testing.T) {
 	network, nodes := startTriple([3]time.Duration{})
 	for _, node := range nodes {

@@ -43,6 +43,8 @@ var failedSeeds = []uint64{
 	406670,
 	// TestOutdatedRouteWithNewerTermKeepsOtherSpans in package router
 	431459,
+	// TestStepToAnOutdatedEstimateIsNotHealthy in package lease
+	1001661,
 	// TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss
 	449198,
 }
