@@ -77,3 +77,9 @@ counts 1 GiB in such a run. glibc keeps freed blocks in the arena that they came
 - **Pauses on one core.** At 10,000 writes a second, a timer event was 46 to 47 ms late at p99, 30 to 33 with the write buffer, and 4 to 5 with a
   short sleep after each millisecond of table writing. `internal/pacing` does that job instead, and is called for each block.
 - **Log syncs.** At 85,000 writes a second on four cores, a 64 KiB `fdatasync` beside the engine took 0.6 ms at the median and 4.8 ms at p99 (one run).
+
+## What is left at 6.5 KiB
+
+`kv --value-bytes 6656 --concurrency 256` gave 94,400, 90,700 and, while profiled, 91,500 operations a second, the last at a write p99 of 22 ms. That is 100 to 108 µs each,
+three times the computed floor of 35 µs, and inside the 86,000 to 215,000 at which the disk is computed to bind. In the profile, writing blob files is 26%, workers 22%, sockets 10%,
+compactions 10%, cache misses 7% and flushes 5%; system calls are 41% across these. The attempts are above and in [raft-log.md](raft-log.md). Direct writes of blob files were not tried.

@@ -18,6 +18,9 @@ const lostRightHalf = `expected within .* the right half serves a read`
 // staleLease is a message of the simulator, which sees the leaders of all terms.
 const staleLease = `served a current read of shard \d+ in term \d+, after term \d+ had a leader`
 
+// trustOutdatedEstimates removes the check that stops a stepped clock until the next heartbeat, which would hide other removals.
+var trustOutdatedEstimates = edit{"internal/lease/clock.go", "peer.heartbeatAt >= steppedAt", "true"}
+
 var safeguards = slices.Concat(promiseSafeguards, ruleSafeguards, regressionSafeguards)
 
 // promiseSafeguards are the mechanisms that the five promises rest on. The history checker catches each removal.
@@ -50,7 +53,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "skew-check", guard: inSimulation("TestLeaderWithWrongClockIssuesNoTimestamp"), expected: wrongTimestamp,
-		edits: []edit{{"internal/lease/clock.go", "return own >= e.low-maxClockSkew", "return true || own >= e.low-maxClockSkew"}},
+		edits: []edit{trustOutdatedEstimates, {"internal/lease/clock.go", "return own >= e.low-maxClockSkew", "return true || own >= e.low-maxClockSkew"}},
 	},
 	{
 		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,
@@ -332,7 +335,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-demand-from-clock", guard: inSimulation("TestSuccessiveClockStepsLeaveNoDemand"), expected: `clock-bound violated|expected within .* a new tenant takes a put`,
-		edits: []edit{demandFilter},
+		edits: []edit{trustOutdatedEstimates, demandFilter},
 	},
 	{
 		name: "fix-rollback-lineage", guard: inSimulation("TestRollbackIsDetectedAfterAnIsolatedRun"), expected: `the cluster settles: .* under an intact ID`,
