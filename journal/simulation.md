@@ -106,9 +106,9 @@ Seed 1001661, one of 100,000, stamped four current reads 2.4 s in the past; thei
 35 ms later the leader's own stepped to -4.6 s. That agreed with its last estimate of the peer, so it served until the next heartbeat. After a step beyond the
 bound, only a heartbeat that arrives later can now confirm the clock.
 
-## Unresolved: seed 1013768
+## A false alarm: seed 1013768
 
 With that fix (c22d418), 99,999 of 100,000 mixed seeds and all 10,000 seeds of splits and merges pass. Seed 1013768 fails the simulator's T4 check: a first attempt got a timestamp
 one below an earlier answer of its shard. A client had received that same timestamp 7 ms before, for a put that began during the leader's pause and overlapped the higher one.
-So this looks like a delayed first attempt that was rightly answered with its retry's timestamp (T11), which the check does not allow for. The request IDs have not been
-compared, and the check is unchanged.
+Both answers have the same request ID. The first attempt arrived after its retry, and was rightly answered with the retry's timestamp (T11). The check does not allow
+for that, and has yet to be corrected.
