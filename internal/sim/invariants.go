@@ -24,19 +24,27 @@ type monitor struct {
 	// durableRecords holds each node ID's log metadata as of its last completed sync.
 	durableRecords map[keyspace.NodeID]*wire.PeerRecord
 	// highWaters holds the highest timestamp that each shard has answered a read or a write with.
-	highWaters  map[keyspace.ShardID]uint64
-	leaders     map[shardVersion]keyspace.NodeID
-	descriptors map[shardVersion]*wire.Descriptor
-	newest      map[keyspace.ShardID]*wire.Descriptor
+	highWaters map[keyspace.ShardID]uint64
+	// openAttempts holds the arrivals of each write's attempts that may have taken effect, oldest first.
+	openAttempts map[shardWrite][]*arrival
+	leaders      map[shardVersion]keyspace.NodeID
+	descriptors  map[shardVersion]*wire.Descriptor
+	newest       map[keyspace.ShardID]*wire.Descriptor
 }
 
 // shardVersion is a shard and one of its terms or generations.
 type shardVersion struct{ shard, version uint64 }
 
+// shardWrite is a shard and the request ID of a write.
+type shardWrite struct {
+	shard   uint64
+	request string
+}
+
 func newMonitor() monitor {
 	return monitor{
 		durableRecords: map[keyspace.NodeID]*wire.PeerRecord{}, leaders: map[shardVersion]keyspace.NodeID{},
-		highWaters:  map[keyspace.ShardID]uint64{},
+		highWaters: map[keyspace.ShardID]uint64{}, openAttempts: map[shardWrite][]*arrival{},
 		descriptors: map[shardVersion]*wire.Descriptor{}, newest: map[keyspace.ShardID]*wire.Descriptor{},
 	}
 }
@@ -63,9 +71,12 @@ func isReadRequest(request *wire.Request) bool {
 	return request.Operation >= wire.Operation_OPERATION_GET && request.Operation <= wire.Operation_OPERATION_READ_TIMESTAMP
 }
 
-func (c *Cluster) observeArrival(request *wire.Request) arrival {
+func (c *Cluster) observeArrival(request *wire.Request) *arrival {
 	id := keyspace.ShardID(request.ShardId)
-	observed := arrival{highWater: c.monitor.highWaters[id]}
+	observed := &arrival{highWater: c.monitor.highWaters[id]}
+	if write := (shardWrite{request.ShardId, string(request.RequestId)}); write.request != "" {
+		c.monitor.openAttempts[write] = append(c.monitor.openAttempts[write], observed)
+	}
 	for _, node := range c.Nodes {
 		if isReadRequest(request) && request.At == 0 && node.IsOpen() {
 			if replica, _ := node.instance.components.Store.GetReplica(id); replica.IsLeader {
@@ -76,15 +87,31 @@ func (c *Cluster) observeArrival(request *wire.Request) arrival {
 	return observed
 }
 
+// recordAttemptOutcome returns the timestamp that a served attempt must be above. A delayed first attempt
+// can arrive after its retry, and then returns the retry's timestamp (T11), so the oldest open attempt counts.
+func (m *monitor) recordAttemptOutcome(request *wire.Request, code wire.Code, arrived *arrival) (highWater uint64) {
+	write := shardWrite{request.ShardId, string(request.RequestId)}
+	attempts := m.openAttempts[write]
+	if len(attempts) == 0 {
+		return arrived.highWater
+	}
+	highWater = attempts[0].highWater
+	if code != wire.Code_CODE_OK && code != wire.Code_CODE_OUTCOME_UNKNOWN {
+		m.openAttempts[write] = slices.DeleteFunc(attempts, func(other *arrival) bool { return other == arrived })
+	}
+	return highWater
+}
+
 // checkResponse checks a served read or first attempt of a write.
-func (c *Cluster) checkResponse(server *instance, request *wire.Request, response *wire.Response, arrived arrival) {
+func (c *Cluster) checkResponse(server *instance, request *wire.Request, response *wire.Response, arrived *arrival) {
+	highWater := c.monitor.recordAttemptOutcome(request, response.Code, arrived)
 	isServed, isRead := response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_KEY_NOT_FOUND, isReadRequest(request)
 	if !isServed || (!isRead && !request.IsFirstAttempt) || !server.isAttached() || !server.isOpen() {
 		return
 	}
 	// The history shows a write below an earlier read only if both are of one key.
-	if !isRead && response.Timestamp <= arrived.highWater {
-		c.Errorf("T4: %s stamped a write on shard %d with %d, after the shard had answered with %d", server.node, request.ShardId, response.Timestamp, arrived.highWater)
+	if !isRead && response.Timestamp <= highWater {
+		c.Errorf("T4: %s stamped a write on shard %d with %d, after the shard had answered with %d", server.node, request.ShardId, response.Timestamp, highWater)
 	}
 	id := keyspace.ShardID(request.ShardId)
 	c.monitor.highWaters[id] = max(c.monitor.highWaters[id], response.Timestamp)
