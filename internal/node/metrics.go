@@ -66,6 +66,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"engine_size_bytes", float64(node.EngineBytes), "Disk space of the storage engine."},
 		{"engine_compaction_debt_bytes", float64(node.CompactionDebtBytes), "Estimated bytes that the engine has yet to compact."},
 		{"engine_read_amplification", float64(node.ReadAmplification), "Sorted runs on disk that a read may consult."},
+		{"engine_memory_bytes", float64(node.EngineMemoryBytes), "Size of the block cache and the memtables."},
 		{"engine_cache_hits_total", float64(node.CacheHits), "Hits in the block cache."},
 		{"engine_cache_misses_total", float64(node.CacheMisses), "Misses in the block cache."},
 		{"disk_available_bytes", float64(node.AvailableBytes), "Free space on the volume of the data directory."},

@@ -28,6 +28,7 @@ type Stats struct {
 	EngineBytes, CompactionDebtBytes uint64
 	ReadAmplification                int
 	CacheHits, CacheMisses           int64
+	EngineMemoryBytes                int64
 }
 
 // ReadStats returns the present values.
@@ -56,4 +57,5 @@ func (c *incarnation) fillStats(stats *Stats) {
 	stats.EngineBytes, stats.CompactionDebtBytes = engine.DiskSpaceUsage(), engine.Compact.EstimatedDebt
 	stats.ReadAmplification = engine.ReadAmp()
 	stats.CacheHits, stats.CacheMisses = engine.BlockCache.Hits, engine.BlockCache.Misses
+	stats.EngineMemoryBytes = engine.BlockCache.Size + int64(engine.MemTable.Size+engine.MemTable.ZombieSize)
 }
