@@ -29,7 +29,7 @@ reservation, was found by reading (`TestSealedReplicaOutlastsItsClaim`).
 
 The random seeds were unlikely to reach the first. An installation took no virtual time, whereas a real one waits for a flush.
 
-## Two losses that remain
+## Two losses through a file copy
 
 Both were scripted, and failed in 6 of 6 seeds. Both need a voter that has heard nothing from X since the copy, while every witness is unreachable.
 
@@ -40,7 +40,20 @@ Both were scripted, and failed in 6 of 6 seeds. Both need a voter that has heard
 | --- | --- |
 | A vote request carries the generation, and a copy ignores higher ones until it has followed a leader | About 10 lines. It fixed the first in 6 of 6 seeds, and the second in none. Two lagging copies could block each other |
 | Treat every copy as an empty disk (not built) | Complete, but moving a directory or changing its owner would rebuild the node, and doing that to two nodes would stop their shards |
-| State the limit (chosen) | A copy cannot know its later witnesses. The guarantees had claimed that it waits for all voters |
+| State the limit (chosen at first) | A copy cannot know its later witnesses. The guarantees had claimed that it waits for all voters |
+| A peer names the further witnesses in its heartbeat (not built) | A Raft message can overtake the heartbeat that reports a new member |
+| Every node of the cluster vouches (not built) | It needs the catalog, which is down when all nodes are copies, and a connection to each of 600 nodes |
+| The copy lists its vouchers, and each replica compares them with its own members (chosen) | It fixes both in 6 of 6 seeds. The replica that would count the vote knows the members that the copy lacks |
+
+The hard part was the end of the suspicion. A copy cannot list the shards that it has joined since, so it stays marked for good. Every member added later
+would then have to vouch too, and one dead learner would stop a shard of three copies. A replica is therefore exempt once its applied stamp is from after the restore,
+and a membership change takes a current stamp. Remembering one positive verdict instead is wrong with five voters: a lagging replica could catch up on a
+member who is a witness, and keep its verdict.
+
+The first version failed 4 or more of the default seeds, all on progress. A node that crashes while it creates its storage counts as a copy. As a learner on an idle shard it
+waited for the dead voter that it replaced. A leader that ignores a member now proposes a current stamp.
+
+The copy's own wait stays, because it needs no clock. With all clocks set back by 20 s, it is the only rule that prevents the loss.
 
 ## Suspicions that did not hold
 

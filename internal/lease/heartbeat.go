@@ -72,6 +72,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
+	heartbeat.Restoration = t.restoration
 	if !heartbeat.ClockUnhealthy {
 		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now).Add(peer.roundTrip))
 	}
@@ -115,8 +116,10 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
+	peer.restoration = heartbeat.Restoration
 	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
 		peer.HasVouched = true
+		t.recordVoucher(node, heartbeat, now)
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
 		if isHealthy && peer.clock.agrees(now, t.maxClockSkew) {

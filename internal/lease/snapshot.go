@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Epoch is one uninterrupted period in which a node supports a peer. It never repeats; zero means none.
@@ -34,6 +35,7 @@ type Peer struct {
 	// heartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	hasHeartbeat bool
 	heartbeatAt  time.Duration
+	restoration  *wire.Restoration
 	roundTrip    time.Duration
 	// lastEcho is the echo_monotonic of the newest sample of roundTrip.
 	lastEcho int64
@@ -55,6 +57,7 @@ type Snapshot struct {
 	RoundTrip time.Duration
 
 	maxClockSkew time.Duration
+	restoration  *wire.Restoration
 	// peers is in node order.
 	peers []Peer
 }
@@ -83,7 +86,7 @@ func (t *Table) Snapshot() *Snapshot { return t.snapshot.Load() }
 func (t *Table) publish() {
 	snapshot := &Snapshot{
 		Version: t.version, EndedFloor: t.endedFloor, MaxGranted: t.maxGranted,
-		maxClockSkew: t.maxClockSkew, peers: make([]Peer, len(t.peers)),
+		maxClockSkew: t.maxClockSkew, restoration: t.restoration, peers: make([]Peer, len(t.peers)),
 	}
 	for index, peer := range t.peers {
 		snapshot.peers[index] = peer.Peer

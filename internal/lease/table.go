@@ -72,13 +72,17 @@ type Table struct {
 	// endedFloor <= maxGranted, which is durable. maxGranted rises to cover nextMaxGranted at the next sync.
 	endedFloor, maxGranted, nextMaxGranted hlc.Timestamp
 	version                                uint64
+	// restoration is replaced, never modified. restoredAt is the monotonic time of this run's MarkRestored, if isRestoredRun.
+	restoration   *wire.Restoration
+	restoredAt    time.Duration
+	isRestoredRun bool
 }
 
 // NewTable returns the table of a new run. All epochs of earlier runs have ended.
 func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) *Table {
 	maxGranted := hlc.Timestamp(record.MaxGranted)
 	t := &Table{
-		boot: boot, maxClockSkew: maxClockSkew, lineage: record.Lineage,
+		boot: boot, maxClockSkew: maxClockSkew, lineage: record.Lineage, restoration: record.Restoration,
 		// Epochs count up from a random number, so they do not repeat across runs.
 		lastEpoch:  Epoch(boot >> 1),
 		endedFloor: maxGranted, maxGranted: maxGranted,
@@ -184,7 +188,9 @@ func (t *Table) endEpoch(peer *peerState) {
 func (t *Table) MakeRecord() *wire.PeerRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	record := &wire.PeerRecord{Lineage: t.lineage, MaxGranted: uint64(max(t.maxGranted, t.nextMaxGranted.Add(grantSlack)))}
+	record := &wire.PeerRecord{
+		Lineage: t.lineage, Restoration: t.restoration, MaxGranted: uint64(max(t.maxGranted, t.nextMaxGranted.Add(grantSlack))),
+	}
 	for _, peer := range t.peers {
 		record.Witnesses = append(record.Witnesses,
 			&wire.Witness{NodeId: uint64(peer.Node), BootId: uint64(peer.Boot), Sequence: peer.sequence})

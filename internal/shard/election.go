@@ -168,7 +168,8 @@ func (r *Replica) isFitToLead() bool {
 }
 
 func (r *Replica) mayCampaign() bool {
-	return r.isFitToLead() && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter()
+	return r.isFitToLead() && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter() &&
+		r.host.Conditions().Peers.IsOwnDiskConfirmed(r.config.Node, r.state)
 }
 
 func (r *Replica) tickElection() {

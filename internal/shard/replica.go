@@ -170,6 +170,9 @@ func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
 	case r.state.Shard.HasRemoved(sender) && message.GetType() != MsgRelease:
 		r.host.SendMessage(from, r.state.Shard.ID(), NewMessage(MsgRemoved, r.id, sender, 0))
 		return
+	case !r.getPeer(from).IsDiskConfirmed(r.config.Node, r.state):
+		r.proposeCurrentStamp()
+		return
 	case r.state.Shard.FindByID(sender) == nil:
 		if r.newMembers == nil {
 			r.newMembers = map[keyspace.ReplicaID]keyspace.NodeID{}

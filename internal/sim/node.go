@@ -177,3 +177,10 @@ func (n *Node) RestoreDisk(image DiskImage, isFileCopy bool) {
 		n.copyCount++
 	}
 }
+
+// MoveDisk is Kill, and replaces the disk with a current file copy of it.
+func (n *Node) MoveDisk() {
+	n.Kill()
+	n.cluster.Logf("%s has its disk moved", n)
+	n.copyCount++
+}

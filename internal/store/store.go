@@ -57,8 +57,10 @@ type Config struct {
 	// IsDiskCopied says that the data directory was restored or moved since it last ran. Each replica then
 	// waits for all of its shard's other voters to vouch for it, instead of for those that answer in time.
 	IsDiskCopied bool
-	IsDiskFull   func() bool
-	Logger       *slog.Logger
+	// TrustsCopiedDisk overrides IsDiskCopied, and forgets an earlier one.
+	TrustsCopiedDisk bool
+	IsDiskFull       func() bool
+	Logger           *slog.Logger
 	// OnFatal is called at most once, after the store has stopped answering. It must not block.
 	OnFatal func(error)
 }
@@ -135,7 +137,16 @@ func Open(config Config) (*Store, error) {
 		tasks:         task.NewGroup(config.Runtime),
 	}
 	lease.AppendRun(&record, s.boot, uint64(s.startSequence))
+	if config.TrustsCopiedDisk {
+		record.Restoration = nil
+	}
 	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
+	if config.IsDiskCopied && !config.TrustsCopiedDisk {
+		config.Logger.Warn("the data directory may be a copy: each replica waits until all of its peers confirm that it is current; " +
+			"if a peer is lost for good and this is the newest copy, restart with --trust-copied-data")
+		record.Restoration = s.peers.MarkRestored(config.Clock.Read())
+		s.awaitsAllWitnesses.Store(true)
+	}
 	s.replicaConfig = shard.Config{
 		Node: config.Node, MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
 		Counters: &s.counters.Counters, Logger: config.Logger,
@@ -145,7 +156,6 @@ func Open(config Config) (*Store, error) {
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
 	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
-	s.awaitsAllWitnesses.Store(config.IsDiskCopied)
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))
 	}

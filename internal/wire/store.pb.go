@@ -51,7 +51,9 @@ type Heartbeat struct {
 	// The sender has started recently, and some replica has yet to catch up.
 	IsCatchingUp bool `protobuf:"varint,16,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The sender sheds requests.
-	IsOverloaded  bool `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	IsOverloaded bool `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// Set if the sender's data directory is, or descends from, a file copy.
+	Restoration   *Restoration `protobuf:"bytes,18,opt,name=restoration,proto3" json:"restoration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,68 @@ func (x *Heartbeat) GetIsOverloaded() bool {
 	return false
 }
 
+func (x *Heartbeat) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
+// Restoration describes the last start of a node on a file copy of its data directory (S4).
+type Restoration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above every stamp that was proposed before that start.
+	Timestamp uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The nodes that have accepted the disk since, in ascending order.
+	VoucherNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=voucher_node_ids,json=voucherNodeIds,proto3" json:"voucher_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_internal_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restoration) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Restoration) GetVoucherNodeIds() []uint64 {
+	if x != nil {
+		return x.VoucherNodeIds
+	}
+	return nil
+}
+
 // Run is one start of a node on its data directory.
 type Run struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -217,7 +281,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_wire_store_proto_msgTypes[1]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +293,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[1]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +306,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Run) GetBootId() uint64 {
@@ -271,7 +335,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_wire_store_proto_msgTypes[2]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +347,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[2]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +360,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Witness) GetNodeId() uint64 {
@@ -327,14 +391,15 @@ type PeerRecord struct {
 	// At or above every ceiling that this node has granted, to itself too.
 	MaxGranted uint64 `protobuf:"fixed64,2,opt,name=max_granted,json=maxGranted,proto3" json:"max_granted,omitempty"`
 	// This node's runs, oldest first.
-	Lineage       []*Run `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage       []*Run       `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Restoration   *Restoration `protobuf:"bytes,4,opt,name=restoration,proto3" json:"restoration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_internal_wire_store_proto_msgTypes[3]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +411,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[3]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +424,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerRecord) GetWitnesses() []*Witness {
@@ -383,6 +448,13 @@ func (x *PeerRecord) GetLineage() []*Run {
 	return nil
 }
 
+func (x *PeerRecord) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
 // SnapshotHeader starts the transfer of a Raft snapshot.
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -398,7 +470,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +482,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +495,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotHeader) GetState() *ShardState {
@@ -475,7 +547,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +559,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +572,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotPart) GetTransferId() uint64 {
@@ -542,7 +614,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xcf\x04\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x96\x05\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -564,20 +636,25 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"isDraining\x125\n" +
 	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12$\n" +
 	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\x12#\n" +
-	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\"E\n" +
+	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\x12E\n" +
+	"\vrestoration\x18\x12 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"U\n" +
+	"\vRestoration\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12(\n" +
+	"\x10voucher_node_ids\x18\x02 \x03(\x04R\x0evoucherNodeIds\"E\n" +
 	"\x03Run\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"W\n" +
 	"\aWitness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xa3\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xea\x01\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
 	"\vmax_granted\x18\x02 \x01(\x06R\n" +
 	"maxGranted\x125\n" +
-	"\alineage\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\"\xe1\x01\n" +
+	"\alineage\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12E\n" +
+	"\vrestoration\x18\x04 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
@@ -605,29 +682,32 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),      // 0: driftproof.internal.v1.Heartbeat
-	(*Run)(nil),            // 1: driftproof.internal.v1.Run
-	(*Witness)(nil),        // 2: driftproof.internal.v1.Witness
-	(*PeerRecord)(nil),     // 3: driftproof.internal.v1.PeerRecord
-	(*SnapshotHeader)(nil), // 4: driftproof.internal.v1.SnapshotHeader
-	(*SnapshotPart)(nil),   // 5: driftproof.internal.v1.SnapshotPart
-	(*ShardState)(nil),     // 6: driftproof.internal.v1.ShardState
-	(*Fence)(nil),          // 7: driftproof.internal.v1.Fence
+	(*Restoration)(nil),    // 1: driftproof.internal.v1.Restoration
+	(*Run)(nil),            // 2: driftproof.internal.v1.Run
+	(*Witness)(nil),        // 3: driftproof.internal.v1.Witness
+	(*PeerRecord)(nil),     // 4: driftproof.internal.v1.PeerRecord
+	(*SnapshotHeader)(nil), // 5: driftproof.internal.v1.SnapshotHeader
+	(*SnapshotPart)(nil),   // 6: driftproof.internal.v1.SnapshotPart
+	(*ShardState)(nil),     // 7: driftproof.internal.v1.ShardState
+	(*Fence)(nil),          // 8: driftproof.internal.v1.Fence
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	1, // 0: driftproof.internal.v1.Heartbeat.lineage:type_name -> driftproof.internal.v1.Run
-	2, // 1: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
-	1, // 2: driftproof.internal.v1.PeerRecord.lineage:type_name -> driftproof.internal.v1.Run
-	6, // 3: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
-	7, // 4: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	4, // 5: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: driftproof.internal.v1.Heartbeat.lineage:type_name -> driftproof.internal.v1.Run
+	1, // 1: driftproof.internal.v1.Heartbeat.restoration:type_name -> driftproof.internal.v1.Restoration
+	3, // 2: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
+	2, // 3: driftproof.internal.v1.PeerRecord.lineage:type_name -> driftproof.internal.v1.Run
+	1, // 4: driftproof.internal.v1.PeerRecord.restoration:type_name -> driftproof.internal.v1.Restoration
+	7, // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
+	8, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
+	5, // 7: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }
@@ -642,7 +722,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

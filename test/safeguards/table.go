@@ -259,12 +259,20 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
 	},
 	{
-		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestDamagedDiskCannotOutvoteAnAcknowledgedWrite/file_copy"), expected: wrongRead,
+		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
 		edits: []edit{{"internal/store/host.go", "s.awaitsAllWitnesses.Load() || ", ""}},
 	},
 	{
-		name: "S4-replay-before-witnesses", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames"), expected: wrongRead,
+		name: "S4-replay-before-witnesses", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
 		edits: []edit{{"internal/shard/replica.go", "if r.HasUnappliedEntries() {", "if false {"}, {"internal/shard/replica.go", "return r.HasUnappliedEntries()", "return false"}},
+	},
+	{
+		name: "S4-later-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,
+		edits: []edit{{"internal/shard/replica.go", "case !r.getPeer(from).IsDiskConfirmed(r.config.Node, r.state):", "case false:"}},
+	},
+	{
+		name: "S4-restoration-is-durable", guard: inSimulation("TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy"), expected: wrongRead,
+		edits: []edit{{"internal/lease/table.go", " restoration: record.Restoration,", ""}},
 	},
 	{
 		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving`,

@@ -87,11 +87,6 @@ func (c *incarnation) open() (err error) {
 	if err != nil {
 		return err
 	}
-	isCopied := mayBeCopy && !config.TrustCopiedData
-	if isCopied {
-		c.logger.Warn("the data directory may be a copy: each replica waits until all of its peers confirm that it is current; " +
-			"if a peer is lost for good and this is the newest copy, restart with --trust-copied-data")
-	}
 	if c.engine, err = c.openEngine(directory.EnginePath()); err != nil {
 		return err
 	}
@@ -102,22 +97,23 @@ func (c *incarnation) open() (err error) {
 		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
 	})
 	c.store, err = store.Open(store.Config{
-		Node:           c.id,
-		Engine:         c.engine,
-		Log:            c.log,
-		Clock:          config.Clock,
-		Runtime:        config.Runtime,
-		Network:        c.network,
-		WorkerCount:    config.WorkerCount,
-		CacheBytes:     config.CacheBytes,
-		AdmissionBytes: config.AdmissionBytes,
-		MaxClockSkew:   config.MaxClockSkew,
-		GCInterval:     config.GCInterval,
-		LogKeepBytes:   config.LogKeepBytes,
-		IsDiskCopied:   isCopied,
-		IsDiskFull:     c.node.isDiskFull.Load,
-		Logger:         c.logger,
-		OnFatal:        c.tasks.fail,
+		Node:             c.id,
+		Engine:           c.engine,
+		Log:              c.log,
+		Clock:            config.Clock,
+		Runtime:          config.Runtime,
+		Network:          c.network,
+		WorkerCount:      config.WorkerCount,
+		CacheBytes:       config.CacheBytes,
+		AdmissionBytes:   config.AdmissionBytes,
+		MaxClockSkew:     config.MaxClockSkew,
+		GCInterval:       config.GCInterval,
+		LogKeepBytes:     config.LogKeepBytes,
+		IsDiskCopied:     mayBeCopy,
+		TrustsCopiedDisk: config.TrustCopiedData,
+		IsDiskFull:       c.node.isDiskFull.Load,
+		Logger:           c.logger,
+		OnFatal:          c.tasks.fail,
 	})
 	if err != nil {
 		return err
