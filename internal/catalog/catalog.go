@@ -52,7 +52,10 @@ type Catalog struct {
 	lastInitialShard keyspace.ShardID
 	queue            updateQueue
 	// highWater is a timestamp that the catalog's shard has reached. Later transactions read and commit above it.
-	highWater atomic.Uint64
+	highWater    atomic.Uint64
+	runningClock runningClock
+	// snapshots is nil until a transaction has listed them.
+	snapshots atomic.Pointer[snapshotCache]
 }
 
 // Acquire takes over the catalog for the leader of term: once it returns, no earlier controller
@@ -80,7 +83,7 @@ func Acquire(ctx context.Context, config Config, term uint64, plan *wire.Bootstr
 		t.putSettings(settings)
 	}
 	root.Epoch++
-	root.Term, root.MonotonicNs = term, int64(t.clock.Monotonic)
+	root.Term, root.MonotonicNs = term, int64(c.runningClock.advance(t.clock))
 	c.clusterID, c.epoch, c.lastInitialShard = root.ClusterId, root.Epoch, keyspace.ShardID(root.LastInitialShardId)
 	t.isDirty = true
 	if _, err := t.commit(); err != nil {
@@ -132,14 +135,13 @@ func (c *Catalog) readItem(ctx context.Context, key string, at, after hlc.Timest
 		At: uint64(at), After: uint64(after),
 	})
 	readAt := hlc.Timestamp(response.Timestamp)
-	switch response.Code {
-	case wire.Code_CODE_OK:
-		return &wire.Item{Value: response.Value, Timestamp: response.VersionTimestamp}, readAt, nil
-	case wire.Code_CODE_KEY_NOT_FOUND:
-		return nil, readAt, nil
-	default:
+	if response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_KEY_NOT_FOUND {
 		return nil, 0, response.Err()
 	}
+	if c.runningClock.advance(c.config.Clock.Read()); response.Code == wire.Code_CODE_KEY_NOT_FOUND {
+		return nil, readAt, nil
+	}
+	return &wire.Item{Value: response.Value, Timestamp: response.VersionTimestamp}, readAt, nil
 }
 
 // scanPage reads one page of the keys that have prefix, from start. It treats at and after as readItem does.

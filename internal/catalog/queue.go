@@ -17,7 +17,6 @@ import (
 const (
 	maxQueuedUpdates = 1 << 16
 	maxBatchUpdates  = 1024
-	batchTimeout     = 3 * time.Second
 	batchRetryDelay  = 20 * time.Millisecond
 )
 
@@ -69,9 +68,8 @@ func (c *Catalog) Run(ctx context.Context) error {
 }
 
 // commitBatch makes one attempt, and returns how many updates from the start of batch it completed.
+// Each request has the router's timeout. A timeout for their sum would abort every attempt on a slow node.
 func (c *Catalog) commitBatch(ctx context.Context, batch []*update) (appliedCount int, err error) {
-	ctx, cancel := c.config.Runtime.WithTimeout(ctx, batchTimeout)
-	defer cancel()
 	t, err := c.beginOwnedTransaction(ctx)
 	if err != nil {
 		return 0, err

@@ -58,7 +58,7 @@ func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error)
 			t.put(safePointKey, next)
 		}
 		return nil
-	})
+	}, safePointKey, samplesKey, settingsKey)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (t *transaction) sampleRetention() hlc.Timestamp {
 // expireSnapshots deletes the expired snapshots and returns the others.
 func (t *transaction) expireSnapshots() []*wire.SnapshotRecord {
 	var remaining []*wire.SnapshotRecord
-	for _, stored := range scanRecords[wire.SnapshotRecord](t, snapshotPrefix) {
+	for _, stored := range t.listSnapshots() {
 		if t.hasExpired(stored) {
 			t.deleteSnapshot(stored.Snapshot.Id)
 		} else {

@@ -153,7 +153,7 @@ func (c *Catalog) ListSnapshots(ctx context.Context, tenant keyspace.TenantID, a
 		return nil, 0, err
 	}
 	var snapshots []*wire.Snapshot
-	for _, stored := range scanRecords[wire.SnapshotRecord](t, snapshotPrefix) {
+	for _, stored := range t.listSnapshots() {
 		if (tenant == 0 || stored.Snapshot.TenantId == uint64(tenant)) && !t.hasExpired(stored) {
 			snapshots = append(snapshots, stored.Snapshot)
 		}

@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -21,9 +18,6 @@ const (
 	// stepOverheadBytes approximates the encoding of a step, apart from its key and value.
 	stepOverheadBytes   = 64
 	prefetchConcurrency = 64
-	// maxRunningStep is the most running time that one transaction adds. The controller commits at
-	// least once a second, so a longer interval was a pause or an outage.
-	maxRunningStep = 2 * time.Second
 )
 
 // transaction buffers writes over the catalog's state at readAt. It is for one task.
@@ -76,8 +70,8 @@ func (c *Catalog) beginOwnedTransaction(ctx context.Context) (*transaction, erro
 	if t.root.Epoch != c.epoch {
 		return nil, fmt.Errorf("%w: its epoch is %d, and the local epoch is %d", ErrDeposed, t.root.Epoch, c.epoch)
 	}
-	t.root.RunningNs += min(int64(t.clock.Monotonic)-t.root.MonotonicNs, int64(maxRunningStep))
-	t.root.MonotonicNs = int64(t.clock.Monotonic)
+	elapsed := int64(c.runningClock.advance(t.clock))
+	t.root.RunningNs, t.root.MonotonicNs = t.root.RunningNs+elapsed-t.root.MonotonicNs, elapsed
 	return t, nil
 }
 
@@ -117,20 +111,6 @@ func getRecord[T any, P recordPointer[T]](t *transaction, key string) (P, hlc.Ti
 	decoded, err := decodeItem[T, P](item)
 	t.err = cmp.Or(t.err, err)
 	return decoded, hlc.Timestamp(item.GetTimestamp())
-}
-
-// scanRecords returns the records whose keys have prefix, those written by t last.
-func scanRecords[T any, P recordPointer[T]](t *transaction, prefix string) []P {
-	items, scanErr := t.catalog.scanPrefix(t.ctx, prefix, t.readAt)
-	items = slices.DeleteFunc(items, func(item *wire.Item) bool { return t.stepsByKey[string(item.Key)] != nil })
-	for _, step := range t.steps {
-		if step.Operation == wire.Operation_OPERATION_PUT && strings.HasPrefix(string(step.Key), prefix) {
-			items = append(items, &wire.Item{Value: step.Value})
-		}
-	}
-	decoded, err := decodeItems[T, P](items)
-	t.err = cmp.Or(t.err, scanErr, err)
-	return decoded
 }
 
 func (t *transaction) put(key string, value record) {
@@ -175,5 +155,7 @@ func (t *transaction) commit() (hlc.Timestamp, error) {
 		return 0, err
 	}
 	t.catalog.observeTimestamp(hlc.Timestamp(response.Timestamp))
+	t.catalog.runningClock.advance(t.catalog.config.Clock.Read())
+	t.updateSnapshotCache(response.Timestamp)
 	return hlc.Timestamp(response.Timestamp), nil
 }

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// reportTimeout is short, so that a report is never much older than its arrival.
-	reportTimeout = time.Second
+	// reportTimeout is short, so that a lost report is repeated before the node counts as down.
+	// Each consecutive failure adds as much again, or a slow controller's safe point would reach no node.
+	reportTimeout    = time.Second
+	maxReportTimeout = 3 * time.Second
 	// retrySpacing times the node count is the longest interval after failed reports.
 	retrySpacing = 3 * reportSpacing / 2
 	// newsInterval separates the checks for an early report.
@@ -69,6 +71,8 @@ type Agent struct {
 	acknowledged map[keyspace.ShardID]*servedShard
 	// baseSequence is that report's sequence, or 0 if the next report must be complete.
 	baseSequence uint64
+	// failureCount counts the failed reports since the last response.
+	failureCount int
 }
 
 type servedShard struct {
@@ -155,15 +159,19 @@ func (a *Agent) hasPlacementNews() bool {
 }
 
 func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
-	ctx, cancel := a.config.Runtime.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := a.config.Runtime.WithTimeout(ctx, min(time.Duration(a.failureCount+1)*reportTimeout, maxReportTimeout))
 	defer cancel()
 	report := a.buildReport()
 	a.baseSequence = 0
 	response, err := a.config.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: report}})
-	if err == nil && !response.GetReport().GetNeedsCompleteReport() {
+	if err != nil {
+		a.failureCount++
+		return nil, err
+	}
+	if a.failureCount = 0; !response.GetReport().GetNeedsCompleteReport() {
 		a.acknowledgeReport(report)
 	}
-	return response.GetReport(), err
+	return response.GetReport(), nil
 }
 
 func (a *Agent) acknowledgeReport(report *wire.NodeReport) {

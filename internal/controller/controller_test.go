@@ -87,7 +87,7 @@ func (n *testNode) ClockStatus() (time.Duration, bool) {
 	return time.Duration(n.node.Id) * time.Millisecond, true
 }
 
-// testCluster has six nodes in three zones, and runs in simulated time.
+// testCluster has three equal zones, and runs in simulated time.
 type testCluster struct {
 	*testing.T
 	plan   *wire.BootstrapPlan
@@ -102,9 +102,11 @@ type testCluster struct {
 	reportedShardCount atomic.Int64
 }
 
-func runWithCluster(t *testing.T, test func(c *testCluster)) {
+func runWithCluster(t *testing.T, test func(c *testCluster)) { runWithZoneSize(t, 2, test) }
+
+func runWithZoneSize(t *testing.T, zoneSize int, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{T: t, plan: makePlan(t, 12, 2, 2, 2), clock: catalogtest.NewClock()}
+		c := &testCluster{T: t, plan: makePlan(t, 12, zoneSize, zoneSize, zoneSize), clock: catalogtest.NewClock()}
 		c.shards = catalogtest.NewCluster(c.plan, c.clock)
 		c.shards.Intercept(c.deliverCall)
 		c.client = c.shards.NewRouter()
@@ -357,4 +359,29 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 			require.Equal(c, wire.Code_CODE_INVALID_ARGUMENT, response.Code, "%x: %s", payload, response.Message)
 		}
 	})
+}
+
+func TestSafePointAdvancesOnASlowLeader(t *testing.T) {
+	for name, delays := range map[string]map[wire.Operation]time.Duration{
+		"transactions": {wire.Operation_OPERATION_GET: 1500 * time.Millisecond, wire.Operation_OPERATION_TRANSACTION: 1500 * time.Millisecond},
+		"scans":        {wire.Operation_OPERATION_SCAN: time.Minute},
+		"reports":      {wire.Operation_OPERATION_CONTROL: 1500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(c *testCluster) {
+				c.control(&wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: &wire.CreateSnapshotRequest{TtlMs: 60_000}}})
+				time.Sleep(2 * time.Second)
+				c.shards.Intercept(func(ctx context.Context, address string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+					if err := (task.System{}).Sleep(ctx, delays[request.Operation]); err != nil {
+						return nil, err
+					}
+					return c.deliverCall(ctx, address, request, execute)
+				})
+				time.Sleep(5 * time.Minute)
+				lag := c.clock.Read().Timestamp().Sub(hlc.Timestamp(c.getNode(1).safePoint.Load()))
+				require.GreaterOrEqual(c, lag, testRetention)
+				require.Less(c, lag, testRetention+20*time.Second)
+			})
+		})
+	}
 }

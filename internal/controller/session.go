@@ -15,6 +15,8 @@ const (
 	minTickInterval = 20 * time.Millisecond
 	// resultExpiryInterval separates the scans for expired results of requests.
 	resultExpiryInterval = time.Minute
+	// advanceTimeout outlasts the slowest transaction, because the result of an abandoned one is not published.
+	advanceTimeout = 30 * time.Second
 )
 
 // session is the controller's state for one epoch of the catalog.
@@ -95,7 +97,7 @@ func (s *session) repeatStep(ctx context.Context, name string, interval time.Dur
 }
 
 func (s *session) advanceSafePoint(ctx context.Context) error {
-	ctx, cancel := s.config.Router.WithDefaultTimeout(ctx)
+	ctx, cancel := s.config.Runtime.WithTimeout(ctx, advanceTimeout)
 	defer cancel()
 	safePoint, err := s.catalog.AdvanceSafePoint(ctx)
 	if err == nil {
