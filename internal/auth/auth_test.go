@@ -187,3 +187,38 @@ func BenchmarkAuthenticate(b *testing.B) {
 		}
 	}
 }
+
+func TestObservedLogLengthReplacesPolling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		reader := startAuthenticator(t, catalog)
+		writer := NewAuthenticator(reader.config)
+		var secrets []string
+		for range 2 {
+			secret, creation := newCreation()
+			_, err := writer.createToken(t.Context(), creation)
+			require.NoError(t, err)
+			require.Equal(t, wire.Code_CODE_OK, authenticate(t, reader, secret))
+			secrets = append(secrets, secret)
+		}
+		scanCount := catalog.scanCount
+		for range 10 {
+			reader.ObserveLogLength(2)
+			time.Sleep(2500 * time.Millisecond)
+		}
+		require.Equal(t, scanCount, catalog.scanCount)
+		require.Less(t, time.Since(reader.GetRefreshTime()), confirmationLifetime)
+
+		reader.ObserveLogLength(2)
+		_, err := writer.revokeToken(t.Context(), 1)
+		require.NoError(t, err)
+		reader.ObserveLogLength(3)
+		time.Sleep(minRefreshInterval)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secrets[0]))
+
+		_, err = writer.revokeToken(t.Context(), 2)
+		require.NoError(t, err)
+		time.Sleep(confirmationLifetime)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secrets[1]), "polling resumes without reports")
+	})
+}

@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,8 @@ import (
 const (
 	// refreshInterval is how long a revocation takes to reach a node.
 	refreshInterval = time.Second
+	// confirmationLifetime is how long ObserveLogLength suspends polling. It exceeds the interval between a node's reports.
+	confirmationLifetime = 3 * time.Second
 	// minRefreshInterval bounds the catalog reads that unknown tokens cause, however many arrive.
 	minRefreshInterval = 100 * time.Millisecond
 	// lookupTimeout bounds the wait of a request with an unknown token, and the read of one page.
@@ -52,6 +56,8 @@ type Authenticator struct {
 	refreshWake chan struct{}
 	// refreshedAt is the start of the last successful refresh, or nil.
 	refreshedAt atomic.Pointer[time.Time]
+	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
+	confirmedAt atomic.Pointer[time.Time]
 	// hasAppliedLog is set once the table holds the whole log of one of the catalog's replicas.
 	hasAppliedLog atomic.Bool
 	// appendLock keeps this node's changes from competing for one sequence number.
@@ -88,17 +94,47 @@ func (a *Authenticator) Run(ctx context.Context) {
 		close(current.finished)
 		sleep(ctx, minRefreshInterval, nil)
 		if wasCurrent = current.err == nil; wasCurrent {
-			sleep(ctx, refreshInterval-minRefreshInterval, a.refreshWake)
+			a.awaitNextRefresh(ctx)
 		}
 	}
 }
 
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) {
+func (a *Authenticator) awaitNextRefresh(ctx context.Context) {
+	for delay := refreshInterval - minRefreshInterval; delay > 0 && sleep(ctx, delay, a.refreshWake); {
+		delay = confirmationLifetime - time.Since(loadTime(&a.confirmedAt))
+	}
+}
+
+// ObserveLogLength takes a recent length of the log from the controller, in place of a poll. It does not block.
+func (a *Authenticator) ObserveLogLength(entryCount uint64) {
+	if appliedCount, _ := a.table.getCounts(); appliedCount >= entryCount {
+		a.confirmedAt.Store(new(time.Now()))
+	} else {
+		a.requestRefresh()
+	}
+}
+
+func (a *Authenticator) requestRefresh() {
+	select {
+	case a.refreshWake <- struct{}{}:
+	default:
+	}
+}
+
+// loadTime returns the zero time for nil.
+func loadTime(pointer *atomic.Pointer[time.Time]) time.Time {
+	return *cmp.Or(pointer.Load(), &time.Time{})
+}
+
+// sleep reports whether all of duration has passed.
+func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
 	select {
 	case <-time.After(duration):
+		return true
 	case <-wake:
 	case <-ctx.Done():
 	}
+	return false
 }
 
 // readLog applies every entry that was committed before the call.
@@ -154,10 +190,7 @@ func (a *Authenticator) HasTokens() bool {
 
 // GetRefreshTime returns when the tokens were last known to be current, or the zero time.
 func (a *Authenticator) GetRefreshTime() time.Time {
-	if refreshedAt := a.refreshedAt.Load(); refreshedAt != nil {
-		return *refreshedAt
-	}
-	return time.Time{}
+	return slices.MaxFunc([]time.Time{loadTime(&a.refreshedAt), loadTime(&a.confirmedAt)}, time.Time.Compare)
 }
 
 // Authenticate returns the caller with these Authorization headers on a connection with state, which may be nil.
@@ -188,10 +221,7 @@ func (a *Authenticator) awaitRefresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	awaited := a.nextRefresh.Load()
-	select {
-	case a.refreshWake <- struct{}{}:
-	default:
-	}
+	a.requestRefresh()
 	select {
 	case <-awaited.finished:
 		return awaited.err

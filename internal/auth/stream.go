@@ -120,7 +120,7 @@ func (g *guard) authorizeControl(value []byte) error {
 		access, isOwnTenant = AccessRead, operation.GetSafePoint.GetTenantId() == tenant.GetId()
 	case *wire.ControlRequest_GetStatus:
 		access = AccessMonitor
-	case *wire.ControlRequest_Join, *wire.ControlRequest_Report:
+	case *wire.ControlRequest_Join, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch:
 		access = AccessNode
 	}
 	if !g.principal.permits(access, isOwnTenant) {

@@ -7,20 +7,19 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// The tokens are an append-only log in the catalog: the key of entry N is logPrefix and N in 8
-// big-endian bytes, from 1 without a gap. A reader therefore fetches only what it has not seen.
+// The tokens are an append-only log in the catalog, so a reader fetches only what it has not seen.
 const (
-	logPrefix = "access-token/"
 	// logEnd is the first key after the log.
 	logEnd           = "access-token0"
 	logFormatVersion = 1
 )
 
 func makeLogKey(sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(logPrefix), sequence)
+	return binary.BigEndian.AppendUint64([]byte(keyspace.TokenLogPrefix), sequence)
 }
 
 // table is the result of a prefix of the log. It is safe for concurrent use.

@@ -65,7 +65,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, heldTenant uint64, err error) {
 	at := hlc.Timestamp(request.At)
 	if request.TenantId == 0 {
-		if at == 0 {
+		if at == 0 && !request.AfterIsFresh {
 			after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), after)
 		}
 		return max(after, at), 0, err

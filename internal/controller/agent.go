@@ -28,6 +28,10 @@ const (
 	leaderlessDelay = 3 * time.Second
 	// auditCount is how many other replicas each report asks about, in turn. A removed one may still believe in a leader.
 	auditCount = 8
+	// One in searchPeriod consecutive attempts bypasses the relays, and so learns a catalog that has moved.
+	searchPeriod = 3
+	// relayResetPeriod is the number of reports after which a node returns to its own relay.
+	relayResetPeriod = 64
 	// unreachableDelay is how long reports fail before the agent logs a warning.
 	unreachableDelay = 10 * time.Second
 )
@@ -53,6 +57,8 @@ type AgentConfig struct {
 	OnRetired func()
 	// OnDecommissioned is called if an operator has removed Node from the cluster, which must then stop.
 	OnDecommissioned func()
+	// OnTokenLog is called with each wire.ReportResponse.TokenEntryCount.
+	OnTokenLog func(entryCount uint64)
 }
 
 // Agent reports a node's state to the controller, and applies the responses.
@@ -73,6 +79,8 @@ type Agent struct {
 	baseSequence uint64
 	// failureCount counts the failed reports since the last response.
 	failureCount int
+	// relayOffset skips the followers that have failed to relay this node's reports.
+	relayOffset uint64
 }
 
 type servedShard struct {
@@ -163,7 +171,7 @@ func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
 	defer cancel()
 	report := a.buildReport()
 	a.baseSequence = 0
-	response, err := a.config.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: report}})
+	response, err := a.deliverReport(ctx, report)
 	if err != nil {
 		a.failureCount++
 		return nil, err
@@ -172,6 +180,22 @@ func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
 		a.acknowledgeReport(report)
 	}
 	return response.GetReport(), nil
+}
+
+// deliverReport uses a relay in a large cluster: see relay.go.
+func (a *Agent) deliverReport(ctx context.Context, report *wire.NodeReport) (*wire.ControlResponse, error) {
+	request := &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: report}}
+	if a.config.Router.CountNodes() < largeClusterSize || (a.failureCount+1)%searchPeriod == 0 {
+		return a.config.Router.Control(ctx, request)
+	}
+	if a.sequence%relayResetPeriod == 0 {
+		a.relayOffset = 0
+	}
+	response, err := a.config.Router.RelayControl(ctx, a.config.Node.Id+a.relayOffset, request)
+	if err != nil {
+		a.relayOffset++
+	}
+	return response, err
 }
 
 func (a *Agent) acknowledgeReport(report *wire.NodeReport) {
@@ -265,6 +289,9 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 		a.safePointVersion = safePoint.Version
 	}
 	a.limiter.applyResponse(response)
+	if a.config.OnTokenLog != nil && response.TokenEntryCount != nil {
+		a.config.OnTokenLog(*response.TokenEntryCount)
+	}
 	a.meter.setThresholds(response.GetSplitBytes(), response.GetSplitRate())
 	a.directoryVersion = response.GetDirectoryVersion()
 	if directory := response.GetDirectory(); directory != nil {

@@ -46,12 +46,13 @@ func PlanBootstrap(clusterID string, nodes []*wire.Node, shardCount int, splitKe
 		return nil, err
 	}
 	zones := groupByZone(numbered)
-	placements := placeDataShards(zones, len(numbered), len(starts))
+	catalogNodes := placeCatalog(zones, len(numbered))
+	placements := placeDataShards(removeReservedNodes(zones, len(numbered), catalogNodes), len(numbered), len(starts))
 	assignFirstLeaders(placements, len(numbered))
 
 	plan := &wire.BootstrapPlan{ClusterId: clusterID, Nodes: numbered}
 	catalogSpan := keyspace.TenantSpan(keyspace.CatalogTenant)
-	plan.Shards = append(plan.Shards, makeDescriptor(keyspace.CatalogShard, catalogSpan, placeCatalog(zones, len(numbered))))
+	plan.Shards = append(plan.Shards, makeDescriptor(keyspace.CatalogShard, catalogSpan, catalogNodes))
 	for index, start := range starts {
 		span := keyspace.Span{Start: start}
 		if index+1 < len(starts) {

@@ -71,6 +71,7 @@ type Controller struct {
 	session atomic.Pointer[session]
 	// startError is set while the last attempt to take over has failed.
 	startError atomic.Pointer[error]
+	relay      relay
 }
 
 // New returns a controller that does nothing until Run is called.
@@ -134,20 +135,30 @@ func (c *Controller) runTerm(ctx context.Context, term uint64) {
 
 // Handle executes an OPERATION_CONTROL request. It may block until ctx is done.
 func (c *Controller) Handle(ctx context.Context, request *wire.Request) *wire.Response {
-	current := c.session.Load()
-	if replica, _ := c.config.Store.GetReplica(keyspace.CatalogShard); current == nil || !replica.IsLeader {
-		response := wire.Refusef(wire.Code_CODE_REDIRECT, "node %d does not run the controller", c.config.Node)
-		if err := c.startError.Load(); err != nil && replica.IsLeader {
-			response = wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the controller on node %d cannot start: %v", c.config.Node, *err)
-		}
-		response.Route = replica.Route
-		return response
-	}
 	control := &wire.ControlRequest{}
-	if err := control.UnmarshalVT(request.Value); err != nil {
+	err := control.UnmarshalVT(request.Value)
+	if err != nil {
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decoding the control request: %v", err)
 	}
-	result, err := current.handleRequest(ctx, control)
+	var response *wire.Response
+	current, startError := c.session.Load(), c.startError.Load()
+	replica, hasReplica := c.config.Store.GetReplica(keyspace.CatalogShard)
+	switch {
+	case replica.IsLeader && current != nil:
+		return encodeControlResult(current.handleRequest(ctx, control))
+	case replica.IsLeader && startError != nil:
+		response = wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the controller on node %d cannot start: %v", c.config.Node, *startError)
+	case hasReplica && request.AllowFollower && control.GetReport() != nil:
+		c.config.Router.Learn(&wire.Directory{Routes: []*wire.Route{replica.Route}})
+		return encodeControlResult(c.relay.forwardReport(ctx, &c.config, control.GetReport()))
+	default:
+		response = wire.Refusef(wire.Code_CODE_REDIRECT, "node %d does not run the controller", c.config.Node)
+	}
+	response.Route = replica.Route
+	return response
+}
+
+func encodeControlResult(result *wire.ControlResponse, err error) *wire.Response {
 	if err != nil {
 		return wire.ErrorResponse(err)
 	}

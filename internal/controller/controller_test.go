@@ -34,6 +34,7 @@ type testNode struct {
 	staleCatalog       atomic.Pointer[store.ReplicaStatus]
 	safePoint          atomic.Uint64
 	holds              atomic.Pointer[[]store.Hold]
+	tokenEntryCount    atomic.Uint64
 	isRetired          atomic.Bool
 	isPredecessorEmpty atomic.Bool
 }
@@ -100,6 +101,8 @@ type testCluster struct {
 	losesResponse atomic.Bool
 	// reportedShardCount counts the shards in all reports.
 	reportedShardCount atomic.Int64
+	// leaderCallCount counts the control requests that reach the catalog's leader.
+	leaderCallCount atomic.Int64
 }
 
 func runWithCluster(t *testing.T, test func(c *testCluster)) { runWithZoneSize(t, 2, test) }
@@ -132,6 +135,9 @@ func (c *testCluster) deliverCall(ctx context.Context, address string, request *
 		return nil, err
 	}
 	c.reportedShardCount.Add(int64(len(control.GetReport().GetServing())))
+	if target.(*testNode).node.Id == c.getCatalogLeader() {
+		c.leaderCallCount.Add(1)
+	}
 	response := target.(*testNode).controller.Handle(ctx, request)
 	if response.Err() == nil && control.GetReport() == nil && c.losesResponse.Swap(false) {
 		return nil, catalogtest.ErrLost
@@ -152,6 +158,7 @@ func (c *testCluster) startNode(node *wire.Node, plan *wire.BootstrapPlan, prede
 		Node: node, Router: nodeRouter, Store: started, Engine: started, Runtime: task.System{}, Logger: logger,
 		RetiredNodes:       func() []keyspace.NodeID { return predecessors },
 		OnRetiredNodeEmpty: func(keyspace.NodeID) { started.isPredecessorEmpty.Store(true) },
+		OnTokenLog:         started.tokenEntryCount.Store,
 		OnRetired:          func() { started.isRetired.Store(true) },
 	}).Run(ctx)
 	return started

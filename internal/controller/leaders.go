@@ -122,7 +122,7 @@ func (p *planner) evenLeaderCount(shard *shardView, candidates []*nodeLoad) {
 	source := p.getNode(shard.leader)
 	var target *nodeLoad
 	for _, node := range candidates {
-		staysLowLoad := shard.load.rate == 0 || node.leaderRate+shard.load.rate < 0.8*p.policy.getLowLoadRate()
+		staysLowLoad := node.leaderRate+shard.load.rate < 0.8*p.policy.getLowLoadRate()
 		if staysLowLoad && node.acceptsBalancing() && (target == nil || node.leaderCount < target.leaderCount) {
 			target = node
 		}

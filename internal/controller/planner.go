@@ -37,6 +37,8 @@ type nodeView struct {
 	// See congestion.go.
 	isCongested bool
 	surcharge   float64
+	// isReserved is set by the planner: see reservation.go.
+	isReserved bool
 }
 
 func (n *nodeView) isLost() bool { return n.state == nodeDead || n.state == nodeRetired }
@@ -44,11 +46,13 @@ func (n *nodeView) isLost() bool { return n.state == nodeDead || n.state == node
 func (n *nodeView) isLeaving() bool { return n.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED }
 
 func (n *nodeView) acceptsRepairs() bool {
-	return (n.state == nodeLive || n.state == nodeStarting) && !n.isClockUnhealthy && !n.isDiskFull && !n.isLeaving()
+	return (n.state == nodeLive || n.state == nodeStarting) && !n.isClockUnhealthy && !n.isDiskFull && !n.isLeaving() && !n.isReserved
 }
 
 // isActive reports whether the node takes part in balancing.
-func (n *nodeView) isActive() bool { return n.isSettled && n.mode == wire.NodeMode_NODE_MODE_ACTIVE }
+func (n *nodeView) isActive() bool {
+	return n.isSettled && n.mode == wire.NodeMode_NODE_MODE_ACTIVE && !n.isReserved
+}
 
 // acceptsBalancing reports whether balancing may give the node replicas or leaderships.
 func (n *nodeView) acceptsBalancing() bool { return n.isActive() && !n.isDiskFull }
@@ -187,10 +191,14 @@ func newPlanner(input planInput) *planner {
 			p.zones, zonesByName[view.zone] = append(p.zones, zone), zone
 		}
 		zone.all = append(zone.all, node)
-		if view.acceptsRepairs() {
+	}
+	p.reserveCatalogNodes()
+	for _, view := range input.nodes {
+		node := p.nodesByID[view.id]
+		if zone := zonesByName[view.zone]; node.acceptsRepairs() {
 			zone.targets = append(zone.targets, node)
 		}
-		if view.isActive() {
+		if node.isActive() {
 			p.active = append(p.active, node)
 		}
 	}

@@ -276,3 +276,34 @@ func BenchmarkPlanActions(b *testing.B) {
 		})
 	}
 }
+
+func TestCatalogNodesOfALargeClusterHoldNoData(t *testing.T) {
+	requireReserved := func(m *model, expected bool) {
+		for _, replica := range m.shards[0].descriptor.Replicas {
+			require.Equal(t, expected, m.countReplicas(replica.Node()) == 1)
+		}
+	}
+	requireReserved(newModel(t, 660, 34, 33, 33), true)
+
+	m := newModel(t, 660, 33, 33, 33)
+	requireReserved(m, false)
+	m.addNode("a")
+	m.converge(t)
+	requireReserved(m, true)
+	m.setState(nodeDead, m.shards[0].leader)
+	m.converge(t)
+	requireReserved(m, true)
+}
+
+func TestIdleLeadershipsDoNotReturnToABusyNode(t *testing.T) {
+	m := newModel(t, 120, 6, 6, 6)
+	for index := range m.shards {
+		m.shards[index].load.rate = 1
+	}
+	m.shards[1].load.rate = 0.9 * DefaultBusyRate
+	m.converge(t)
+	for index := range m.shards[2:] {
+		m.shards[index+2].load.rate = 0
+	}
+	require.Empty(t, m.plan(), "the next request to each would move it away again")
+}

@@ -49,6 +49,8 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_Report:
 		report, err := s.applyReport(ctx, operation.Report)
 		return &wire.ControlResponse{Report: report}, err
+	case *wire.ControlRequest_ReportBatch:
+		return &wire.ControlResponse{ReportBatch: s.applyReportBatch(ctx, operation.ReportBatch)}, nil
 	case *wire.ControlRequest_GetCatalogInfo:
 		info, err := s.catalog.ReadInfo(ctx, hlc.Timestamp(operation.GetCatalogInfo.At))
 		return &wire.ControlResponse{CatalogInfo: info}, err
@@ -153,6 +155,7 @@ func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wi
 	response, err := s.cluster.applyReport(report, now)
 	if err == nil {
 		s.limits.answerReport(report, response, now)
+		response.TokenEntryCount = s.tokenLog.Load().getRecentCount(now)
 	}
 	return response, err
 }

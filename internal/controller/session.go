@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/catalog"
@@ -26,6 +27,8 @@ type session struct {
 	cluster *cluster
 	limits  limitTable
 	monitor monitor
+	// tokenLog is nil until the cluster is large.
+	tokenLog atomic.Pointer[tokenLogSample]
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
 	storedSequence uint64
 	// storedSilences is the catalog's record. One task uses it.
@@ -79,6 +82,7 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "retire decommissioned nodes", steadyReportInterval/2, s.retireEmptyNodes) })
 	group.Go(func() { s.repeatStep(ctx, "sample the cluster's health", sampleInterval, s.sampleHealth) })
 	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", sampleInterval, s.refreshRecords) })
+	group.Go(func() { s.repeatStep(ctx, "read the token log", tokenLogInterval, s.sampleTokenLog) })
 	group.Go(func() { s.runPlacement(ctx) })
 	return s.catalog.Run(ctx)
 }

@@ -119,3 +119,7 @@ func (s Span) Intersect(other Span) Span {
 
 // Overlaps reports whether the spans share a key.
 func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
+
+// TokenLogPrefix starts the keys of CatalogTenant that hold the log of access tokens. The key of
+// entry N continues with N in 8 big-endian bytes, from 1 without a gap.
+const TokenLogPrefix = "access-token/"

@@ -26,6 +26,8 @@ type DB struct {
 	resolutions resolutionTable
 	// listPastTenants is nil without a fallback for name resolution.
 	listPastTenants PastTenantsFunction
+	// releaseCount counts the tasks of startRelease.
+	releaseCount atomic.Int64
 }
 
 // New returns a DB that sends its requests through router.

@@ -76,9 +76,22 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 	if ttl <= 0 {
 		return Snapshot{}, wire.InvalidArgumentf("ttl is %v, expected a positive duration", ttl)
 	}
-	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{
-		CreateSnapshot: &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())},
-	}})
+	ctx, cancel := s.db.router.WithDefaultTimeout(ctx)
+	defer cancel()
+	creation := &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())}
+	// A request to every shard is too large a burst for the catalog's leader.
+	if creation.AfterIsFresh = tenant == allTenants && !at.IsSet; creation.AfterIsFresh {
+		fresh, err := s.db.router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), s.Timestamp())
+		if err != nil {
+			return Snapshot{}, err
+		}
+		s.Observe(fresh)
+	}
+	request := &wire.ControlRequest{RequestId: s.db.router.NewRequestID(), Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: creation}}
+	response, err := s.callController(ctx, request)
+	if wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
+		s.db.startRelease(request, ttl)
+	}
 	if err != nil {
 		return Snapshot{}, at.correctMessage(wire.ErrorResponse(err)).Err()
 	}

@@ -156,6 +156,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core
 		Caller:            pool,
 		Exchanger:         exchanger{dialOptions: p.dialOptions},
 		OpenNetwork:       p.openNetwork,
+		OnTokenLog:        p.observeTokenLog,
 		Logger:            p.config.Logger,
 	}
 }

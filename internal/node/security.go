@@ -66,6 +66,12 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 	return server.NewAuthOptions(p.authenticator)
 }
 
+func (p *process) observeTokenLog(entryCount uint64) {
+	if p.authenticator != nil {
+		p.authenticator.ObserveLogLength(entryCount)
+	}
+}
+
 func newTimeGauge(name, help string, getTime func() time.Time) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(max(getTime().Unix(), 0)) })
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -13,18 +14,37 @@ import (
 func (r *Router) Control(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
 	class := classifyControl(request)
 	if class == classIdempotent && len(request.RequestId) == 0 {
-		request.RequestId = r.newRequestID()
+		request.RequestId = r.NewRequestID()
 		defer func() { request.RequestId = nil }()
 	}
+	return exchangeControl(request, func(encoded *wire.Request) *wire.Response { return r.deliverToLeader(ctx, encoded, class) })
+}
+
+// RelayControl makes one attempt to send a read-only request through a follower of the catalog, which index selects.
+func (r *Router) RelayControl(ctx context.Context, index uint64, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+	route := r.cache.findRoute(keyspace.CatalogTenant, nil)
+	followers := slices.DeleteFunc(slices.Clone(route.GetShard().GetReplicas()), func(replica *wire.Replica) bool {
+		return !replica.IsVoter() || replica.NodeId == route.LeaderNodeId
+	})
+	if len(followers) == 0 {
+		return r.Control(ctx, request)
+	}
+	return exchangeControl(request, func(encoded *wire.Request) *wire.Response {
+		encoded.ShardId, encoded.AllowFollower = route.Shard.ShardId, true
+		delivery := r.startDelivery(ctx, encoded, classReadOnly)
+		if response, isFinal := delivery.attempt(ctx, followers[index%uint64(len(followers))].Node()); isFinal {
+			return response
+		}
+		return delivery.describeFailure(ctx)
+	})
+}
+
+func exchangeControl(request *wire.ControlRequest, send func(*wire.Request) *wire.Response) (*wire.ControlResponse, error) {
 	payload, err := request.MarshalVT()
 	if err != nil {
 		return nil, wire.InvalidArgumentf("encoding the control request: %v", err)
 	}
-	response := r.deliverToLeader(ctx, &wire.Request{
-		Operation: wire.Operation_OPERATION_CONTROL,
-		TenantId:  uint64(keyspace.CatalogTenant),
-		Value:     payload,
-	}, class)
+	response := send(&wire.Request{Operation: wire.Operation_OPERATION_CONTROL, TenantId: uint64(keyspace.CatalogTenant), Value: payload})
 	if err := response.Err(); err != nil {
 		return nil, err
 	}
@@ -39,7 +59,7 @@ func classifyControl(request *wire.ControlRequest) retryClass {
 	switch request.Operation.(type) {
 	case *wire.ControlRequest_ResolveTenant, *wire.ControlRequest_ListTenants, *wire.ControlRequest_ListSnapshots,
 		*wire.ControlRequest_GetSafePoint, *wire.ControlRequest_GetStatus, *wire.ControlRequest_ListShards,
-		*wire.ControlRequest_GetCatalogInfo, *wire.ControlRequest_GetSettings, *wire.ControlRequest_Report:
+		*wire.ControlRequest_GetCatalogInfo, *wire.ControlRequest_GetSettings, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch:
 		return classReadOnly
 	default:
 		return classIdempotent

@@ -93,14 +93,14 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 	if class == classDeduplicated {
 		request.FirstAttempt = max(request.After, uint64(r.clock.estimate(now)))
 		if d.ownsRequestID = len(request.RequestId) == 0; d.ownsRequestID {
-			request.RequestId = r.newRequestID()
+			request.RequestId = r.NewRequestID()
 		}
 	}
 	return d
 }
 
-// newRequestID returns 16 random bytes that are not all zero.
-func (r *Router) newRequestID() []byte {
+// NewRequestID returns 16 random bytes that are not all zero.
+func (r *Router) NewRequestID() []byte {
 	id := make([]byte, 0, len(keyspace.RequestID{}))
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(id, r.runtime.Uint64()|1), r.runtime.Uint64())
 }
@@ -136,7 +136,9 @@ func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response 
 	request.IsFirstAttempt = d.ownsRequestID && !d.isUnresolved
 	response, err := d.router.caller.Call(ctx, address, request)
 	if err != nil {
-		d.callError = err
+		if d.callError = err; errors.Is(err, ErrClosed) {
+			d.router.isClosed.Store(true)
+		}
 		if errors.Is(err, ErrNotSent) {
 			return nil, false
 		}

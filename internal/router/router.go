@@ -8,6 +8,7 @@ package router
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -52,6 +53,7 @@ type Router struct {
 	probes       probeTable
 	backpressure backpressure
 	clock        clusterClock
+	isClosed     atomic.Bool
 }
 
 // New returns a router with an empty cache. It performs no I/O.
@@ -179,6 +181,9 @@ func (r *Router) Learn(directory *wire.Directory) {
 
 // Directory returns the cache, routes by start key and nodes by ID. The caller must not modify the elements.
 func (r *Router) Directory() *wire.Directory { return r.cache.exportDirectory() }
+
+// IsClosed reports whether the Caller has returned ErrClosed.
+func (r *Router) IsClosed() bool { return r.isClosed.Load() }
 
 // CountNodes returns the number of cached nodes.
 func (r *Router) CountNodes() int { return len(*r.cache.nodes.Load()) }

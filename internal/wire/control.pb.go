@@ -98,6 +98,7 @@ type ControlRequest struct {
 	//	*ControlRequest_Report
 	//	*ControlRequest_SetNodeMode
 	//	*ControlRequest_SplitShard
+	//	*ControlRequest_ReportBatch
 	//	*ControlRequest_GetCatalogInfo
 	//	*ControlRequest_Restore
 	//	*ControlRequest_GetSettings
@@ -284,6 +285,15 @@ func (x *ControlRequest) GetSplitShard() *SplitShardRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetReportBatch() *ReportBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_ReportBatch); ok {
+			return x.ReportBatch
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetGetCatalogInfo() *GetCatalogInfoRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetCatalogInfo); ok {
@@ -394,6 +404,11 @@ type ControlRequest_SplitShard struct {
 	SplitShard *SplitShardRequest `protobuf:"bytes,16,opt,name=split_shard,json=splitShard,proto3,oneof"`
 }
 
+type ControlRequest_ReportBatch struct {
+	// -> report_batch.
+	ReportBatch *ReportBatch `protobuf:"bytes,17,opt,name=report_batch,json=reportBatch,proto3,oneof"`
+}
+
 type ControlRequest_GetCatalogInfo struct {
 	// -> catalog_info.
 	GetCatalogInfo *GetCatalogInfoRequest `protobuf:"bytes,40,opt,name=get_catalog_info,json=getCatalogInfo,proto3,oneof"`
@@ -442,6 +457,8 @@ func (*ControlRequest_SetNodeMode) isControlRequest_Operation() {}
 
 func (*ControlRequest_SplitShard) isControlRequest_Operation() {}
 
+func (*ControlRequest_ReportBatch) isControlRequest_Operation() {}
+
 func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
 
 func (*ControlRequest_Restore) isControlRequest_Operation() {}
@@ -469,8 +486,9 @@ type ControlResponse struct {
 	TenantHidden bool          `protobuf:"varint,41,opt,name=tenant_hidden,json=tenantHidden,proto3" json:"tenant_hidden,omitempty"`
 	NodeProgress *NodeProgress `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
 	// One for each of directory.routes, without split keys.
-	ShardLoads    []*ShardLoad `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
-	Settings      *Settings    `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
+	ShardLoads    []*ShardLoad         `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
+	ReportBatch   *ReportBatchResponse `protobuf:"bytes,14,opt,name=report_batch,json=reportBatch,proto3" json:"report_batch,omitempty"`
+	Settings      *Settings            `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +624,13 @@ func (x *ControlResponse) GetNodeProgress() *NodeProgress {
 func (x *ControlResponse) GetShardLoads() []*ShardLoad {
 	if x != nil {
 		return x.ShardLoads
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetReportBatch() *ReportBatchResponse {
+	if x != nil {
+		return x.ReportBatch
 	}
 	return nil
 }
@@ -966,7 +991,9 @@ type CreateSnapshotRequest struct {
 	TenantId uint64 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	TtlMs    int64  `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// 0 for a fresh timestamp.
-	At            uint64 `protobuf:"fixed64,3,opt,name=at,proto3" json:"at,omitempty"`
+	At uint64 `protobuf:"fixed64,3,opt,name=at,proto3" json:"at,omitempty"`
+	// ControlRequest.after is a fresh timestamp of the whole cluster (T9), so the controller calls no shard.
+	AfterIsFresh  bool `protobuf:"varint,4,opt,name=after_is_fresh,json=afterIsFresh,proto3" json:"after_is_fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1047,13 @@ func (x *CreateSnapshotRequest) GetAt() uint64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *CreateSnapshotRequest) GetAfterIsFresh() bool {
+	if x != nil {
+		return x.AfterIsFresh
+	}
+	return false
 }
 
 type DeleteSnapshotRequest struct {
@@ -2185,6 +2219,8 @@ type ReportResponse struct {
 	SplitRate  float64 `protobuf:"fixed64,9,opt,name=split_rate,json=splitRate,proto3" json:"split_rate,omitempty"`
 	// The node has been decommissioned, and must stop.
 	Decommissioned bool `protobuf:"varint,10,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
+	// The recent length of the token log. Set only in a large cluster, whose nodes then need not poll the log.
+	TokenEntryCount *uint64 `protobuf:"varint,11,opt,name=token_entry_count,json=tokenEntryCount,proto3,oneof" json:"token_entry_count,omitempty"`
 	// Unset if the node already has this version or a later one.
 	Settings *Settings `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For the tenants in NodeReport.demands, the sum over the other nodes.
@@ -2293,6 +2329,13 @@ func (x *ReportResponse) GetDecommissioned() bool {
 	return false
 }
 
+func (x *ReportResponse) GetTokenEntryCount() uint64 {
+	if x != nil && x.TokenEntryCount != nil {
+		return *x.TokenEntryCount
+	}
+	return 0
+}
+
 func (x *ReportResponse) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
@@ -2303,6 +2346,105 @@ func (x *ReportResponse) GetSettings() *Settings {
 func (x *ReportResponse) GetOtherDemands() []*TenantRate {
 	if x != nil {
 		return x.OtherDemands
+	}
+	return nil
+}
+
+// ReportBatch holds the reports that a follower of the catalog has collected.
+type ReportBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*NodeReport          `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportBatch) Reset() {
+	*x = ReportBatch{}
+	mi := &file_internal_wire_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportBatch) ProtoMessage() {}
+
+func (x *ReportBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
+func (*ReportBatch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReportBatch) GetReports() []*NodeReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+type ReportBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of ReportBatch.reports.
+	Results []*ReportBatchResponse_Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The union of the routes in the directories of all results.
+	Routes        []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportBatchResponse) Reset() {
+	*x = ReportBatchResponse{}
+	mi := &file_internal_wire_control_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportBatchResponse) ProtoMessage() {}
+
+func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportBatchResponse.ProtoReflect.Descriptor instead.
+func (*ReportBatchResponse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReportBatchResponse) GetResults() []*ReportBatchResponse_Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *ReportBatchResponse) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
 	}
 	return nil
 }
@@ -2320,7 +2462,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2474,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2487,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BootstrapPlan) GetClusterId() string {
@@ -2382,7 +2524,7 @@ type CatalogRoot struct {
 	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// The time for which the cluster has certainly been running. It never rises faster than real time.
 	RunningNs int64 `protobuf:"varint,6,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"`
-	// That controller's monotonic clock at running_ns.
+	// That controller's own count of running time at running_ns.
 	MonotonicNs int64 `protobuf:"varint,7,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
 	// running_ns at the last advance of the safe point.
 	AdvancedAtNs   int64  `protobuf:"varint,8,opt,name=advanced_at_ns,json=advancedAtNs,proto3" json:"advanced_at_ns,omitempty"`
@@ -2401,7 +2543,7 @@ type CatalogRoot struct {
 
 func (x *CatalogRoot) Reset() {
 	*x = CatalogRoot{}
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2555,7 @@ func (x *CatalogRoot) String() string {
 func (*CatalogRoot) ProtoMessage() {}
 
 func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2568,7 @@ func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoot.ProtoReflect.Descriptor instead.
 func (*CatalogRoot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogRoot) GetFormatVersion() uint32 {
@@ -2548,7 +2690,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2702,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2715,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeletionRecord) GetTenantId() uint64 {
@@ -2616,7 +2758,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2770,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2783,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResultRecord) GetTenant() *Tenant {
@@ -2671,7 +2813,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2825,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2838,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -2730,7 +2872,7 @@ type RetentionSamples struct {
 
 func (x *RetentionSamples) Reset() {
 	*x = RetentionSamples{}
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2884,7 @@ func (x *RetentionSamples) String() string {
 func (*RetentionSamples) ProtoMessage() {}
 
 func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2897,7 @@ func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples.ProtoReflect.Descriptor instead.
 func (*RetentionSamples) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
@@ -2780,7 +2922,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2934,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2947,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2854,7 +2996,7 @@ type NodeSilences struct {
 
 func (x *NodeSilences) Reset() {
 	*x = NodeSilences{}
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3008,7 @@ func (x *NodeSilences) String() string {
 func (*NodeSilences) ProtoMessage() {}
 
 func (x *NodeSilences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,12 +3021,73 @@ func (x *NodeSilences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences.ProtoReflect.Descriptor instead.
 func (*NodeSilences) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeSilences) GetSilences() []*NodeSilences_Silence {
 	if x != nil {
 		return x.Silences
+	}
+	return nil
+}
+
+type ReportBatchResponse_Result struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=driftproof.internal.v1.Code" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Its directory has no routes.
+	Response      *ReportResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportBatchResponse_Result) Reset() {
+	*x = ReportBatchResponse_Result{}
+	mi := &file_internal_wire_control_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportBatchResponse_Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportBatchResponse_Result) ProtoMessage() {}
+
+func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportBatchResponse_Result.ProtoReflect.Descriptor instead.
+func (*ReportBatchResponse_Result) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28, 0}
+}
+
+func (x *ReportBatchResponse_Result) GetCode() Code {
+	if x != nil {
+		return x.Code
+	}
+	return Code_CODE_OK
+}
+
+func (x *ReportBatchResponse_Result) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *ReportBatchResponse_Result) GetResponse() *ReportResponse {
+	if x != nil {
+		return x.Response
 	}
 	return nil
 }
@@ -2900,7 +3103,7 @@ type RetentionSamples_Sample struct {
 
 func (x *RetentionSamples_Sample) Reset() {
 	*x = RetentionSamples_Sample{}
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3115,7 @@ func (x *RetentionSamples_Sample) String() string {
 func (*RetentionSamples_Sample) ProtoMessage() {}
 
 func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3128,7 @@ func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples_Sample.ProtoReflect.Descriptor instead.
 func (*RetentionSamples_Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *RetentionSamples_Sample) GetTimestamp() uint64 {
@@ -2952,7 +3155,7 @@ type NodeSilences_Silence struct {
 
 func (x *NodeSilences_Silence) Reset() {
 	*x = NodeSilences_Silence{}
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3167,7 @@ func (x *NodeSilences_Silence) String() string {
 func (*NodeSilences_Silence) ProtoMessage() {}
 
 func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3180,7 @@ func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences_Silence.ProtoReflect.Descriptor instead.
 func (*NodeSilences_Silence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *NodeSilences_Silence) GetNodeId() uint64 {
@@ -2998,7 +3201,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xfe\v\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xc8\f\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3020,12 +3223,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06report\x18\x0e \x01(\v2\".driftproof.internal.v1.NodeReportH\x00R\x06report\x12P\n" +
 	"\rset_node_mode\x18\x0f \x01(\v2*.driftproof.internal.v1.SetNodeModeRequestH\x00R\vsetNodeMode\x12L\n" +
 	"\vsplit_shard\x18\x10 \x01(\v2).driftproof.internal.v1.SplitShardRequestH\x00R\n" +
-	"splitShard\x12Y\n" +
+	"splitShard\x12H\n" +
+	"\freport_batch\x18\x11 \x01(\v2#.driftproof.internal.v1.ReportBatchH\x00R\vreportBatch\x12Y\n" +
 	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
 	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12O\n" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettingsB\v\n" +
-	"\toperation\"\xf2\x06\n" +
+	"\toperation\"\xc2\a\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -3045,7 +3249,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rtenant_hidden\x18) \x01(\bR\ftenantHidden\x12I\n" +
 	"\rnode_progress\x18\f \x01(\v2$.driftproof.internal.v1.NodeProgressR\fnodeProgress\x12B\n" +
 	"\vshard_loads\x18\r \x03(\v2!.driftproof.internal.v1.ShardLoadR\n" +
-	"shardLoads\x12<\n" +
+	"shardLoads\x12N\n" +
+	"\freport_batch\x18\x0e \x01(\v2+.driftproof.internal.v1.ReportBatchResponseR\vreportBatch\x12<\n" +
 	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"g\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -3070,11 +3275,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x06R\texpiresAt\"[\n" +
+	"expires_at\x18\x04 \x01(\x06R\texpiresAt\"\x81\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x06R\x02at\"D\n" +
+	"\x02at\x18\x03 \x01(\x06R\x02at\x12$\n" +
+	"\x0eafter_is_fresh\x18\x04 \x01(\bR\fafterIsFresh\"D\n" +
 	"\x15DeleteSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"3\n" +
@@ -3162,7 +3368,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\x9a\x05\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xe1\x05\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3178,9 +3384,20 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"split_rate\x18\t \x01(\x01R\tsplitRate\x12&\n" +
 	"\x0edecommissioned\x18\n" +
-	" \x01(\bR\x0edecommissioned\x12<\n" +
+	" \x01(\bR\x0edecommissioned\x12/\n" +
+	"\x11token_entry_count\x18\v \x01(\x04H\x00R\x0ftokenEntryCount\x88\x01\x01\x12<\n" +
 	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\x12G\n" +
-	"\rother_demands\x183 \x03(\v2\".driftproof.internal.v1.TenantRateR\fotherDemands\"\x9e\x01\n" +
+	"\rother_demands\x183 \x03(\v2\".driftproof.internal.v1.TenantRateR\fotherDemandsB\x14\n" +
+	"\x12_token_entry_count\"K\n" +
+	"\vReportBatch\x12<\n" +
+	"\areports\x18\x01 \x03(\v2\".driftproof.internal.v1.NodeReportR\areports\"\xb5\x02\n" +
+	"\x13ReportBatchResponse\x12L\n" +
+	"\aresults\x18\x01 \x03(\v22.driftproof.internal.v1.ReportBatchResponse.ResultR\aresults\x125\n" +
+	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x1a\x98\x01\n" +
+	"\x06Result\x120\n" +
+	"\x04code\x18\x01 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12B\n" +
+	"\bresponse\x18\x03 \x01(\v2&.driftproof.internal.v1.ReportResponseR\bresponse\"\x9e\x01\n" +
 	"\rBootstrapPlan\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
@@ -3256,61 +3473,65 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_wire_control_proto_goTypes = []any{
-	(NodeMode)(0),                   // 0: driftproof.internal.v1.NodeMode
-	(*ControlRequest)(nil),          // 1: driftproof.internal.v1.ControlRequest
-	(*ControlResponse)(nil),         // 2: driftproof.internal.v1.ControlResponse
-	(*Tenant)(nil),                  // 3: driftproof.internal.v1.Tenant
-	(*CreateTenantRequest)(nil),     // 4: driftproof.internal.v1.CreateTenantRequest
-	(*DeleteTenantRequest)(nil),     // 5: driftproof.internal.v1.DeleteTenantRequest
-	(*ResolveTenantRequest)(nil),    // 6: driftproof.internal.v1.ResolveTenantRequest
-	(*ListTenantsRequest)(nil),      // 7: driftproof.internal.v1.ListTenantsRequest
-	(*Snapshot)(nil),                // 8: driftproof.internal.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),   // 9: driftproof.internal.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),   // 10: driftproof.internal.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),    // 11: driftproof.internal.v1.ListSnapshotsRequest
-	(*GetSafePointRequest)(nil),     // 12: driftproof.internal.v1.GetSafePointRequest
-	(*GetStatusRequest)(nil),        // 13: driftproof.internal.v1.GetStatusRequest
-	(*ListShardsRequest)(nil),       // 14: driftproof.internal.v1.ListShardsRequest
-	(*SetNodeModeRequest)(nil),      // 15: driftproof.internal.v1.SetNodeModeRequest
-	(*NodeProgress)(nil),            // 16: driftproof.internal.v1.NodeProgress
-	(*SplitShardRequest)(nil),       // 17: driftproof.internal.v1.SplitShardRequest
-	(*NodeStatus)(nil),              // 18: driftproof.internal.v1.NodeStatus
-	(*ClusterStatus)(nil),           // 19: driftproof.internal.v1.ClusterStatus
-	(*JoinRequest)(nil),             // 20: driftproof.internal.v1.JoinRequest
-	(*DirectoryVersion)(nil),        // 21: driftproof.internal.v1.DirectoryVersion
-	(*ShardLoad)(nil),               // 22: driftproof.internal.v1.ShardLoad
-	(*ShardReport)(nil),             // 23: driftproof.internal.v1.ShardReport
-	(*NodeReport)(nil),              // 24: driftproof.internal.v1.NodeReport
-	(*Hold)(nil),                    // 25: driftproof.internal.v1.Hold
-	(*SafePoint)(nil),               // 26: driftproof.internal.v1.SafePoint
-	(*ReportResponse)(nil),          // 27: driftproof.internal.v1.ReportResponse
-	(*BootstrapPlan)(nil),           // 28: driftproof.internal.v1.BootstrapPlan
-	(*CatalogRoot)(nil),             // 29: driftproof.internal.v1.CatalogRoot
-	(*DeletionRecord)(nil),          // 30: driftproof.internal.v1.DeletionRecord
-	(*ResultRecord)(nil),            // 31: driftproof.internal.v1.ResultRecord
-	(*SnapshotRecord)(nil),          // 32: driftproof.internal.v1.SnapshotRecord
-	(*RetentionSamples)(nil),        // 33: driftproof.internal.v1.RetentionSamples
-	(*NodeRecord)(nil),              // 34: driftproof.internal.v1.NodeRecord
-	(*NodeSilences)(nil),            // 35: driftproof.internal.v1.NodeSilences
-	(*RetentionSamples_Sample)(nil), // 36: driftproof.internal.v1.RetentionSamples.Sample
-	(*NodeSilences_Silence)(nil),    // 37: driftproof.internal.v1.NodeSilences.Silence
-	(*GetCatalogInfoRequest)(nil),   // 38: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),          // 39: driftproof.internal.v1.RestoreRequest
-	(*GetSettingsRequest)(nil),      // 40: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),   // 41: driftproof.internal.v1.ChangeSettingsRequest
-	(*Directory)(nil),               // 42: driftproof.internal.v1.Directory
-	(*CatalogInfo)(nil),             // 43: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                // 44: driftproof.internal.v1.Settings
-	(*Node)(nil),                    // 45: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),              // 46: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),           // 47: driftproof.internal.v1.ClusterHealth
-	(*Route)(nil),                   // 48: driftproof.internal.v1.Route
-	(*Descriptor)(nil),              // 49: driftproof.internal.v1.Descriptor
-	(*NodeMetrics)(nil),             // 50: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),              // 51: driftproof.internal.v1.TenantRate
-	(*RestoreState)(nil),            // 52: driftproof.internal.v1.RestoreState
+	(NodeMode)(0),                      // 0: driftproof.internal.v1.NodeMode
+	(*ControlRequest)(nil),             // 1: driftproof.internal.v1.ControlRequest
+	(*ControlResponse)(nil),            // 2: driftproof.internal.v1.ControlResponse
+	(*Tenant)(nil),                     // 3: driftproof.internal.v1.Tenant
+	(*CreateTenantRequest)(nil),        // 4: driftproof.internal.v1.CreateTenantRequest
+	(*DeleteTenantRequest)(nil),        // 5: driftproof.internal.v1.DeleteTenantRequest
+	(*ResolveTenantRequest)(nil),       // 6: driftproof.internal.v1.ResolveTenantRequest
+	(*ListTenantsRequest)(nil),         // 7: driftproof.internal.v1.ListTenantsRequest
+	(*Snapshot)(nil),                   // 8: driftproof.internal.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),      // 9: driftproof.internal.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),      // 10: driftproof.internal.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),       // 11: driftproof.internal.v1.ListSnapshotsRequest
+	(*GetSafePointRequest)(nil),        // 12: driftproof.internal.v1.GetSafePointRequest
+	(*GetStatusRequest)(nil),           // 13: driftproof.internal.v1.GetStatusRequest
+	(*ListShardsRequest)(nil),          // 14: driftproof.internal.v1.ListShardsRequest
+	(*SetNodeModeRequest)(nil),         // 15: driftproof.internal.v1.SetNodeModeRequest
+	(*NodeProgress)(nil),               // 16: driftproof.internal.v1.NodeProgress
+	(*SplitShardRequest)(nil),          // 17: driftproof.internal.v1.SplitShardRequest
+	(*NodeStatus)(nil),                 // 18: driftproof.internal.v1.NodeStatus
+	(*ClusterStatus)(nil),              // 19: driftproof.internal.v1.ClusterStatus
+	(*JoinRequest)(nil),                // 20: driftproof.internal.v1.JoinRequest
+	(*DirectoryVersion)(nil),           // 21: driftproof.internal.v1.DirectoryVersion
+	(*ShardLoad)(nil),                  // 22: driftproof.internal.v1.ShardLoad
+	(*ShardReport)(nil),                // 23: driftproof.internal.v1.ShardReport
+	(*NodeReport)(nil),                 // 24: driftproof.internal.v1.NodeReport
+	(*Hold)(nil),                       // 25: driftproof.internal.v1.Hold
+	(*SafePoint)(nil),                  // 26: driftproof.internal.v1.SafePoint
+	(*ReportResponse)(nil),             // 27: driftproof.internal.v1.ReportResponse
+	(*ReportBatch)(nil),                // 28: driftproof.internal.v1.ReportBatch
+	(*ReportBatchResponse)(nil),        // 29: driftproof.internal.v1.ReportBatchResponse
+	(*BootstrapPlan)(nil),              // 30: driftproof.internal.v1.BootstrapPlan
+	(*CatalogRoot)(nil),                // 31: driftproof.internal.v1.CatalogRoot
+	(*DeletionRecord)(nil),             // 32: driftproof.internal.v1.DeletionRecord
+	(*ResultRecord)(nil),               // 33: driftproof.internal.v1.ResultRecord
+	(*SnapshotRecord)(nil),             // 34: driftproof.internal.v1.SnapshotRecord
+	(*RetentionSamples)(nil),           // 35: driftproof.internal.v1.RetentionSamples
+	(*NodeRecord)(nil),                 // 36: driftproof.internal.v1.NodeRecord
+	(*NodeSilences)(nil),               // 37: driftproof.internal.v1.NodeSilences
+	(*ReportBatchResponse_Result)(nil), // 38: driftproof.internal.v1.ReportBatchResponse.Result
+	(*RetentionSamples_Sample)(nil),    // 39: driftproof.internal.v1.RetentionSamples.Sample
+	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
+	(*GetCatalogInfoRequest)(nil),      // 41: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 42: driftproof.internal.v1.RestoreRequest
+	(*GetSettingsRequest)(nil),         // 43: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 44: driftproof.internal.v1.ChangeSettingsRequest
+	(*Directory)(nil),                  // 45: driftproof.internal.v1.Directory
+	(*CatalogInfo)(nil),                // 46: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 47: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 48: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 49: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 50: driftproof.internal.v1.ClusterHealth
+	(*Route)(nil),                      // 51: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 52: driftproof.internal.v1.Descriptor
+	(*NodeMetrics)(nil),                // 53: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 54: driftproof.internal.v1.TenantRate
+	(*RestoreState)(nil),               // 55: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 56: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3327,59 +3548,66 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	24, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
 	15, // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
-	38, // 14: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	39, // 15: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	40, // 16: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	41, // 17: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	3,  // 18: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 19: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 20: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 21: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 22: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	42, // 23: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	27, // 24: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	43, // 25: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	16, // 26: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 27: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	44, // 28: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
-	0,  // 29: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 30: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	45, // 31: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 32: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	46, // 33: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
-	18, // 34: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	47, // 35: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	45, // 36: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	48, // 37: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 38: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	45, // 39: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 40: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	49, // 41: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 42: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	50, // 43: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	51, // 44: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 45: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 46: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	42, // 47: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 48: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	49, // 49: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	44, // 50: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	51, // 51: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	45, // 52: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	49, // 53: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	52, // 54: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 55: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 56: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 57: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	36, // 58: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	45, // 59: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 60: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	37, // 61: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	28, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
+	41, // 15: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	42, // 16: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	43, // 17: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	44, // 18: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	3,  // 19: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 20: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 21: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 22: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 23: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	45, // 24: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	27, // 25: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	46, // 26: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	16, // 27: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 28: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	29, // 29: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	47, // 30: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 31: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 32: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	48, // 33: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 34: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	49, // 35: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 36: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	50, // 37: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	48, // 38: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	51, // 39: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 40: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	48, // 41: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 42: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	52, // 43: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 44: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	53, // 45: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	54, // 46: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 47: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 48: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	45, // 49: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 50: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	52, // 51: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	47, // 52: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	54, // 53: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 54: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 55: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	51, // 56: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	48, // 57: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	52, // 58: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	55, // 59: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 60: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 61: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 62: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 63: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	48, // 64: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 65: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 66: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	56, // 67: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 68: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3406,6 +3634,7 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_Report)(nil),
 		(*ControlRequest_SetNodeMode)(nil),
 		(*ControlRequest_SplitShard)(nil),
+		(*ControlRequest_ReportBatch)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),
 		(*ControlRequest_Restore)(nil),
 		(*ControlRequest_GetSettings)(nil),
@@ -3413,13 +3642,14 @@ func file_internal_wire_control_proto_init() {
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_wire_control_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,7 +85,9 @@ type Config struct {
 	SimulateEngineLatency func()
 	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
 	OnStoreOpen func(Components)
-	Logger      *slog.Logger
+	// OnTokenLog is controller.AgentConfig.OnTokenLog.
+	OnTokenLog func(entryCount uint64)
+	Logger     *slog.Logger
 }
 
 // Components is one identity's storage. It stays open at least as long as CheckReady returns nil.
