@@ -134,7 +134,7 @@ func (p *parcelWorkload) newShipper(t *tenant, keyCount float64, processCount in
 	t.scope = uint64(t.id)
 	hotCount := max(int(keyCount*p.config.HotKeyFraction), 1)
 	parcelCount := max(int(keyCount*(1-p.config.HotKeyFraction))/processCount, minParcelCount+1)
-	return &shipper{tenant: t, hot: make([]hlc.Timestamp, hotCount), parcels: make([]hlc.Timestamp, parcelCount)}
+	return &shipper{tenant: t, loadWindow: newWindow(), hot: make([]hlc.Timestamp, hotCount), parcels: make([]hlc.Timestamp, parcelCount)}
 }
 
 // load writes this process's parcels and its part of the hot keys.
@@ -150,12 +150,7 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 		if hotIndex := index - len(s.parcels); hotIndex >= 0 {
 			index = len(s.parcels) + hotIndex*p.ProcessCount + p.ProcessIndex
 		}
-		start := time.Now()
-		err := p.loadKey(ctx, random, s, index)
-		if excess := time.Since(start) - slowLoadLatency; excess > 0 {
-			sleep(ctx, min(slowLoadPauseFactor*excess, p.Timeout))
-		}
-		return err
+		return p.loadKey(ctx, random, s, index)
 	})
 	if err != nil {
 		return err
@@ -166,13 +161,6 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 	return p.WaitForProcesses(ctx, "loaded")
 }
 
-// A loader pauses after a slow write. Otherwise all loaders of all processes queue at the
-// largest tenant's one shard, whose node is then too busy to split and move it.
-const (
-	slowLoadLatency     = 150 * time.Millisecond
-	slowLoadPauseFactor = 8
-)
-
 // loadStride is a prime above every key count. It permutes the keys, so that all shards load at once.
 const loadStride = 2_654_435_761
 
@@ -182,6 +170,7 @@ func (p *parcelWorkload) loadKey(ctx context.Context, random *rand.Rand, s *ship
 	if index >= len(s.parcels) {
 		choice = keyChoice{isHot: true, number: uint64(index - len(s.parcels))}
 	}
+	defer s.loadWindow.release(s.loadWindow.acquire())
 	return p.retry(ctx, func(ctx context.Context) error { return p.put(ctx, random, s, choice, wire.Condition_CONDITION_NONE) })
 }
 

@@ -41,8 +41,21 @@ func (p *parcelWorkload) holdSnapshot(ctx context.Context, t *tenant, period tim
 		return
 	}
 	use(held)
-	// An interrupted run releases its snapshot too.
-	p.callInBackground(context.WithoutCancel(ctx), func(ctx context.Context) error { return p.session.deleteSnapshot(ctx, held) })
+	p.releaseSnapshot(ctx, held)
+}
+
+// releaseSnapshot retries, because the snapshot would otherwise stop cleanup until it expires. An interrupted run makes one attempt.
+func (p *parcelWorkload) releaseSnapshot(ctx context.Context, held *snapshot) {
+	release := func(ctx context.Context) error { return p.session.deleteSnapshot(ctx, held) }
+	if p.callInBackground(context.WithoutCancel(ctx), release) || ctx.Err() != nil {
+		return
+	}
+	p.stats.recordBackground(p.retry(ctx, func(ctx context.Context) error {
+		if err := release(ctx); wire.CodeOf(err) != wire.Code_CODE_SNAPSHOT_NOT_FOUND {
+			return err
+		}
+		return nil // An earlier attempt completed.
+	}))
 }
 
 // scanSnapshotPage reads the next page at held's timestamp. It returns false after a failure, or once held is too old to use.

@@ -24,6 +24,7 @@ type shipper struct {
 	*tenant
 	// isDeleting is set before the tenant's deletion is sent.
 	isDeleting atomic.Bool
+	loadWindow *window
 
 	mutex sync.Mutex
 	// hot and parcels hold the newest version that this process has seen of each key, or zero for none.

@@ -23,7 +23,9 @@ const (
 	maxQueuedArrivals = 1 << 18
 	// retryTimeout bounds the retries of one call in the load phase or the read-back.
 	retryTimeout = time.Minute
-	retryDelay   = 100 * time.Millisecond
+	// The delay before a retry doubles from retryDelay to maxRetryDelay.
+	retryDelay    = 100 * time.Millisecond
+	maxRetryDelay = time.Second
 	// garbagePercent replaces GOGC while measuring. The live heap is small and every value is garbage,
 	// so the default costs about 20 µs more for each operation: see journal/load-generator.md.
 	garbagePercent = 800
@@ -197,14 +199,14 @@ func (r *runner) callWithTimeout(ctx context.Context, call func(context.Context)
 
 // retry repeats call until it succeeds, gives a wrong answer, or has failed for retryTimeout.
 func (r *runner) retry(ctx context.Context, call func(context.Context) error) error {
-	for deadline := time.Now().Add(retryTimeout); ; {
+	for deadline, delay := time.Now().Add(retryTimeout), retryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := r.callWithTimeout(ctx, call)
 		switch {
 		case err == nil || isWrongAnswer(err):
 			return err
 		case time.Now().After(deadline):
 			return fmt.Errorf("still failing after %s: %w", retryTimeout, err)
-		case !sleep(ctx, retryDelay):
+		case !sleep(ctx, delay):
 			return errors.Join(ctx.Err(), err)
 		}
 	}
