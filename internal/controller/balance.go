@@ -37,6 +37,9 @@ const (
 	rateImportance = 2
 	// newPairPenalty divides a move's gain, for each pair of nodes that it makes peers.
 	newPairPenalty = 4
+	// A node with a shard above dominantRateRatio times the mean load keeps its shards below 1/coolRateDivisor of that shard's rate.
+	dominantRateRatio = 2
+	coolRateDivisor   = 8
 	// The remaining limits bound the work of a pass. maxGroupAttempts applies to each group and metric.
 	maxCandidatePartners = 4
 	maxGroupAttempts     = 48
@@ -64,6 +67,10 @@ type balancer struct {
 	// factors make the gains in both metrics comparable.
 	factors         weights
 	mean, tolerance float64
+	// zoneSizes holds the mean metricSize of each zone.
+	zoneSizes map[string]float64
+	// mayAddPeers is set by findMove for its source and target.
+	mayAddPeers bool
 }
 
 // candidateMove is the best move found so far. Its score is positive unless shard is nil.
@@ -101,6 +108,10 @@ func (p *planner) balanceReplicas() {
 	scales := computeMeans(p.active)
 	sizeScale, rateScale := max(scales[metricSize], 1), max(scales[metricRate], p.policy.getLowLoadRate())
 	b := balancer{planner: p, factors: weights{1 / (sizeScale * sizeScale), rateImportance / (rateScale * rateScale)}}
+	b.zoneSizes = map[string]float64{}
+	for index, zone := range p.zones {
+		b.zoneSizes[zone.name] = computeMeans(groups[index])[metricSize]
+	}
 	// Load comes first, because both metrics share the limits on copies.
 	for _, b.metric = range []metric{metricRate, metricSize} {
 		for _, group := range groups {
@@ -175,7 +186,14 @@ func (b *balancer) findMove(best *candidateMove, source, target *nodeLoad) {
 	slices.SortStableFunc(shards, func(x, y *shardView) int {
 		return cmp.Compare(b.weighReplica(y)[b.metric], b.weighReplica(x)[b.metric])
 	})
-	copysets := append(listCopysets(target), b.listLowestNodes(target))
+	// Cooler shards would only compete for the overloaded node's snapshots, and then have to move back.
+	if hottestRate := source.findHottestRate(); b.metric == metricRate && hottestRate > dominantRateRatio*b.mean {
+		shards = slices.DeleteFunc(shards, func(shard *shardView) bool { return shard.load.rate < min(hottestRate/coolRateDivisor, b.mean) })
+	}
+	copysets := listCopysets(target)
+	if b.mayAddPeers = b.needsNewPeers(source, target); b.mayAddPeers {
+		copysets = append(copysets, b.listLowestNodes(target))
+	}
 	for index := 0; index < len(shards); index += 1 + len(shards)/maxCandidateShards {
 		shard := shards[index]
 		b.considerMove(best, shard, source, target, replaceMember(shard.members, source, target))
@@ -183,6 +201,34 @@ func (b *balancer) findMove(best *candidateMove, source, target *nodeLoad) {
 			b.considerMove(best, shard, source, target, members)
 		}
 	}
+}
+
+func (n *nodeLoad) findHottestRate() (rate float64) {
+	for _, shard := range n.shards {
+		if !shard.isCatalog() {
+			rate = max(rate, shard.load.rate)
+		}
+	}
+	return rate
+}
+
+// needsNewPeers reports whether target is smaller, or source larger, than its own peers, which no move of whole shards changes.
+// Any other imbalance waits for such a move: a new peer costs heartbeats for good, and later moves copy its pairs.
+func (b *balancer) needsNewPeers(source, target *nodeLoad) bool {
+	return b.compareWithPeers(target) < -sizeTolerance/2 || b.compareWithPeers(source) > sizeTolerance/2
+}
+
+// compareWithPeers returns node's size less the mean of its peers' sizes, each as a fraction of its zone's mean. It is -1 without peers.
+func (b *balancer) compareWithPeers(node *nodeLoad) (difference float64) {
+	getShare := func(node *nodeLoad) float64 { return node.totals[metricSize] / max(b.zoneSizes[node.zone], 1) }
+	peers := slices.DeleteFunc(slices.Concat(listCopysets(node)...), func(peer *nodeLoad) bool { return peer == node || !peer.isActive() })
+	if len(peers) == 0 {
+		return -1
+	}
+	for _, peer := range peers {
+		difference += (getShare(node) - getShare(peer)) / float64(len(peers))
+	}
+	return difference
 }
 
 // listCopysets returns distinct sets of nodes that hold a data shard together with node.
@@ -249,7 +295,8 @@ func (b *balancer) considerMove(best *candidateMove, shard *shardView, source, t
 	if gain <= best.score {
 		return
 	}
-	if score := gain / float64(1+newPairPenalty*b.countNewPairs(members)); score > best.score {
+	pairCount := b.countNewPairs(members)
+	if score := gain / float64(1+newPairPenalty*pairCount); score > best.score && (pairCount == 0 || b.mayAddPeers) {
 		*best = candidateMove{shard: shard, members: members, score: score}
 	}
 }

@@ -269,5 +269,26 @@ func TestCatalogReportsDisplaceOtherLoad(t *testing.T) {
 			ledRate += shard.load.rate
 		}
 	}
-	require.Less(t, ledRate, 600.0, "the mean is 1,000")
+	require.Less(t, ledRate, 600+getRateTolerance(1000), "three nodes share 3,000 and the catalog's 600")
+}
+
+func TestShiftingLoadAddsNoPeer(t *testing.T) {
+	m, random := newModel(t, 400, 20, 20, 20), rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		for index := range m.shards[1:] {
+			m.shards[index+1].load.rate = 30 * math.Exp(1.5*random.NormFloat64())
+		}
+		m.applyPass(t)
+	}
+	m.converge(t)
+	require.Equal(t, 2, m.countPeers())
+}
+
+func TestOverloadedNodeKeepsItsCoolShards(t *testing.T) {
+	m := newModel(t, 400, 20, 20, 20)
+	for index := range m.shards[1:] {
+		m.shards[index+1].load.rate = 30
+	}
+	m.shards[1].load.rate = 6000
+	require.Zero(t, m.converge(t))
 }
