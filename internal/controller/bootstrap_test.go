@@ -90,7 +90,7 @@ func TestBootstrapPlanIsEvenWithFewPeers(t *testing.T) {
 		{[]int{1, 1, 1}, 16, 2},
 		{[]int{2, 2, 2}, 64, 2},
 		{[]int{6, 6, 6}, 120, 2},
-		{[]int{200, 200, 200}, 4000, 4},
+		{[]int{200, 200, 200}, 4000, 2},
 		{[]int{334, 333, 333}, 40_000, 4},
 		{[]int{2, 2, 1}, 100, 4},
 		{[]int{5, 5, 5, 5}, 400, 4},
@@ -100,9 +100,9 @@ func TestBootstrapPlanIsEvenWithFewPeers(t *testing.T) {
 		for _, shard := range plan.Shards[1:] {
 			leaderCounts[shard.Replicas[0].NodeId-1]++
 		}
-		if len(plan.Nodes) >= largeClusterSize { // The catalog's nodes lead no data shard.
+		if len(plan.Nodes) >= largeClusterSize { // The catalog's nodes and the spare one lead no data shard.
 			slices.Sort(leaderCounts)
-			leaderCounts = leaderCounts[len(plan.Shards[0].Replicas):]
+			leaderCounts = leaderCounts[len(plan.Shards[0].Replicas)+1:]
 		}
 		require.LessOrEqual(t, getSpread(leaderCounts), 2, "%v", shape)
 		require.LessOrEqual(t, countPeers(plan.Shards), shape.peerLimit, "%v", shape)

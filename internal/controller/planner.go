@@ -192,6 +192,9 @@ func newPlanner(input planInput) *planner {
 		}
 		zone.all = append(zone.all, node)
 	}
+	for index := range p.shards {
+		p.countShard(&p.shards[index])
+	}
 	p.reserveCatalogNodes()
 	for _, view := range input.nodes {
 		node := p.nodesByID[view.id]
@@ -201,9 +204,6 @@ func newPlanner(input planInput) *planner {
 		if node.isActive() {
 			p.active = append(p.active, node)
 		}
-	}
-	for index := range p.shards {
-		p.countShard(&p.shards[index])
 	}
 	for _, node := range p.active {
 		p.meanRate += node.leaderRate / float64(len(p.active))

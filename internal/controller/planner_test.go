@@ -307,3 +307,12 @@ func TestIdleLeadershipsDoNotReturnToABusyNode(t *testing.T) {
 	}
 	require.Empty(t, m.plan(), "the next request to each would move it away again")
 }
+
+func TestSpareNodeStaysEmptyUntilItReplacesADeadOne(t *testing.T) {
+	const spare, dead = 119, 100
+	m := newModel(t, 760, 40, 40, 40)
+	require.Zero(t, m.converge(t)+m.countReplicas(spare))
+	m.setState(nodeDead, dead)
+	require.Equal(t, 20, m.converge(t))
+	require.Equal(t, 20, m.countReplicas(spare))
+}
