@@ -97,7 +97,7 @@ var namedAudiences = map[string]audience{
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
-	"get_status": monitors, "join": nodes, "report": nodes,
+	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes,
 }
 
 func findAudience(name protoreflect.Name) audience {
