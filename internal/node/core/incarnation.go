@@ -178,6 +178,7 @@ func (c *incarnation) startControl() {
 		RetiredNodes:       c.listQuarantined,
 		OnRetiredNodeEmpty: func(id keyspace.NodeID) { c.emptyNodeID.Store(uint64(id)) },
 		OnRetired:          func() { c.tasks.fail(errRetired) },
+		OnTokenLog:         config.OnTokenLog,
 		OnDecommissioned: func() {
 			c.logger.Info("this node has been decommissioned, and stops; to use the machine again, empty its data directory")
 			c.tasks.fail(nil)
