@@ -46,14 +46,21 @@ Both were scripted, and failed in 6 of 6 seeds. Both need a voter that has heard
 | The copy lists its vouchers, and each replica compares them with its own members (chosen) | It fixes both in 6 of 6 seeds. The replica that would count the vote knows the members that the copy lacks |
 
 The hard part was the end of the suspicion. A copy cannot list the shards that it has joined since, so it stays marked for good. Every member added later
-would then have to vouch too, and one dead learner would stop a shard of three copies. A replica is therefore exempt once its applied stamp is from after the restore,
-and a membership change takes a current stamp. Remembering one positive verdict instead is wrong with five voters: a lagging replica could catch up on a
+would then have to vouch too. Remembering one positive verdict instead is wrong with five voters: a lagging replica could catch up on a
 member who is a witness, and keep its verdict.
 
-The first version failed 4 or more of the default seeds, all on progress. A node that crashes while it creates its storage counts as a copy. As a learner on an idle shard it
-waited for the dead voter that it replaced. A leader that ignores a member now proposes a current stamp.
+The first version (72707f3) exempted a replica whose applied stamp was later than the restore, by the clock of the copy or of a voucher. An independent review scripted five faults in it.
 
-The copy's own wait stays, because it needs no clock. With all clocks set back by 20 s, it is the only rule that prevents the loss.
+| Effect | Cause | Now |
+| --- | --- | --- |
+| **A lost write** | The copy first ran alone with a slow clock, and restarted | A leader names the restore in an entry, and that exempts the replicas that apply it |
+| **A lost write** | All clocks had once been ahead, so old stamps looked new | The same |
+| No writes | A copy led and added a dead learner. Its followers ignored it, but stayed bound | Only votes and acknowledgements are ignored |
+| No writes | A lagging follower of a copy listed a former member | The same |
+| No leader | All voters were copies, and a learner was down | A learner must vouch only while the log has an unapplied membership change |
+
+Two other rules overlap with this one. The copy's own wait stays, so that the usual case does not rest on one argument; its safeguard rows remove both. And a replica that applies a merge now checks that it holds
+the frozen right shard, because a copy could have lost that flush and still be sent the entry.
 
 ## Suspicions that did not hold
 

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -116,10 +117,10 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
-	peer.restoration = heartbeat.Restoration
+	peer.Restoration = heartbeat.Restoration
 	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
 		peer.HasVouched = true
-		t.recordVoucher(node, heartbeat, now)
+		t.recordVoucher(node)
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
 		if isHealthy && peer.clock.agrees(now, t.maxClockSkew) {
@@ -142,5 +143,13 @@ func (t *Table) receiveGrant(peer *peerState, heartbeat *wire.Heartbeat) {
 		Epoch:      Epoch(heartbeat.Epoch),
 		LeaseUntil: time.Duration(heartbeat.EchoMonotonic) + heldPeriod,
 		Ceiling:    hlc.Timestamp(heartbeat.GrantedCeiling),
+	}
+}
+
+// recordVoucher lists node in the heartbeats of a node that has started on a file copy. Package shard judges the list (S4).
+func (t *Table) recordVoucher(node keyspace.NodeID) {
+	if index, isFound := slices.BinarySearch(t.restoration.GetVoucherNodeIds(), uint64(node)); t.restoration != nil && !isFound {
+		t.restoration = t.restoration.CloneVT()
+		t.restoration.VoucherNodeIds = slices.Insert(t.restoration.VoucherNodeIds, index, uint64(node))
 	}
 }

@@ -135,3 +135,11 @@ func TestGrantsAreKeptUnderRandomFaults(t *testing.T) {
 		}
 	})
 }
+
+func TestDemandThatTheClockCoversReturnsWithTheClock(t *testing.T) {
+	_, node, peer := startPair()
+	node.wallOffset = time.Hour
+	node.Demand(node.read().Timestamp(), node.read())
+	node.wallOffset = 0
+	require.Equal(t, uint64(node.read().Timestamp().Add(ceilingWindow)), node.send(peer).heartbeat.RequestedCeiling)
+}

@@ -31,11 +31,12 @@ type Peer struct {
 	HasVouched bool
 	// These flags are the peer's own reports.
 	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded bool
+	// Restoration is nil unless the peer has reported a start on a file copy.
+	Restoration *wire.Restoration
 
 	// heartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	hasHeartbeat bool
 	heartbeatAt  time.Duration
-	restoration  *wire.Restoration
 	roundTrip    time.Duration
 	// lastEcho is the echo_monotonic of the newest sample of roundTrip.
 	lastEcho int64
@@ -44,6 +45,9 @@ type Peer struct {
 
 // IsAlive reports whether a frame from the peer arrived within the last Period.
 func (p *Peer) IsAlive() bool { return p.Epoch != 0 }
+
+// HasReported reports whether the peer's own reports are known: a heartbeat of Boot has arrived in this run.
+func (p *Peer) HasReported() bool { return p.hasHeartbeat }
 
 // Snapshot is an immutable copy of a table, which workers read without a lock.
 type Snapshot struct {
@@ -55,9 +59,10 @@ type Snapshot struct {
 	MaxGranted hlc.Timestamp
 	// RoundTrip is the longest recent round trip to a live peer.
 	RoundTrip time.Duration
+	// Restoration is nil unless this node has ever started on a file copy.
+	Restoration *wire.Restoration
 
 	maxClockSkew time.Duration
-	restoration  *wire.Restoration
 	// peers is in node order.
 	peers []Peer
 }
@@ -86,7 +91,7 @@ func (t *Table) Snapshot() *Snapshot { return t.snapshot.Load() }
 func (t *Table) publish() {
 	snapshot := &Snapshot{
 		Version: t.version, EndedFloor: t.endedFloor, MaxGranted: t.maxGranted,
-		maxClockSkew: t.maxClockSkew, restoration: t.restoration, peers: make([]Peer, len(t.peers)),
+		maxClockSkew: t.maxClockSkew, Restoration: t.restoration, peers: make([]Peer, len(t.peers)),
 	}
 	for index, peer := range t.peers {
 		snapshot.peers[index] = peer.Peer

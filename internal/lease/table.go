@@ -72,10 +72,8 @@ type Table struct {
 	// endedFloor <= maxGranted, which is durable. maxGranted rises to cover nextMaxGranted at the next sync.
 	endedFloor, maxGranted, nextMaxGranted hlc.Timestamp
 	version                                uint64
-	// restoration is replaced, never modified. restoredAt is the monotonic time of this run's MarkRestored, if isRestoredRun.
-	restoration   *wire.Restoration
-	restoredAt    time.Duration
-	isRestoredRun bool
+	// restoration is replaced, never modified.
+	restoration *wire.Restoration
 }
 
 // NewTable returns the table of a new run. All epochs of earlier runs have ended.

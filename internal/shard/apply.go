@@ -56,6 +56,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		}
 	}
 	r.state.Stamp = max(r.state.Stamp, command.Stamp)
+	r.applyRestoredMembers(command.RestoredMembers)
 	if command.Fence != nil {
 		r.applyFence(command.Fence)
 	}

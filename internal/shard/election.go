@@ -168,8 +168,7 @@ func (r *Replica) isFitToLead() bool {
 }
 
 func (r *Replica) mayCampaign() bool {
-	return r.isFitToLead() && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter() &&
-		r.host.Conditions().Peers.IsOwnDiskConfirmed(r.config.Node, r.state)
+	return r.isFitToLead() && !r.isBound() && r.state.Shard.FindByID(r.id).IsVoter() && r.isDiskConfirmed(r.config.Node)
 }
 
 func (r *Replica) tickElection() {

@@ -65,7 +65,7 @@ type Host interface {
 	// CreateReplica opens the right half of a split after this cycle's commit.
 	CreateReplica(stored mvcc.StoredShard)
 	// AbsorbReplica drops the right shard of a merge, but not its data, after this cycle's commit.
-	AbsorbReplica(shard keyspace.ShardID)
+	AbsorbReplica(right *wire.Descriptor)
 	// QueryMergeOutcome calls ObserveLock on this node's replica of right, and then ObserveMergeOutcome on left.
 	QueryMergeOutcome(left *Status, right *wire.Descriptor)
 	// FlushEngine makes all earlier cycles durable, and later calls ReportFlush.

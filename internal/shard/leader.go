@@ -189,6 +189,7 @@ func (r *Replica) tickLeader() {
 	case l.phase == phaseRecovering:
 		r.proposeFloor()
 	case l.phase == phaseServing:
+		r.proposeRestoredMembers()
 		r.proposeWatermark()
 		r.continueMembershipChange()
 		r.decideMerge()

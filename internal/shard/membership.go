@@ -106,8 +106,6 @@ func (r *Replica) evaluateMembershipChange(call *Call, p *proposal) {
 		r.refuseChange(call, problem)
 		return
 	}
-	// A current stamp spares a new member from vouching for disks that were restored before it joined (S4).
-	r.raiseHighWaterToClock()
 	p.command.Generation, p.command.NewDescriptor = r.state.Shard.Generation, next
 	p.addResult(call, &wire.Response{})
 }

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -177,19 +175,4 @@ func (l *leadership) recordApplied(command *wire.Command) error {
 	}
 	l.appliedSequence = command.Sequence
 	return nil
-}
-
-// proposeCurrentStamp lets an idle shard accept a restored disk without the voucher of a member that is down (S4).
-func (r *Replica) proposeCurrentStamp() {
-	l := r.leader
-	if l == nil || l.phase != phaseServing || len(l.proposals) > 0 || r.state.Merge != nil || !r.isFitToLead() {
-		return
-	}
-	if r.raiseHighWaterToClock(); l.highWater.Sub(hlc.Timestamp(r.state.Stamp)) > time.Second {
-		r.propose(&proposal{})
-	}
-}
-
-func (r *Replica) raiseHighWaterToClock() {
-	r.leader.highWater = max(r.leader.highWater, min(r.readClock(), r.getTimestampLimit()))
 }

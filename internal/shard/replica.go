@@ -170,8 +170,7 @@ func (r *Replica) Step(from keyspace.NodeID, message *raftpb.Message) {
 	case r.state.Shard.HasRemoved(sender) && message.GetType() != MsgRelease:
 		r.host.SendMessage(from, r.state.Shard.ID(), NewMessage(MsgRemoved, r.id, sender, 0))
 		return
-	case !r.getPeer(from).IsDiskConfirmed(r.config.Node, r.state):
-		r.proposeCurrentStamp()
+	case countsTowardQuorum(message) && !r.isDiskConfirmed(from):
 		return
 	case r.state.Shard.FindByID(sender) == nil:
 		if r.newMembers == nil {

@@ -85,6 +85,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	case reshape.Created != nil:
 		right := mvcc.StoredShard{State: NewState(reshape.Created), Fences: r.listFences(reshape.Created.Span())}
 		right.State.Stamp, right.State.Watermark = r.state.Stamp, r.state.Watermark
+		right.State.RestoredMembers = slices.Clone(r.state.RestoredMembers)
 		batch.PutState(right.State)
 		for _, fence := range right.Fences {
 			batch.PutFence(reshape.Created.ID(), fence)
@@ -96,7 +97,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	case reshape.Absorbed != nil:
 		r.absorb(reshape.Absorbed, reshape.AbsorbedFences)
 		batch.MergeShard(r.state.Shard.ID(), reshape.Absorbed.Shard, stamp)
-		r.host.AbsorbReplica(reshape.Absorbed.Shard.ID())
+		r.host.AbsorbReplica(reshape.Absorbed.Shard)
 	}
 	if l := r.leader; l != nil {
 		l.nextSyncAt, l.cacheOwner = 0, r.host.Cache().newOwner()

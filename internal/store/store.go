@@ -139,14 +139,13 @@ func Open(config Config) (*Store, error) {
 	lease.AppendRun(&record, s.boot, uint64(s.startSequence))
 	if config.TrustsCopiedDisk {
 		record.Restoration = nil
-	}
-	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
-	if config.IsDiskCopied && !config.TrustsCopiedDisk {
+	} else if config.IsDiskCopied {
 		config.Logger.Warn("the data directory may be a copy: each replica waits until all of its peers confirm that it is current; " +
 			"if a peer is lost for good and this is the newest copy, restart with --trust-copied-data")
-		record.Restoration = s.peers.MarkRestored(config.Clock.Read())
+		record.Restoration = &wire.Restoration{BootId: uint64(s.boot)}
 		s.awaitsAllWitnesses.Store(true)
 	}
+	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
 	s.replicaConfig = shard.Config{
 		Node: config.Node, MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
 		Counters: &s.counters.Counters, Logger: config.Logger,

@@ -360,6 +360,8 @@ type ShardState struct {
 	Splits []*EntryID `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"`
 	// The right half of the last split, until the next membership change; else 0. Both halves have had the same members since.
 	SplitOffShardId uint64 `protobuf:"varint,10,opt,name=split_off_shard_id,json=splitOffShardId,proto3" json:"split_off_shard_id,omitempty"`
+	// The restores that an applied entry has named, at most one for each member.
+	RestoredMembers []*RestoredMember `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -457,6 +459,66 @@ func (x *ShardState) GetSplitOffShardId() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetRestoredMembers() []*RestoredMember {
+	if x != nil {
+		return x.RestoredMembers
+	}
+	return nil
+}
+
+// RestoredMember names a member's start on a file copy. An entry that holds it was proposed after that start (S4).
+type RestoredMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredMember) Reset() {
+	*x = RestoredMember{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredMember) ProtoMessage() {}
+
+func (x *RestoredMember) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredMember.ProtoReflect.Descriptor instead.
+func (*RestoredMember) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoredMember) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RestoredMember) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
 // EntryID identifies an entry of a shard's Raft log.
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +530,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +542,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +555,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -522,7 +584,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +596,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +609,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -581,7 +643,7 @@ type Reshape struct {
 
 func (x *Reshape) Reset() {
 	*x = Reshape{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +655,7 @@ func (x *Reshape) String() string {
 func (*Reshape) ProtoMessage() {}
 
 func (x *Reshape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +668,7 @@ func (x *Reshape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshape.ProtoReflect.Descriptor instead.
 func (*Reshape) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reshape) GetShard() *Descriptor {
@@ -657,7 +719,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +731,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +744,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -724,7 +786,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +798,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +811,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -824,15 +886,16 @@ type Command struct {
 	// The descriptor generation that watermark, new_descriptor and reshape were computed for.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The result of a membership change.
-	NewDescriptor *Descriptor `protobuf:"bytes,9,opt,name=new_descriptor,json=newDescriptor,proto3" json:"new_descriptor,omitempty"`
-	Reshape       *Reshape    `protobuf:"bytes,10,opt,name=reshape,proto3" json:"reshape,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewDescriptor   *Descriptor       `protobuf:"bytes,9,opt,name=new_descriptor,json=newDescriptor,proto3" json:"new_descriptor,omitempty"`
+	Reshape         *Reshape          `protobuf:"bytes,10,opt,name=reshape,proto3" json:"reshape,omitempty"`
+	RestoredMembers []*RestoredMember `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +907,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +920,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -923,6 +986,13 @@ func (x *Command) GetReshape() *Reshape {
 	return nil
 }
 
+func (x *Command) GetRestoredMembers() []*RestoredMember {
+	if x != nil {
+		return x.RestoredMembers
+	}
+	return nil
+}
+
 var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
@@ -943,7 +1013,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xfe\x02\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xd1\x03\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -955,7 +1025,11 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\bmin_term\x18\b \x01(\x04R\aminTerm\x127\n" +
 	"\x06splits\x18\t \x03(\v2\x1f.driftproof.internal.v1.EntryIDR\x06splits\x12+\n" +
 	"\x12split_off_shard_id\x18\n" +
-	" \x01(\x04R\x0fsplitOffShardIdJ\x04\b\x05\x10\x06\"3\n" +
+	" \x01(\x04R\x0fsplitOffShardId\x12Q\n" +
+	"\x10restored_members\x18\v \x03(\v2&.driftproof.internal.v1.RestoredMemberR\x0frestoredMembersJ\x04\b\x05\x10\x06\"B\n" +
+	"\x0eRestoredMember\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +
@@ -982,7 +1056,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
-	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\x94\x03\n" +
+	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\xe7\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
@@ -995,7 +1069,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"generation\x12I\n" +
 	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor\x129\n" +
 	"\areshape\x18\n" +
-	" \x01(\v2\x1f.driftproof.internal.v1.ReshapeR\areshapeJ\x04\b\x05\x10\x06*b\n" +
+	" \x01(\v2\x1f.driftproof.internal.v1.ReshapeR\areshape\x12Q\n" +
+	"\x10restored_members\x18\v \x03(\v2&.driftproof.internal.v1.RestoredMemberR\x0frestoredMembersJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1026,44 +1101,47 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_shard_proto_goTypes = []any{
-	(Role)(0),          // 0: driftproof.internal.v1.Role
-	(MergePhase)(0),    // 1: driftproof.internal.v1.MergePhase
-	(MutationKind)(0),  // 2: driftproof.internal.v1.MutationKind
-	(*Replica)(nil),    // 3: driftproof.internal.v1.Replica
-	(*Descriptor)(nil), // 4: driftproof.internal.v1.Descriptor
-	(*ShardState)(nil), // 5: driftproof.internal.v1.ShardState
-	(*EntryID)(nil),    // 6: driftproof.internal.v1.EntryID
-	(*Merge)(nil),      // 7: driftproof.internal.v1.Merge
-	(*Reshape)(nil),    // 8: driftproof.internal.v1.Reshape
-	(*Fence)(nil),      // 9: driftproof.internal.v1.Fence
-	(*Mutation)(nil),   // 10: driftproof.internal.v1.Mutation
-	(*Command)(nil),    // 11: driftproof.internal.v1.Command
+	(Role)(0),              // 0: driftproof.internal.v1.Role
+	(MergePhase)(0),        // 1: driftproof.internal.v1.MergePhase
+	(MutationKind)(0),      // 2: driftproof.internal.v1.MutationKind
+	(*Replica)(nil),        // 3: driftproof.internal.v1.Replica
+	(*Descriptor)(nil),     // 4: driftproof.internal.v1.Descriptor
+	(*ShardState)(nil),     // 5: driftproof.internal.v1.ShardState
+	(*RestoredMember)(nil), // 6: driftproof.internal.v1.RestoredMember
+	(*EntryID)(nil),        // 7: driftproof.internal.v1.EntryID
+	(*Merge)(nil),          // 8: driftproof.internal.v1.Merge
+	(*Reshape)(nil),        // 9: driftproof.internal.v1.Reshape
+	(*Fence)(nil),          // 10: driftproof.internal.v1.Fence
+	(*Mutation)(nil),       // 11: driftproof.internal.v1.Mutation
+	(*Command)(nil),        // 12: driftproof.internal.v1.Command
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	7,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	6,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	1,  // 5: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 6: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 7: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
-	7,  // 8: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 9: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 10: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
-	9,  // 11: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	2,  // 12: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	10, // 13: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	9,  // 14: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	4,  // 15: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	8,  // 16: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	7,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	6,  // 5: driftproof.internal.v1.ShardState.restored_members:type_name -> driftproof.internal.v1.RestoredMember
+	1,  // 6: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 7: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 8: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
+	8,  // 9: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 10: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 11: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
+	10, // 12: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	2,  // 13: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	11, // 14: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	10, // 15: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	4,  // 16: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	9,  // 17: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
+	6,  // 18: driftproof.internal.v1.Command.restored_members:type_name -> driftproof.internal.v1.RestoredMember
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -1077,7 +1155,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

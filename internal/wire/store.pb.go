@@ -217,8 +217,8 @@ func (x *Heartbeat) GetRestoration() *Restoration {
 // Restoration describes the last start of a node on a file copy of its data directory (S4).
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Above every stamp that was proposed before that start.
-	Timestamp uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The run that found the copy.
+	BootId uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The nodes that have accepted the disk since, in ascending order.
 	VoucherNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=voucher_node_ids,json=voucherNodeIds,proto3" json:"voucher_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -255,9 +255,9 @@ func (*Restoration) Descriptor() ([]byte, []int) {
 	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Restoration) GetTimestamp() uint64 {
+func (x *Restoration) GetBootId() uint64 {
 	if x != nil {
-		return x.Timestamp
+		return x.BootId
 	}
 	return 0
 }
@@ -637,9 +637,9 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12$\n" +
 	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\x12#\n" +
 	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\x12E\n" +
-	"\vrestoration\x18\x12 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"U\n" +
-	"\vRestoration\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12(\n" +
+	"\vrestoration\x18\x12 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"P\n" +
+	"\vRestoration\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12(\n" +
 	"\x10voucher_node_ids\x18\x02 \x03(\x04R\x0evoucherNodeIds\"E\n" +
 	"\x03Run\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +

@@ -65,7 +65,7 @@ func (m *Restoration) CloneVT() *Restoration {
 		return (*Restoration)(nil)
 	}
 	r := new(Restoration)
-	r.Timestamp = m.Timestamp
+	r.BootId = m.BootId
 	if rhs := m.VoucherNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -438,9 +438,9 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Timestamp != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -828,7 +828,7 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Timestamp != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if len(m.VoucherNodeIds) > 0 {
@@ -1390,13 +1390,13 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Timestamp = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType == 0 {
@@ -2616,13 +2616,13 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Timestamp = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType == 0 {

@@ -91,7 +91,11 @@ var promiseSafeguards = []safeguard{
 var (
 	watermarkRecheck = edit{"internal/shard/execute.go", "read.getOldestTimestamp() < read.view.watermark.Load()", "false"}
 	demandFilter     = edit{"internal/lease/heartbeat.go", "timestamp > now.Timestamp()", "true"}
-	witnessWait      = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
+	peerDiskCheck    = edit{"internal/shard/replica.go", "!r.isDiskConfirmed(from)", "false"}
+	ownDiskCheck     = edit{"internal/shard/election.go", " && r.isDiskConfirmed(r.config.Node)", ""}
+	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
+	skipAbsorbCheck = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
+	witnessWait     = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
 )
 
 // ruleSafeguards are further rules of docs/guarantees.md.
@@ -224,15 +228,15 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
-		edits: []edit{{"internal/shard/merge.go", "isComplete = false", ""}},
+		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "isComplete = false", ""}},
 	},
 	{
 		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
-		edits: []edit{{"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
+		edits: []edit{skipAbsorbCheck, {"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
 	},
 	{
 		name: "S2-reservation-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard"), expected: lostWrite,
-		edits: []edit{{"internal/store/claims.go", "left.isReserved || ", ""}},
+		edits: []edit{skipAbsorbCheck, {"internal/store/claims.go", "left.isReserved || ", ""}},
 	},
 	{
 		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
@@ -260,15 +264,22 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
-		edits: []edit{{"internal/store/host.go", "s.awaitsAllWitnesses.Load() || ", ""}},
+		edits: []edit{{"internal/store/host.go", "s.awaitsAllWitnesses.Load() || ", ""}, peerDiskCheck, ownDiskCheck},
 	},
 	{
 		name: "S4-replay-before-witnesses", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
-		edits: []edit{{"internal/shard/replica.go", "if r.HasUnappliedEntries() {", "if false {"}, {"internal/shard/replica.go", "return r.HasUnappliedEntries()", "return false"}},
+		edits: []edit{
+			{"internal/shard/replica.go", "if r.HasUnappliedEntries() {", "if false {"}, {"internal/shard/replica.go", "return r.HasUnappliedEntries()", "return false"},
+			peerDiskCheck, ownDiskCheck,
+		},
 	},
 	{
 		name: "S4-later-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,
-		edits: []edit{{"internal/shard/replica.go", "case !r.getPeer(from).IsDiskConfirmed(r.config.Node, r.state):", "case false:"}},
+		edits: []edit{peerDiskCheck},
+	},
+	{
+		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: `both led shard|the copy requested a vote`,
+		edits: []edit{ownDiskCheck},
 	},
 	{
 		name: "S4-restoration-is-durable", guard: inSimulation("TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy"), expected: wrongRead,
