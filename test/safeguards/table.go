@@ -240,7 +240,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
-		edits: []edit{{"internal/store/reshape.go", "s.check(s.config.Engine.Flush())", "true"}},
+		edits: []edit{skipAbsorbCheck, {"internal/store/reshape.go", "s.check(s.config.Engine.Flush())", "true"}},
 	},
 	{
 		name: "S2-state-only-snapshot", guard: inSimulation("TestSnapshotOfAFrozenReplicaKeepsLaterWrites"), expected: lostWrite,
@@ -260,7 +260,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-seal-names-its-lock", guard: inSimulation("TestSealedShardIsAbsorbedOnlyOnce"), expected: wrongRead,
-		edits: []edit{{"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
+		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
 	},
 	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
@@ -278,7 +278,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{peerDiskCheck},
 	},
 	{
-		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: `both led shard|the copy requested a vote`,
+		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: wrongRead,
 		edits: []edit{ownDiskCheck},
 	},
 	{
