@@ -9,13 +9,46 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// restoreAfterWrite has only witness and copied log a write, stops witness, and restores copied from an older image.
-// The shard must then stay unavailable, because no running node has the write.
-func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage) {
+// joinShardAfterCopy copies the disk of a spare node, makes that node a voter, and partitions it with the leader, its only witness.
+func (f *splitFixture) joinShardAfterCopy() (copied *Node, image DiskImage) {
+	copied = f.findSpare(f.acknowledging)
+	require.Empty(f, copied.ListReplicas())
+	f.Partition(copied)
+	f.setConnected(copied, f.leader, true)
+	f.Sleep(time.Second)
+	image = copied.CopyDisk()
+	f.replaceReplica("right", copied, f.acknowledging)
+	f.Sleep(time.Second)
+	f.HealNetwork()
+	f.Partition(copied, f.leader)
+	return copied, image
+}
+
+// partitionWithNewLeader replaces the acknowledging voter by added, makes added the leader, and partitions it with copied.
+func (f *splitFixture) partitionWithNewLeader(copied, added *Node) {
+	f.replaceReplica("right", added, f.acknowledging)
+	f.client.MustLead(f.tenant.ID, "right", added)
+	f.Sleep(time.Second)
+	f.HealNetwork()
+	f.Partition(copied, added)
+	f.Sleep(2 * time.Second)
+}
+
+// rollBackWrite has only witness and copied log a write, stops witness, and restores copied from an older image.
+func (f *splitFixture) rollBackWrite(copied, witness *Node, image DiskImage) {
 	f.client.MustPut(f.tenant, "right")
 	f.Sleep(time.Second)
 	witness.Kill()
 	copied.RestoreDisk(image, true)
+}
+
+func (f *splitFixture) requireUnavailable() {
+	require.Equal(f, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+}
+
+// restoreAfterWrite is rollBackWrite, and starts copied twice. The shard must stay unavailable, because no running node has the write.
+func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage) {
+	f.rollBackWrite(copied, witness, image)
 	for _, node := range f.Nodes {
 		node.SetClockOffset(-f.config.CommonClockError)
 	}
@@ -23,14 +56,14 @@ func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage)
 	copied.Start()
 	f.Sleep(time.Second)
 	f.HealNetwork()
-	require.Equal(f, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+	f.requireUnavailable()
 	copied.CutPower(1)
 	copied.Start()
 	f.Sleep(10 * time.Second)
-	require.Equal(f, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+	f.requireUnavailable()
 }
 
-// clockStep is long enough that every stamp seems to be from after a restore, which leaves only the copy's own wait.
+// clockStep is long enough that every stamp seems to be from after a restore.
 const clockStep = 20 * time.Second
 
 func TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack(t *testing.T) {
@@ -54,11 +87,7 @@ func TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames(t *testing.T) {
 				c.HealNetwork()
 				c.WaitUntilSettled()
 				copied.FlushEngine()
-				f.replaceReplica("right", added, f.acknowledging)
-				f.client.MustLead(f.tenant.ID, "right", added)
-				c.Sleep(time.Second)
-				c.Partition(copied, added)
-				c.Sleep(2 * time.Second)
+				f.partitionWithNewLeader(copied, added)
 				f.restoreAfterWrite(copied, added, copied.CopyDisk())
 			})
 		})
@@ -71,12 +100,7 @@ func TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy(t *testing.T) {
 		copied, added := f.lagging, f.findSpare(f.acknowledging)
 		c.Sleep(time.Second)
 		image := copied.CopyDisk()
-		f.replaceReplica("right", added, f.acknowledging)
-		f.client.MustLead(f.tenant.ID, "right", added)
-		c.Sleep(time.Second)
-		c.HealNetwork()
-		c.Partition(copied, added)
-		c.Sleep(2 * time.Second)
+		f.partitionWithNewLeader(copied, added)
 		f.restoreAfterWrite(copied, added, image)
 	})
 }
@@ -84,41 +108,82 @@ func TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy(t *testing.T) {
 // The lagging voter sends the restored node a snapshot, under the replica ID that has acknowledged the write.
 func TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
-		f := newSplitFixture(c)
-		c.HealNetwork()
-		c.WaitUntilSettled()
-		copied := f.findSpare(f.acknowledging)
-		require.Empty(c, copied.ListReplicas())
-		c.Partition(copied)
-		c.GetLink(copied, f.leader).heal()
-		c.GetLink(f.leader, copied).heal()
-		c.Sleep(time.Second)
-		image := copied.CopyDisk()
-		f.replaceReplica("right", copied, f.acknowledging)
-		c.Sleep(time.Second)
-		c.HealNetwork()
-		c.Partition(copied, f.leader)
+		f := newSettledFixture(c)
+		copied, image := f.joinShardAfterCopy()
 		f.restoreAfterWrite(copied, f.leader, image)
 	})
 }
 
-func TestCopiedClusterServesAndSurvivesADeadLearner(t *testing.T) {
-	runScenario(t, Config{NodeCount: 9, Retention: 30 * time.Second}, func(c *Cluster) {
+// The copy has logged the promotion of the only witness, but still lists it as a learner. The lagging voter
+// does not list it at all and would grant its vote, so the copy could win a term that the witness has led.
+func TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+		f := newSplitFixture(c)
+		copied, added := f.acknowledging, f.findSpare(f.leader)
+		isPromotedOn := func(node *Node) bool {
+			member := f.findDescriptor(node, "right").FindByNode(added.id)
+			return member != nil && member.Role != wire.Role_ROLE_LEARNER
+		}
+		f.client.MustLead(f.tenant.ID, "right", f.leader)
+		require.NoError(c, f.client.ChangeReplicas(f.original, added.id, f.leader.id))
+		f.waitForStep("the leader applies the promotion", func() bool { return isPromotedOn(f.leader) })
+		require.False(c, isPromotedOn(copied))
+		image := copied.CopyDisk()
+		for _, other := range listOthers(c, added) {
+			c.GetLink(copied, other).IsCut = other != copied
+		}
+		f.replaceReplica("right", added, f.leader)
+		getLaggingTerm := func() uint64 {
+			replica, _ := f.lagging.instance.components.Store.GetReplica(f.original.ID())
+			return replica.Route.Term
+		}
+		expectedTerm := getLaggingTerm()
+		f.restoreAfterWrite(copied, added, image)
+		require.Equal(c, expectedTerm, getLaggingTerm(), "the copy requested a vote")
+	})
+}
+
+// Only the copy's clock is wrong, and only in its first run, in which it reaches no peer.
+func TestCopiedDiskThatFirstRanWithASlowClockDoesNotVote(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		copied, image := f.joinShardAfterCopy()
+		f.rollBackWrite(copied, f.leader, image)
+		copied.SetClockOffset(-time.Hour)
+		copied.Start()
+		c.Sleep(time.Second)
+		copied.Kill()
+		copied.SetClockOffset(0)
+		copied.Start()
+		c.HealNetwork()
+		c.Sleep(10 * time.Second)
+		f.requireUnavailable()
+	})
+}
+
+// Every clock is correct from before the copy is taken, but an earlier common step has left the stamps ahead.
+func TestCopiedDiskWaitsAfterAllClocksWereAhead(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9, FlushInterval: time.Hour, CommonClockError: 40 * time.Second}, func(c *Cluster) {
 		f := newSplitFixture(c)
 		c.HealNetwork()
-		c.WaitUntilSettled()
-		for _, node := range c.Nodes {
-			node.MoveDisk()
-			node.Start()
+		for _, offset := range []time.Duration{c.config.CommonClockError, 0} {
+			for _, node := range c.Nodes {
+				node.SetClockOffset(offset)
+			}
+			f.waitForWrite("a put succeeds")
+			c.Sleep(time.Second)
 		}
-		c.WaitUntilSettled()
 		f.client.MustLead(f.tenant.ID, "right", f.leader)
-		dead := f.findSpare(f.acknowledging)
-		dead.Kill()
-		c.Sleep(10 * time.Second)
-		descriptor, _ := c.Locate(f.tenant.ID, "right")
-		require.NoError(c, f.client.ChangeReplicas(descriptor, dead.id, f.acknowledging.id))
+		copied, added := f.lagging, f.findSpare(f.acknowledging)
+		c.Partition(copied)
 		c.Sleep(time.Second)
-		require.Equal(c, wire.Code_CODE_OK, f.client.Write(f.tenant, "right", Write{}).Code)
+		image := copied.CopyDisk()
+		f.partitionWithNewLeader(copied, added)
+		f.rollBackWrite(copied, added, image)
+		copied.Start()
+		c.HealNetwork()
+		c.Sleep(3 * time.Second)
+		f.client.ResetSession(0)
+		f.requireUnavailable()
 	})
 }

@@ -40,6 +40,22 @@ func newSplitFixture(c *Cluster) *splitFixture {
 	return f
 }
 
+// newSettledFixture is newSplitFixture, after the lagging node has caught up.
+func newSettledFixture(c *Cluster) *splitFixture {
+	f := newSplitFixture(c)
+	c.HealNetwork()
+	c.WaitUntilSettled()
+	return f
+}
+
+func (c *Cluster) setConnected(first, second *Node, isConnected bool) {
+	c.GetLink(first, second).IsCut, c.GetLink(second, first).IsCut = !isConnected, !isConnected
+}
+
+func (f *splitFixture) waitForWrite(description string) {
+	f.WaitUntil(description, func() bool { return f.client.Write(f.tenant, "right", Write{}).IsServed() })
+}
+
 // findDescriptor returns the descriptor of node's replica that holds key, or nil.
 func (f *splitFixture) findDescriptor(node *Node, key string) *wire.Descriptor {
 	for _, replica := range node.ListReplicas() {

@@ -263,6 +263,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
 	},
 	{
+		name: "S2-absorb-needs-freeze", guard: inSimulation("TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost"), expected: wrongRead,
+		edits: []edit{{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}},
+	},
+	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
 		edits: []edit{{"internal/store/host.go", "s.awaitsAllWitnesses.Load() || ", ""}, peerDiskCheck, ownDiskCheck},
 	},

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The image holds the left shard's lock, but neither the right shard's last write nor its freeze.
+// Only the right shard's leader witnesses a later state, so the left shard's leader sends the node the merge entry.
+func TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
+	runScenario(t, untruncatedConfig, func(c *Cluster) {
+		f := newMergeFixture(c)
+		restored, witness := f.lagging, f.acknowledging
+		f.client.MustLead(f.tenant.ID, "right", witness)
+		c.setConnected(restored, witness, false)
+		f.client.MustPut(f.tenant, "right")
+		require.NoError(c, f.client.Merge(f.left, f.right))
+		f.waitForStep("the node applies the lock", func() bool { return f.findState(restored, f.left.ID()).Merge != nil })
+		c.setConnected(restored, f.leader, false)
+		id, image := restored.id, restored.CopyDisk()
+		c.setConnected(restored, witness, true)
+		c.WaitUntil("the leader absorbs the right shard", func() bool { return f.hasAbsorbed(f.leader) })
+
+		restored.RestoreDisk(image, false)
+		c.setConnected(restored, witness, false)
+		c.setConnected(restored, f.leader, true)
+		restored.Start()
+		c.Sleep(2 * time.Second)
+		merged, _ := c.Locate(f.tenant.ID, "right")
+		_ = f.client.TransferLeader(merged, id) // Refused if the node has stopped.
+		c.Sleep(time.Second)
+		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
+		require.False(c, restored.IsOpen() && restored.id == id, "the node still serves under its rolled-back ID")
+	})
+}
