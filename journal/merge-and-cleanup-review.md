@@ -59,8 +59,19 @@ The first version (72707f3) exempted a replica whose applied stamp was later tha
 | No writes | A lagging follower of a copy listed a former member | The same |
 | No leader | All voters were copies, and a learner was down | A learner must vouch only while the log has an unapplied membership change |
 
-Two other rules overlap with this one. The copy's own wait stays, so that the usual case does not rest on one argument; its safeguard rows remove both. And a replica that applies a merge now checks that it holds
-the frozen right shard, because a copy could have lost that flush and still be sent the entry.
+A second review, of 93b21f4, scripted five more. All but the third and fourth were older than either version.
+
+| Effect | Cause | Now |
+| --- | --- | --- |
+| **A lost write** | A leader is copied, sends an entry, syncs it, and loses its link. The follower has seen no later sequence number, and vouches | An election that counts a copy needs every voter's pre-vote. Refusing to vouch after an unsynced entry would stop a cluster that was killed and then copied |
+| **A stale read** | The copy is from when its node was the only voter, and all later voters are down | A documented limit. Refusing it would refuse every copy of a one-node cluster |
+| No writes | All voters are copies, and a dead learner's removal is unapplied | Only an unapplied joint configuration makes a learner vouch |
+| No leader | A leader logged a stopped node's earlier restore over its later one | Only live members are logged |
+| A replica never wakes | A current copy waited for a voter that had been replaced meanwhile | The copy's own wait is removed. No scenario needed it any more |
+
+A replica that applies a merge now also checks that it holds the frozen right shard, because a copy can lose that flush and still be sent the entry.
+
+Random seeds with unwitnessed copies found none of the lost writes, even with the checks removed. All came from reading.
 
 ## Suspicions that did not hold
 

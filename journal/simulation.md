@@ -110,5 +110,5 @@ bound, only a heartbeat that arrives later can now confirm the clock.
 
 With that fix (c22d418), 99,999 of 100,000 mixed seeds and all 10,000 seeds of splits and merges pass. Seed 1013768 fails the simulator's T4 check: a first attempt got a timestamp
 one below an earlier answer of its shard. A client had received that same timestamp 7 ms before, for a put that began during the leader's pause and overlapped the higher one.
-Both answers have the same request ID. The first attempt arrived after its retry, and was rightly answered with the retry's timestamp (T11). The check does not allow
-for that, and has yet to be corrected.
+Both answers have the same request ID. The first attempt arrived after its retry, and was rightly answered with the retry's timestamp (T11). The check now compares with the
+oldest attempt that may have taken effect. An independent review found it as strict: with three safeguards removed in turn, the same 11, 153 and 9 of 200 seeds fail before and after.

@@ -43,6 +43,7 @@ type election struct {
 	// deferredVote is a request that arrived while bound. The binding often ends a moment later.
 	deferredVote      *raftpb.Message
 	deferredVoteUntil time.Duration
+	preVotes          preVotes
 }
 
 func (r *Replica) scheduleFirstCampaign(isPreferred bool) {
@@ -94,7 +95,7 @@ func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) b
 		r.postponeCampaign()
 		return r.mayCampaign()
 	case raftpb.MsgPreVoteResp:
-		return !r.isBound()
+		return !r.isBound() && (message.GetReject() || r.recordPreVote(from))
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.recordResponse(message)
 		return true

@@ -215,7 +215,7 @@ func (r *Replica) Submit(call *Call) {
 	switch {
 	case !r.holdsKey(call):
 		r.host.Redirect(call)
-	case isReplicaRead(call.Request) && r.wake():
+	case isReplicaRead(call.Request) && r.wake() && r.isDiskConfirmed(r.config.Node):
 		r.submitReplicaRead(call)
 	case r.leader != nil:
 		r.submitToLeader(call)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -18,6 +19,9 @@ import (
 // heartbeats list. It counts the copy only if every member that it knows has vouched. That suffices
 // for a replica that lags, too. A majority of those members logged the first change that it lacks,
 // and either one of them refuses it a vote, or the copy acknowledged that change to one of them.
+//
+// One loss has no witness: a leader sends an entry before its own sync, and may commit it without
+// sending anything more. So a candidate that counts a copy also needs the pre-vote of every other voter.
 //
 // Nobody can tell when every shard has judged a copy, so it stays marked for good. To keep it from
 // depending on each later member, a leader names the restore in an entry. A replica that has applied
@@ -54,14 +58,37 @@ func (r *Replica) isDiskConfirmed(node keyspace.NodeID) bool {
 	for _, member := range r.state.Shard.Replicas {
 		_, hasVouched := slices.BinarySearch(restoration.VoucherNodeIds, member.NodeId)
 		// If this log lacks a learner's promotion, that is the first change that it lacks, and the voters suffice.
-		if !hasVouched && member.Node() != node && (member.Role != wire.Role_ROLE_LEARNER || r.hasUnappliedMembershipChange()) {
+		if !hasVouched && member.Node() != node && (member.Role != wire.Role_ROLE_LEARNER || r.hasUnappliedJointEntry()) {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *Replica) hasUnappliedMembershipChange() bool {
+// preVotes holds the voters that have granted a pre-vote at one version of the peer table, and so after every restore that it shows.
+type preVotes struct {
+	peersVersion uint64
+	grantors     []keyspace.NodeID
+}
+
+// recordPreVote reports whether Raft may count the grant now. If not, a later campaign repeats it.
+func (r *Replica) recordPreVote(from keyspace.NodeID) bool {
+	votes := &r.election.preVotes
+	if version := r.host.Conditions().Peers.Version; votes.peersVersion != version {
+		*votes = preVotes{peersVersion: version}
+	}
+	if !slices.Contains(votes.grantors, from) {
+		votes.grantors = append(votes.grantors, from)
+	}
+	if r.findUnloggedRestoration(from) == nil && r.findUnloggedRestoration(r.config.Node) == nil {
+		return true
+	}
+	return !slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool {
+		return member.IsVoter() && member.ID() != r.id && !slices.Contains(votes.grantors, member.Node())
+	})
+}
+
+func (r *Replica) hasUnappliedJointEntry() bool {
 	lastIndex, _ := r.log.LastIndex()
 	if lastIndex <= r.state.AppliedIndex {
 		return false
@@ -70,13 +97,17 @@ func (r *Replica) hasUnappliedMembershipChange() bool {
 	if err != nil {
 		r.host.Fail(err)
 	}
-	return err != nil || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 })
+	return err != nil || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		var change raftpb.ConfChangeV2
+		return entry.GetType() == raftpb.EntryConfChangeV2 &&
+			(proto.Unmarshal(entry.Data, &change) != nil || change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit)
+	})
 }
 
 func (r *Replica) proposeRestoredMembers() {
 	var members []*wire.RestoredMember
 	for _, member := range r.state.Shard.Replicas {
-		if restoration := r.findUnloggedRestoration(member.Node()); restoration != nil {
+		if restoration := r.findUnloggedRestoration(member.Node()); restoration != nil && r.isAlive(member) {
 			members = append(members, &wire.RestoredMember{NodeId: member.NodeId, BootId: restoration.BootId})
 		}
 	}

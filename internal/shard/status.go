@@ -20,6 +20,8 @@ type Status struct {
 	IsLeader  bool
 	IsServing bool
 	IsAwake   bool
+	// HasUnloggedRestore is set until the replica has applied an entry that names its node's start on a file copy.
+	HasUnloggedRestore bool
 	// HasCommitted is set once the replica has applied any entry of its shard.
 	HasCommitted bool
 	// HasCaughtUp is set once the replica has served, or has applied what its first leader had committed.
@@ -45,18 +47,19 @@ func (r *Replica) RetainIndex() uint64 { return r.retainIndex.Load() }
 
 func (r *Replica) currentStatus() Status {
 	return Status{
-		Descriptor:   r.state.Shard,
-		Merge:        r.state.Merge,
-		Replica:      r.id,
-		Leader:       r.findLiveLeader(),
-		Term:         r.term,
-		IsLeader:     r.leader != nil,
-		IsServing:    r.leader != nil && r.leader.phase == phaseServing,
-		HasCommitted: r.state.AppliedIndex > initialIndex,
-		HasCaughtUp:  r.catchUpIndex != 0 && r.state.AppliedIndex >= r.catchUpIndex,
-		IsAwake:      r.isAwake,
-		Watermark:    hlc.Timestamp(r.state.Watermark),
-		View:         r.view,
+		Descriptor:         r.state.Shard,
+		Merge:              r.state.Merge,
+		Replica:            r.id,
+		Leader:             r.findLiveLeader(),
+		Term:               r.term,
+		IsLeader:           r.leader != nil,
+		IsServing:          r.leader != nil && r.leader.phase == phaseServing,
+		HasCommitted:       r.state.AppliedIndex > initialIndex,
+		HasCaughtUp:        r.catchUpIndex != 0 && r.state.AppliedIndex >= r.catchUpIndex,
+		IsAwake:            r.isAwake,
+		HasUnloggedRestore: r.findUnloggedRestoration(r.config.Node) != nil,
+		Watermark:          hlc.Timestamp(r.state.Watermark),
+		View:               r.view,
 	}
 }
 

@@ -187,3 +187,32 @@ func TestCopiedDiskWaitsAfterAllClocksWereAhead(t *testing.T) {
 		f.requireUnavailable()
 	})
 }
+
+// A leader sends an entry before it syncs it, so the follower that acknowledges the entry is no witness of that sync.
+func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
+	runScenario(t, Config{NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
+		f := newSplitFixture(c)
+		copied := f.leader
+		c.Sleep(2 * time.Second)
+		c.GetLink(copied, f.acknowledging).IsCut = true
+		image, synced := copied.CopyDisk(), copied.instance.components.Log.SyncedSequence()
+		c.GetLink(copied, f.acknowledging).IsCut = false
+		c.Go(func() {
+			f.waitForStep("the leader syncs", func() bool { return copied.instance.components.Log.SyncedSequence() > synced })
+			c.GetLink(copied, f.acknowledging).IsCut = true
+		})
+		if !f.client.Write(f.tenant, "right", Write{}).IsServed() {
+			return
+		}
+		c.Sleep(5 * time.Second)
+		copied.RestoreDisk(image, true)
+		copied.lostID = 0 // No peer may have witnessed the rollback, so the node can keep its ID.
+		copied.Start()
+		c.GetLink(copied, f.acknowledging).heal()
+		c.Sleep(300 * time.Millisecond)
+		f.acknowledging.Kill()
+		c.HealNetwork()
+		c.Sleep(3 * time.Second)
+		require.Equal(c, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+	})
+}

@@ -82,3 +82,69 @@ func TestMovedClusterServesWithALearnerThatWasAlreadyDead(t *testing.T) {
 		f.waitForWrite("three live voters take a write")
 	})
 }
+
+// The removal is proposed before the entry that names the restores is committed, so the dead learner must vouch again.
+func TestMovedClusterSurvivesRemovingADeadLearner(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
+		f := newSplitFixture(c)
+		c.HealNetwork()
+		c.WaitUntilSettled()
+		dead := f.findSpare(f.acknowledging)
+		dead.Kill()
+		descriptor, _ := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, dead.id, f.acknowledging.id))
+		c.Sleep(time.Second)
+		descriptor, _ = c.Locate(f.tenant.ID, "right")
+		for _, node := range listOthers(c, dead) {
+			node.MoveDisk()
+			node.Start()
+		}
+		_ = f.client.ChangeReplicas(descriptor, 0, dead.id)
+		c.WaitUntil("three live voters take a write", func() bool { return f.client.Write(f.tenant, "right", Write{}).IsServed() })
+	})
+}
+
+// A voter is replaced and stopped while the moved node is down. The moved replica still lists it.
+func TestMovedDiskRejoinsAfterAVoterWasRetired(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
+		f := newSplitFixture(c)
+		moved, retired := f.lagging, f.acknowledging
+		moved.MoveDisk()
+		c.HealNetwork()
+		f.replaceReplica("right", f.findSpare(retired), retired)
+		retired.Kill()
+		moved.Start()
+		c.Sleep(30 * time.Second)
+		f.client.MustPut(f.tenant, "right")
+		f.leader.Kill()
+		c.WaitUntil("two of three voters take a write", func() bool { return f.client.Write(f.tenant, "right", Write{}).IsServed() })
+	})
+}
+
+// The last leader remembers only the first of two restores, and logs it in place of the second.
+func TestLeaderDoesNotLogAnOutdatedRestore(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
+		f := newSplitFixture(c)
+		c.HealNetwork()
+		moved, spare := f.lagging, f.findSpare(f.acknowledging)
+		moveDisk := func() {
+			moved.FlushEngine()
+			moved.MoveDisk()
+			moved.Start()
+			c.Sleep(time.Second)
+		}
+		moveDisk()
+		f.replaceReplica("right", spare, f.acknowledging)
+		c.WaitUntilSettled()
+		f.replaceReplica("right", f.acknowledging, spare)
+		c.WaitUntilSettled()
+		moveDisk()
+		moved.Kill()
+		f.replaceReplica("right", spare, f.acknowledging)
+		f.client.MustLead(f.tenant.ID, "right", spare)
+		c.Sleep(time.Second)
+		spare.Kill()
+		moved.Start()
+		c.WaitUntil("two of three voters take a write", func() bool { return f.client.Write(f.tenant, "right", Write{}).IsServed() })
+	})
+}

@@ -37,7 +37,7 @@ func (s *Store) readConditions() shard.Conditions {
 		IsDiskStalled:     s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDraining:        s.isDraining.Load(),
 		IsDiskFull:        s.config.IsDiskFull(),
-		WaitsForWitnesses: s.awaitsAllWitnesses.Load() || now.Monotonic-s.startedAt < witnessTimeout,
+		WaitsForWitnesses: now.Monotonic-s.startedAt < witnessTimeout,
 	}
 }
 

@@ -117,11 +117,6 @@ func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 	return ReplicaStatus{}, false
 }
 
-// IsAwake reports whether every replica has passed the check for a rolled-back disk (S4).
-func (s *Store) IsAwake() bool {
-	return !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().IsAwake })
-}
-
 // SampleKeys returns keys of recent requests to a shard that this node leads, oldest first.
 func (s *Store) SampleKeys(id keyspace.ShardID) []keyspace.Key {
 	if replica := s.registry.get(id); replica != nil {

@@ -54,8 +54,7 @@ type Config struct {
 	AdmissionBytes int64
 	// CacheBytes bounds the cache of newest versions.
 	CacheBytes int64
-	// IsDiskCopied says that the data directory was restored or moved since it last ran. Each replica then
-	// waits for all of its shard's other voters to vouch for it, instead of for those that answer in time.
+	// IsDiskCopied says that the data directory was restored or moved since it last ran (S4).
 	IsDiskCopied bool
 	// TrustsCopiedDisk overrides IsDiskCopied, and forgets an earlier one.
 	TrustsCopiedDisk bool
@@ -83,8 +82,8 @@ type Store struct {
 	isDraining atomic.Bool
 	// hasCaughtUp is set for good once every replica has applied what was committed when it met its leader.
 	hasCaughtUp atomic.Bool
-	// awaitsAllWitnesses holds from a start on a copied disk until every replica found on it is awake.
-	awaitsAllWitnesses atomic.Bool
+	// isCopyUnconfirmed holds from a start on a copied disk until every shard on it has logged that. It belongs to tick.
+	isCopyUnconfirmed bool
 
 	workers  []*worker
 	registry registry
@@ -140,10 +139,10 @@ func Open(config Config) (*Store, error) {
 	if config.TrustsCopiedDisk {
 		record.Restoration = nil
 	} else if config.IsDiskCopied {
-		config.Logger.Warn("the data directory may be a copy: each replica waits until all of its peers confirm that it is current; " +
+		config.Logger.Warn("the data directory may be a copy: it counts in a shard only once the other members confirm it; " +
 			"if a peer is lost for good and this is the newest copy, restart with --trust-copied-data")
 		record.Restoration = &wire.Restoration{BootId: uint64(s.boot)}
-		s.awaitsAllWitnesses.Store(true)
+		s.isCopyUnconfirmed = true
 	}
 	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
 	s.replicaConfig = shard.Config{

@@ -22,8 +22,9 @@ const (
 )
 
 func (s *Store) tick() {
-	if s.awaitsAllWitnesses.Load() && s.IsAwake() {
-		s.awaitsAllWitnesses.Store(false)
+	if s.isCopyUnconfirmed && !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return replica.Status().HasUnloggedRestore }) {
+		s.isCopyUnconfirmed = false
+		s.config.Logger.Info("accepted the data directory as current")
 	}
 	now := s.config.Clock.Read()
 	if s.pause.recordTick(now.Monotonic) {

@@ -94,8 +94,9 @@ var (
 	peerDiskCheck    = edit{"internal/shard/replica.go", "!r.isDiskConfirmed(from)", "false"}
 	ownDiskCheck     = edit{"internal/shard/election.go", " && r.isDiskConfirmed(r.config.Node)", ""}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
-	skipAbsorbCheck = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
-	witnessWait     = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
+	skipAbsorbCheck  = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
+	unanimousPreVote = edit{"internal/shard/election.go", "r.recordPreVote(from)", "true"}
+	witnessWait      = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
 )
 
 // ruleSafeguards are further rules of docs/guarantees.md.
@@ -268,22 +269,23 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
-		edits: []edit{{"internal/store/host.go", "s.awaitsAllWitnesses.Load() || ", ""}, peerDiskCheck, ownDiskCheck},
+		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousPreVote},
 	},
 	{
-		name: "S4-replay-before-witnesses", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
-		edits: []edit{
-			{"internal/shard/replica.go", "if r.HasUnappliedEntries() {", "if false {"}, {"internal/shard/replica.go", "return r.HasUnappliedEntries()", "return false"},
-			peerDiskCheck, ownDiskCheck,
-		},
+		name: "S4-logged-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
+		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousPreVote},
 	},
 	{
 		name: "S4-later-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,
-		edits: []edit{peerDiskCheck},
+		edits: []edit{peerDiskCheck, unanimousPreVote},
 	},
 	{
 		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: wrongRead,
-		edits: []edit{ownDiskCheck},
+		edits: []edit{ownDiskCheck, unanimousPreVote},
+	},
+	{
+		name: "S4-unanimous-pre-vote", guard: inSimulation("TestCopiedLeaderKeepsItsLastWrite"), expected: wrongRead,
+		edits: []edit{unanimousPreVote},
 	},
 	{
 		name: "S4-restoration-is-durable", guard: inSimulation("TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy"), expected: wrongRead,
@@ -374,7 +376,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-learner-witness-wait", guard: inSimulation("TestRepairOnNodeThatRestartedBeforeJoining"), expected: `the cluster settles: .*ROLE_LEARNER`,
-		edits: []edit{{"internal/store/tick.go", "s.awaitsAllWitnesses.Store(false)", ""}},
+		edits: []edit{{"internal/shard/leader.go", "r.proposeRestoredMembers()", ""}},
 	},
 	{
 		name: "fix-read-below-old-write", guard: inSimulation("TestCurrentReadDoesNotMoveBelowAnOldPendingWrite"), expected: wrongTimestamp,

@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/store"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -118,9 +117,8 @@ func (c *incarnation) open() (err error) {
 	if err != nil {
 		return err
 	}
-	// A store without replicas has nothing to confirm, and is accepted before it can receive a snapshot.
-	// After a crash, a learner on a suspected copy would wait for the dead voter that it replaces.
-	if mayBeCopy && len(c.store.ListReplicas()) == 0 {
+	// The store has durably recorded the copy.
+	if mayBeCopy {
 		if err := directory.SaveFingerprint(fingerprint); err != nil {
 			return err
 		}
@@ -129,7 +127,7 @@ func (c *incarnation) open() (err error) {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store})
 	}
 	c.startControl()
-	c.tasks.start(func(ctx context.Context) error { return c.maintainDirectory(ctx, fingerprint) })
+	c.tasks.start(c.deleteQuarantined)
 	return nil
 }
 
@@ -195,22 +193,12 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 	return ids
 }
 
-// maintainDirectory records fingerprint once the peers have confirmed the storage, and deletes
-// quarantined data that no shard needs. It is the only task that changes the identity while the store is open.
-func (c *incarnation) maintainDirectory(ctx context.Context, fingerprint string) error {
+// deleteQuarantined deletes the data of former IDs once no shard needs it. It is the only task that changes the identity.
+func (c *incarnation) deleteQuarantined(ctx context.Context) error {
 	directory := c.node.directory
-	isPending := func(identity *wire.Identity) bool {
-		return identity.StorageFingerprint != fingerprint || len(identity.QuarantinedNodeIds) > 0
-	}
-	for isPending(directory.Identity()) {
+	for len(directory.Identity().QuarantinedNodeIds) > 0 {
 		if err := c.node.config.Runtime.Sleep(ctx, maintenanceInterval); err != nil {
 			return err
-		}
-		if directory.Identity().StorageFingerprint != fingerprint && c.store.IsAwake() && ctx.Err() == nil {
-			if err := directory.SaveFingerprint(fingerprint); err != nil {
-				return err
-			}
-			c.logger.Info("accepted the data directory as current")
 		}
 		if id := c.emptyNodeID.Swap(0); slices.Contains(directory.Identity().QuarantinedNodeIds, id) {
 			if err := directory.DeleteQuarantined(id); err != nil {
