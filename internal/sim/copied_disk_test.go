@@ -216,3 +216,70 @@ func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
 		require.Equal(c, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
 	})
 }
+
+// The paused leader needs no election, and the copy has forgotten the term that deposed it.
+func TestDeposedLeaderDoesNotCountACopiedDisk(t *testing.T) {
+	runScenario(t, Config{Retention: time.Minute, GCInterval: 20 * time.Second}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		copied, witness := f.lagging, f.acknowledging
+		f.client.MustLead(f.tenant.ID, "right", f.leader)
+		c.Sleep(time.Second)
+		c.Partition(f.leader)
+		resume := f.leader.Pause()
+		image := copied.CopyDisk()
+		c.Sleep(3 * time.Second)
+		f.waitForWrite("a successor takes a write")
+		f.rollBackWrite(copied, witness, image)
+		copied.Start()
+		c.Sleep(2 * time.Second)
+		c.HealNetwork()
+		resume()
+		c.Sleep(300 * time.Millisecond)
+		require.False(c, c.NewClient().GetFromNode(f.leader, f.tenant, "right", Read{}).IsServed())
+	})
+}
+
+// A sole voter asks nobody for a vote, so only its check of its own disk keeps it from leading a term that the witness has led.
+func TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion(t *testing.T) {
+	runScenario(t, Config{NetworkLatency: 10 * time.Millisecond, SyncLatency: 4 * time.Millisecond, FlushInterval: time.Hour}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		copied := f.leader
+		for _, removed := range listOthers(c, copied) {
+			require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(copied, "right"), 0, removed.id))
+			f.waitForStep("the voter is removed", func() bool { return f.findDescriptor(copied, "right").FindByNode(removed.id) == nil })
+		}
+		require.Len(c, f.findDescriptor(copied, "right").Replicas, 1)
+		f.waitForStep("the leader applies a promotion", func() bool {
+			return !f.findDescriptor(copied, "right").HasQuorum(func(member *wire.Replica) bool { return member.Node() == copied.id })
+		})
+		image := copied.CopyDisk()
+		c.WaitUntilSettled()
+		f.client.MustLead(f.tenant.ID, "right", f.acknowledging)
+		f.lagging.Kill()
+		f.rollBackWrite(copied, f.acknowledging, image)
+		copied.Start()
+		c.Sleep(3 * time.Second)
+		f.requireUnavailable()
+		require.Zero(c, copied.instance.components.Store.Stats().Elections, "the copy campaigned")
+	})
+}
+
+// The answer would be exact, like that of any lagging follower. S4 forbids it nevertheless.
+func TestUnconfirmedCopyAnswersNoFollowerRead(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9, Retention: 20 * time.Second}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		moved := f.findSpare(f.lagging)
+		f.replaceReplica("right", moved, f.lagging)
+		read := Read{At: f.client.MustPut(f.tenant, "right").Timestamp, AllowFollower: true}
+		isServed := func() bool { return f.client.GetFromNode(moved, f.tenant, "right", read).IsServed() }
+		c.WaitUntil("the follower answers", isServed)
+		moved.FlushEngine()
+		f.acknowledging.Kill()
+		moved.MoveDisk()
+		moved.Start()
+		c.Sleep(5 * time.Second)
+		require.False(c, isServed(), "the unconfirmed copy answered")
+		f.acknowledging.Start()
+		c.WaitUntil("the confirmed copy answers", isServed)
+	})
+}

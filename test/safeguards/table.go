@@ -288,6 +288,18 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{unanimousPreVote},
 	},
 	{
+		name: "S4-voucher-for-acknowledgements", guard: inSimulation("TestDeposedLeaderDoesNotCountACopiedDisk"), expected: `(durability|exact-reads) violated`,
+		edits: []edit{peerDiskCheck},
+	},
+	{
+		name: "S4-sole-voter-campaign", guard: inSimulation("TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion"), expected: `the copy campaigned`,
+		edits: []edit{ownDiskCheck},
+	},
+	{
+		name: "S4-follower-read", guard: inSimulation("TestUnconfirmedCopyAnswersNoFollowerRead"), expected: `the unconfirmed copy answered`,
+		edits: []edit{{"internal/shard/replica.go", " && r.isDiskConfirmed(r.config.Node)", ""}},
+	},
+	{
 		name: "S4-restoration-is-durable", guard: inSimulation("TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy"), expected: wrongRead,
 		edits: []edit{{"internal/lease/table.go", " restoration: record.Restoration,", ""}},
 	},
