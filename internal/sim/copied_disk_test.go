@@ -194,16 +194,15 @@ func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
 		f := newSplitFixture(c)
 		copied := f.leader
 		c.Sleep(2 * time.Second)
-		c.GetLink(copied, f.acknowledging).IsCut = true
-		image, synced := copied.CopyDisk(), copied.instance.components.Log.SyncedSequence()
-		c.GetLink(copied, f.acknowledging).IsCut = false
+		// The link is cut before the stall ends, so no frame announces a later sync.
+		copied.StallDisk(250 * time.Millisecond)
+		c.Sleep(150 * time.Millisecond)
+		image := copied.CopyDisk()
 		c.Go(func() {
-			f.waitForStep("the leader syncs", func() bool { return copied.instance.components.Log.SyncedSequence() > synced })
+			c.Sleep(90 * time.Millisecond)
 			c.GetLink(copied, f.acknowledging).IsCut = true
 		})
-		if !f.client.Write(f.tenant, "right", Write{}).IsServed() {
-			return
-		}
+		f.client.MustPut(f.tenant, "right")
 		c.Sleep(5 * time.Second)
 		copied.RestoreDisk(image, true)
 		copied.lostID = 0 // No peer may have witnessed the rollback, so the node can keep its ID.
