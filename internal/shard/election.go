@@ -43,7 +43,8 @@ type election struct {
 	// deferredVote is a request that arrived while bound. The binding often ends a moment later.
 	deferredVote      *raftpb.Message
 	deferredVoteUntil time.Duration
-	preVotes          preVotes
+	// grantedVotes holds the grants of the newest term in which this replica has received one.
+	grantedVotes []*raftpb.Message
 }
 
 func (r *Replica) scheduleFirstCampaign(isPreferred bool) {
@@ -90,12 +91,12 @@ func (r *Replica) screenMessage(from keyspace.NodeID, message *raftpb.Message) b
 		return message.GetType() == raftpb.MsgVote || (r.leader == nil && (from == r.election.leaderNode || !r.isLeaderAlive()))
 	case raftpb.MsgVoteResp:
 		r.promise.floor = max(r.promise.floor, hlc.Timestamp(message.GetRejectHint()))
-		return true
+		return message.GetReject() || r.recordVote(from, message)
 	case raftpb.MsgTimeoutNow:
 		r.postponeCampaign()
 		return r.mayCampaign()
 	case raftpb.MsgPreVoteResp:
-		return !r.isBound() && (message.GetReject() || r.recordPreVote(from))
+		return !r.isBound()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.recordResponse(message)
 		return true

@@ -21,7 +21,8 @@ import (
 // and either one of them refuses it a vote, or the copy acknowledged that change to one of them.
 //
 // One loss has no witness: a leader sends an entry before its own sync, and may commit it without
-// sending anything more. So a candidate that counts a copy also needs the pre-vote of every other voter.
+// sending anything more. So a candidate that counts a copy also needs the vote of every other voter.
+// Pre-votes do not suffice: they promise nothing about later entries, and carry no floor.
 //
 // Nobody can tell when every shard has judged a copy, so it stays marked for good. To keep it from
 // depending on each later member, a leader names the restore in an entry. A replica that has applied
@@ -65,27 +66,23 @@ func (r *Replica) isDiskConfirmed(node keyspace.NodeID) bool {
 	return true
 }
 
-// preVotes holds the voters that have granted a pre-vote at one version of the peer table, and so after every restore that it shows.
-type preVotes struct {
-	peersVersion uint64
-	grantors     []keyspace.NodeID
-}
-
-// recordPreVote reports whether Raft may count the grant now. If not, a later campaign repeats it.
-func (r *Replica) recordPreVote(from keyspace.NodeID) bool {
-	votes := &r.election.preVotes
-	if version := r.host.Conditions().Peers.Version; votes.peersVersion != version {
-		*votes = preVotes{peersVersion: version}
+// recordVote reports whether Raft may count a granted vote now. The last voter's grant releases those that were withheld.
+func (r *Replica) recordVote(from keyspace.NodeID, vote *raftpb.Message) bool {
+	if vote.GetTerm() != r.term {
+		return false
 	}
-	if !slices.Contains(votes.grantors, from) {
-		votes.grantors = append(votes.grantors, from)
+	e := &r.election
+	e.grantedVotes = append(slices.DeleteFunc(e.grantedVotes, func(other *raftpb.Message) bool { return other.GetTerm() != r.term }), vote)
+	for _, member := range r.state.Shard.Replicas {
+		hasGranted := slices.ContainsFunc(e.grantedVotes, func(other *raftpb.Message) bool { return other.GetFrom() == member.ReplicaId })
+		if member.IsVoter() && member.ID() != r.id && !hasGranted {
+			return r.findUnloggedRestoration(from) == nil && r.findUnloggedRestoration(r.config.Node) == nil
+		}
 	}
-	if r.findUnloggedRestoration(from) == nil && r.findUnloggedRestoration(r.config.Node) == nil {
-		return true
+	for _, earlier := range e.grantedVotes[:len(e.grantedVotes)-1] {
+		r.stepRaft(earlier)
 	}
-	return !slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool {
-		return member.IsVoter() && member.ID() != r.id && !slices.Contains(votes.grantors, member.Node())
-	})
+	return true
 }
 
 func (r *Replica) hasUnappliedJointEntry() bool {

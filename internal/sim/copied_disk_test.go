@@ -282,3 +282,81 @@ func TestUnconfirmedCopyAnswersNoFollowerRead(t *testing.T) {
 		c.WaitUntil("the confirmed copy answers", isServed)
 	})
 }
+
+// Only the acknowledging voter has the floor that covers the read. A pre-vote carries no floor, and its vote arrives last.
+func TestCopiedLeaderKeepsItsLastCeiling(t *testing.T) {
+	runScenario(t, Config{CommonClockError: clockStep, Retention: time.Minute, GCInterval: 10 * time.Second}, func(c *Cluster) {
+		f := newSplitFixture(c)
+		copied := f.leader
+		c.Sleep(time.Second)
+		copied.StallDisk(800 * time.Millisecond)
+		c.Sleep(790 * time.Millisecond)
+		image := copied.CopyDisk()
+		c.GetLink(copied, f.acknowledging).IsCut = true
+		read := f.client.GetFromNode(copied, f.tenant, "right", Read{At: c.Now().Add(300 * time.Millisecond).Timestamp()})
+		require.True(c, read.IsServed())
+		copied.RestoreDisk(image, true)
+		copied.lostID = 0 // No peer has witnessed a later sync.
+		for _, node := range c.Nodes {
+			node.SetClockOffset(-clockStep)
+		}
+		c.HealNetwork()
+		c.Partition(f.acknowledging)
+		copied.Start()
+		c.Sleep(2 * time.Second)
+		c.HealNetwork()
+		for _, other := range listOthers(c, f.acknowledging) {
+			c.GetLink(f.acknowledging, other).Delay = 30 * time.Millisecond
+		}
+		c.Sleep(3 * time.Second)
+		f.client.ResetSession(0)
+		if put := f.client.Write(f.tenant, "right", Write{}); put.IsServed() {
+			require.Greater(c, put.Timestamp, read.Timestamp)
+		}
+	})
+}
+
+// The lagging voter wins a pre-vote before the write, and its vote request reaches the copy after the restore.
+func TestCopiedDiskDoesNotElectAnEarlierCandidate(t *testing.T) {
+	runScenario(t, Config{SyncLatency: 2 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		copied := f.leader
+		f.client.MustLead(f.tenant.ID, "right", copied)
+		c.Sleep(time.Second)
+		getTerm := func(node *Node) uint64 {
+			replica, _ := node.instance.components.Store.GetReplica(f.original.ID())
+			return replica.Route.Term
+		}
+		term := getTerm(copied)
+		c.Partition(copied)
+		candidate, witness := f.lagging, f.acknowledging
+		f.waitForStep("a follower wins a pre-vote", func() bool {
+			candidate, witness = witness, candidate
+			return getTerm(candidate) > term
+		})
+		candidate.StallDisk(time.Hour)
+		c.HealNetwork()
+		c.Partition(candidate)
+		c.Sleep(time.Second)
+		require.Equal(c, term, getTerm(witness))
+		copied.StallDisk(250 * time.Millisecond)
+		c.Sleep(150 * time.Millisecond)
+		image := copied.CopyDisk()
+		c.Go(func() {
+			c.Sleep(90 * time.Millisecond)
+			c.GetLink(copied, witness).IsCut = true
+		})
+		f.client.MustPut(f.tenant, "right")
+		copied.RestoreDisk(image, true)
+		copied.lostID = 0 // No peer has witnessed a later sync.
+		copied.Start()
+		c.GetLink(copied, witness).heal()
+		c.Sleep(300 * time.Millisecond)
+		witness.Kill()
+		c.HealNetwork()
+		c.Sleep(time.Second)
+		candidate.StallDisk(0)
+		c.Sleep(3 * time.Second)
+		require.Equal(c, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+	})
+}

@@ -94,9 +94,9 @@ var (
 	peerDiskCheck    = edit{"internal/shard/replica.go", "!r.isDiskConfirmed(from)", "false"}
 	ownDiskCheck     = edit{"internal/shard/election.go", " && r.isDiskConfirmed(r.config.Node)", ""}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
-	skipAbsorbCheck  = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
-	unanimousPreVote = edit{"internal/shard/election.go", "r.recordPreVote(from)", "true"}
-	witnessWait      = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
+	skipAbsorbCheck = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
+	unanimousVote   = edit{"internal/shard/election.go", "r.recordVote(from, message)", "true"}
+	witnessWait     = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
 )
 
 // ruleSafeguards are further rules of docs/guarantees.md.
@@ -269,23 +269,23 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
-		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousPreVote},
+		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousVote},
 	},
 	{
 		name: "S4-logged-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
-		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousPreVote},
+		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousVote},
 	},
 	{
 		name: "S4-later-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,
-		edits: []edit{peerDiskCheck, unanimousPreVote},
+		edits: []edit{peerDiskCheck, unanimousVote},
 	},
 	{
 		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: wrongRead,
-		edits: []edit{ownDiskCheck, unanimousPreVote},
+		edits: []edit{ownDiskCheck, unanimousVote},
 	},
 	{
-		name: "S4-unanimous-pre-vote", guard: inSimulation("TestCopiedLeaderKeepsItsLastWrite"), expected: wrongRead,
-		edits: []edit{unanimousPreVote},
+		name: "S4-unanimous-vote", guard: inSimulation("TestCopiedLeaderKeepsItsLastWrite"), expected: wrongRead,
+		edits: []edit{unanimousVote},
 	},
 	{
 		name: "S4-voucher-for-acknowledgements", guard: inSimulation("TestDeposedLeaderDoesNotCountACopiedDisk"), expected: `(durability|exact-reads) violated`,
