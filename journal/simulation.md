@@ -112,3 +112,9 @@ With that fix (c22d418), 99,999 of 100,000 mixed seeds and all 10,000 seeds of s
 one below an earlier answer of its shard. A client had received that same timestamp 7 ms before, for a put that began during the leader's pause and overlapped the higher one.
 Both answers have the same request ID. The first attempt arrived after its retry, and was rightly answered with the retry's timestamp (T11). The check now compares with the
 oldest attempt that may have taken effect. An independent review found it as strict: with three safeguards removed in turn, the same 11, 153 and 9 of 200 seeds fail before and after.
+
+## Elections on slow disks
+
+With syncs of 75 to 300 ms and 2% loss, a restarted cluster of 30 shards took 12 to 45 s to settle (median 24 of 12 seeds), and another seed over 62 s.
+A campaign needs up to four syncs, but its timeout allowed only for the network. With four times the last sync's duration added, the same seeds take 6 to 11 s (median 8).
+Without loss, six seeds had 80 to 120 elections instead of 260 to 602. When all disks are also file copies, whose elections are unanimous, 12 seeds take 11 to 21 s.

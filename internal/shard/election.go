@@ -186,7 +186,8 @@ func (r *Replica) tickElection() {
 	if r.now() < e.campaignAt || len(r.unsynced) > 0 {
 		return
 	}
-	backoff := campaignTimeout << min(e.attemptCount, maxBackoffShift)
+	// The candidate and its voter each wait for the sync in progress, and for their own.
+	backoff := campaignTimeout<<min(e.attemptCount, maxBackoffShift) + 4*r.host.Conditions().SyncLatency
 	switch {
 	case r.isBound():
 		r.inquire()

@@ -81,6 +81,8 @@ type Conditions struct {
 	Peers *lease.Snapshot
 	// SyncedSequence is the newest durable write of the Raft log.
 	SyncedSequence raftlog.Sequence
+	// SyncLatency is the duration of the log's last sync, up to a limit.
+	SyncLatency    time.Duration
 	IsClockHealthy bool
 	IsDiskStalled  bool
 	IsDiskFull     bool

@@ -67,3 +67,21 @@ func TestHandoffCostsOneElection(t *testing.T) {
 		}))
 	})
 }
+
+// A campaign that times out before its syncs have finished only raises the term again.
+func TestElectionsAllowForSlowSyncs(t *testing.T) {
+	runScenario(t, Config{ShardCount: 30, NodeCount: 9}, func(c *Cluster) {
+		c.config.SyncLatency = 300 * time.Millisecond
+		for _, node := range c.Nodes {
+			node.Kill()
+			node.Start()
+		}
+		c.WaitUntilSettled()
+		c.config.SyncLatency = time.Millisecond
+		var electionCount uint64
+		for _, node := range c.Nodes {
+			electionCount += node.instance.components.Store.Stats().Elections
+		}
+		require.LessOrEqual(c, int(electionCount), 6*c.config.ShardCount, "elections")
+	})
+}

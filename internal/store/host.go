@@ -33,6 +33,7 @@ func (s *Store) readConditions() shard.Conditions {
 		WaitsForLeases:    now.Monotonic-s.startedAt < lease.Period,
 		Now:               now,
 		SyncedSequence:    s.config.Log.SyncedSequence(),
+		SyncLatency:       time.Duration(s.syncer.lastLatency.Load()),
 		IsClockHealthy:    s.peers.IsClockHealthy(now),
 		IsDiskStalled:     s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDraining:        s.isDraining.Load(),

@@ -32,6 +32,8 @@ type syncer struct {
 	startedAt atomic.Int64
 	// slowUntil is diskRecoveryTimeout after the end of the last slow pass.
 	slowUntil atomic.Int64
+	// lastLatency is the duration of the last pass that wrote anything, at most diskSlowTimeout.
+	lastLatency atomic.Int64
 	// isRecordDue asks the next pass to persist the peer record.
 	isRecordDue atomic.Bool
 	// durableIndexes, when set, asks the next pass to truncate the log up to them.
@@ -84,6 +86,9 @@ func (s *Store) syncLog() {
 	sequence, err := s.config.Log.Sync()
 	if !s.check(err) {
 		return
+	}
+	if sequence > previous {
+		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(s.config.Clock.Read()), diskSlowTimeout)))
 	}
 	s.counters.logSyncs.Add(uint64(sequence - previous))
 	for _, w := range s.workers {

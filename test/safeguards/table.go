@@ -403,6 +403,10 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/store/tick.go", "s.pause.recordTick(now.Monotonic)", "true"}},
 	},
 	{
+		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `is not less than or equal to "180"`,
+		edits: []edit{{"internal/shard/election.go", " + 4*r.host.Conditions().SyncLatency", ""}},
+	},
+	{
 		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `expected: 0xc\s+actual  : `,
 		edits: []edit{{"internal/shard/promise.go", "release.GetCommit() != 0", "false"}},
 	},
