@@ -7,10 +7,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// blockedCall waits until the leader may use timestamp or, if that is 0, for awaitsSplitOffShard.
+// blockedCall waits until the leader may use timestamp, or for a shard that it split off.
 type blockedCall struct {
-	call      *Call
-	timestamp hlc.Timestamp
+	call *Call
+	// timestamp is unused if awaitsSplitOffShard.
+	timestamp           hlc.Timestamp
+	awaitsSplitOffShard bool
 }
 
 func (r *Replica) readClock() hlc.Timestamp { return r.host.Conditions().Now.Timestamp() }
@@ -92,9 +94,6 @@ func (r *Replica) proposeFloor() {
 // describeBlockage names the reason why the leader may not use timestamp.
 func (r *Replica) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 	switch {
-	case timestamp == 0:
-		return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d cannot change before shard %d, which it split off, has committed an entry",
-			r.state.Shard.ShardId, r.state.SplitOffShardId)
 	case r.getTimeUntilPlausible(timestamp) > 0:
 		return wire.Refusef(wire.Code_CODE_FUTURE_TIMESTAMP,
 			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) before the deadline",

@@ -38,7 +38,7 @@ type leadership struct {
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
-	// blocked calls wait for the ceiling or the clock.
+	// blocked calls wait for the ceiling, the clock or a split-off shard.
 	blocked []blockedCall
 	pipeline
 	readQueue
@@ -207,7 +207,11 @@ func (r *Replica) expireCalls() {
 		if blocked.call.Deadline > now {
 			return false
 		}
-		blocked.call.Finish(r.describeBlockage(blocked.timestamp))
+		if blocked.awaitsSplitOffShard {
+			blocked.call.Finish(r.describeSplitOffWait())
+		} else {
+			blocked.call.Finish(r.describeBlockage(blocked.timestamp))
+		}
 		return true
 	})
 	l.removeWaitingCalls(func(call *Call) bool {

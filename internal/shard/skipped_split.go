@@ -42,6 +42,11 @@ func (r *Replica) awaitsSplitOffShard() bool {
 	return r.getSplitOffEstablishment() != EstablishmentComplete
 }
 
+func (r *Replica) describeSplitOffWait() *wire.Response {
+	return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d cannot change before shard %d, which it split off, has committed an entry",
+		r.state.Shard.ShardId, r.state.SplitOffShardId)
+}
+
 // dependsOnSplitOffShard reports whether call must wait while awaitsSplitOffShard holds.
 func dependsOnSplitOffShard(call *Call) bool {
 	return call.Request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS || call.Request.Operation == wire.Operation_OPERATION_SPLIT

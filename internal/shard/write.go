@@ -62,7 +62,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 		r.host.Redirect(call)
 		return nil
 	case dependsOnSplitOffShard(call) && r.awaitsSplitOffShard():
-		r.leader.blocked = append(r.leader.blocked, blockedCall{call: call})
+		r.leader.blocked = append(r.leader.blocked, blockedCall{call: call, awaitsSplitOffShard: true})
 		return nil
 	case request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS:
 		r.evaluateMembershipChange(call, p)
