@@ -72,10 +72,10 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 	case slot.replica != nil && slot.replica.HasUnappliedEntries():
 		w.activate(slot)
 		return plan, fmt.Errorf("replica %d of shard %d must first apply its committed entries", to, slot.id)
-	case slot.replica != nil && slot.replica.FindUnappliedSplit(state) != 0:
-		w.commitSplit(slot, state)
-		return plan, fmt.Errorf("replica %d of shard %d must first apply a split in its log", to, slot.id)
 	default:
+		if w.commitSkippedSplit(slot, state) {
+			return plan, fmt.Errorf("replica %d of shard %d must first apply a split in its log", to, slot.id)
+		}
 		if plan.reservation, err = w.store.claims.reserve(state, true); err != nil {
 			return plan, err
 		}
@@ -85,9 +85,16 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 	return plan, nil
 }
 
-// commitSplit reopens the replica with the commit index of the split that the snapshot of state would skip.
-func (w *worker) commitSplit(slot *slot, state *wire.ShardState) {
-	index, stored := slot.replica.FindUnappliedSplit(state), slot.replica.CloneStored()
+// commitSkippedSplit reports whether the snapshot of state would skip a logged split. If so, it reopens the replica with that split committed.
+func (w *worker) commitSkippedSplit(slot *slot, state *wire.ShardState) bool {
+	if slot.replica == nil {
+		return false
+	}
+	index := slot.replica.FindUnappliedSplit(state)
+	if index == 0 {
+		return false
+	}
+	stored := slot.replica.CloneStored()
 	w.closeReplica(slot)
 	hardState := shard.RaiseTerm(slot.log.HardState(), state)
 	hardState.Commit = max(hardState.Commit, index)
@@ -95,6 +102,7 @@ func (w *worker) commitSplit(slot *slot, state *wire.ShardState) {
 	if w.store.check(w.openReplica(slot, stored)) && slot.replica != nil {
 		w.activate(slot)
 	}
+	return true
 }
 
 func (s *Store) writeSnapshot(plan installation, t *transfer) error {

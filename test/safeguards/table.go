@@ -165,7 +165,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-before-snapshot", guard: inSimulation("TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss"), expected: lostRightHalf,
-		edits: []edit{{"internal/store/snapshot_install.go", "slot.replica.FindUnappliedSplit(state) != 0", "false"}},
+		edits: []edit{{"internal/store/snapshot_install.go", "slot.replica.FindUnappliedSplit(state)", "uint64(0)"}},
 	},
 	{
 		name: "S1-wait-for-right-half", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasOnlyLoggedTheSplit"), expected: lostRightHalf,
