@@ -42,7 +42,7 @@ func applyEdits(edits []edit) (map[string]string, error) {
 			contents[e.path] = string(data)
 		}
 		if count := strings.Count(contents[e.path], e.search); count != 1 {
-			return nil, fmt.Errorf("%s contains %q %d times, expected once: update test/safeguards/table.go", e.path, e.search, count)
+			return nil, fmt.Errorf("%s contains %q %d times, expected once: update test/safeguards/table*.go", e.path, e.search, count)
 		}
 		contents[e.path] = strings.Replace(contents[e.path], e.search, e.replacement, 1)
 	}

@@ -1,0 +1,66 @@
+package main
+
+// promiseSafeguards are the mechanisms that the five promises rest on. The history checker catches each removal.
+var promiseSafeguards = []safeguard{
+	{
+		name: "ceiling-check", guard: inSimulation("TestIsolatedLeaderServesNoReadAboveItsCeiling"), expected: wrongRead,
+		edits: []edit{
+			{"internal/shard/ceiling.go", "isBlocked := timestamp > r.getTimestampLimit()", "isBlocked := false"},
+			{"internal/shard/apply.go", " || mutation.Timestamp > ceiling", ""},
+		},
+	},
+	{
+		name: "floor", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/failover"), expected: wrongRead,
+		edits: []edit{{"internal/shard/ceiling.go", ", r.getVoteFloor())", ")"}},
+	},
+	{
+		name: "pending-write-wait", guard: inSimulation("TestReadWaitsForAPendingWrite"), expected: wrongRead,
+		edits: []edit{{"internal/shard/read.go", "r.findAwaitedProposal(&read); awaited != nil", "r.findAwaitedProposal(&read); false"}},
+	},
+	{
+		name: "sync-before-acknowledgement", guard: inSimulation("TestUnsyncedWriteIsNotAcknowledged"), expected: lostWrite,
+		edits: []edit{{"internal/shard/cycle.go", "waiting.sequence > r.host.Conditions().SyncedSequence", "false"}},
+	},
+	{
+		name: "session-timestamp", guard: inSimulation("TestSessionTimestampOrdersOperationsAcrossShards"), expected: belowSession,
+		edits: []edit{
+			{"internal/shard/ceiling.go", "max(call.Request.After, call.Request.FirstAttempt)", "call.Request.FirstAttempt"},
+			{"internal/shard/read.go", ", given+1)", ")"},
+		},
+	},
+	{
+		name: "skew-check", guard: inSimulation("TestLeaderWithWrongClockIssuesNoTimestamp"), expected: wrongTimestamp,
+		edits: []edit{trustOutdatedEstimates, {"internal/lease/clock.go", "return own >= e.low-maxClockSkew", "return true || own >= e.low-maxClockSkew"}},
+	},
+	{
+		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,
+		edits: []edit{{"internal/shard/write.go", "case fence != nil:", "case false:"}},
+	},
+	{
+		name: "tenant-delete-id", guard: inSimulation("TestLateTenantDeleteKeepsTheSuccessor"), expected: `cleanup violated: a tenant was not found`,
+		edits: []edit{{"internal/catalog/deletion.go", "var isMarked bool", `var isMarked bool
+			if current, _, _ := c.ResolveTenant(ctx, name, 0, 0); current != nil {
+				id = keyspace.TenantID(current.Id)
+			}`}},
+	},
+	{
+		name: "watermark-check", guard: inSimulation("TestReadBelowTheWatermarkIsRefused"), expected: wrongRead,
+		edits: []edit{
+			{"internal/shard/read.go", "case read.getOldestTimestamp() < r.state.Watermark:", "case false:"},
+			watermarkRecheck,
+		},
+	},
+	{
+		name: "tombstone-order", guard: inSimulation("TestSweptTombstoneExposesNoOlderVersion"), expected: wrongRead,
+		edits: []edit{{"internal/mvcc/sweep.go", "return s.deleteRemainingEntries(iterator)", "return s.deleteEntry(iterator)"}},
+	},
+	{
+		name: "retry-deduplication", guard: inSimulation("TestRetryAfterALostResponseReturnsTheFirstTimestamp"),
+		expected: `durability violated.*its write also has timestamp`,
+		edits:    []edit{{"internal/shard/write.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater", "true"}},
+	},
+	{
+		name: "old-disk-detection", guard: inSimulation("TestRolledBackDiskDoesNotHideAnAcknowledgedWrite"), expected: wrongRead,
+		edits: []edit{{"internal/lease/table.go", "author != peer.Boot", "author != peer.Boot && false"}, witnessWait},
+	},
+}

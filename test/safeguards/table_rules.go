@@ -1,0 +1,248 @@
+package main
+
+// ruleSafeguards are further rules of docs/guarantees.md.
+var ruleSafeguards = []safeguard{
+	{
+		name: "T3-read-raises-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/same_leader"), expected: wrongRead,
+		edits: []edit{{"internal/shard/read.go", "if !r.acquire(call, given, timestamp) {",
+			"defer func(previous hlc.Timestamp) { l.highWater = previous }(l.highWater)\nif !r.acquire(call, given, timestamp) {"}},
+	},
+	{
+		name: "T5-release-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/handoff"), expected: wrongRead,
+		edits: []edit{{"internal/shard/handoff.go", "max(p.floor, l.highWater)", "p.floor"}},
+	},
+	{
+		name: "T5-no-read-after-release", guard: inSimulation("TestLeaderServesNothingAfterItsRelease"), expected: staleLease,
+		edits: []edit{{"internal/shard/read.go", "l.phase != phaseServing", "l.phase < phaseServing"}},
+	},
+	{
+		name: "T7-future-timestamp", guard: inSimulation("TestFutureReadDoesNotRaiseLaterTimestamps"), expected: wrongTimestamp,
+		edits: []edit{{"internal/shard/ceiling.go", "if timestamp <= r.leader.highWater {", "if true {"}},
+	},
+	{
+		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
+		edits: []edit{{"internal/shard/followers.go", "r.now() < r.getSupport().leaseUntil", "true"}},
+	},
+	{
+		name: "T9-fresh-timestamp", guard: inSimulation("TestFreshScanIncludesAWriteOnAFasterShard"), expected: `current-reads violated.*a current scan`,
+		edits: []edit{{"internal/router/visit.go", "fresh = max(fresh, hlc.Timestamp(response.Timestamp))",
+			"if timestamp := hlc.Timestamp(response.Timestamp); fresh == after || timestamp < fresh { fresh = timestamp }"}},
+	},
+	{
+		name: "T10-follower-stamp", guard: inSimulation("TestLaggingFollowerAnswersNoReadAboveItsStamp"), expected: wrongRead,
+		edits: []edit{{"internal/shard/read.go", "at <= r.state.Stamp && ", "(at <= r.state.Stamp || !isChecksum) && "}},
+	},
+	{
+		name: "T12-pending-condition", guard: inSimulation("TestConditionIncludesPendingWrites"), expected: `a condition was judged wrongly`,
+		edits: []edit{{"internal/shard/write.go", "r.leader.visitWrites(tenant, key)", "r.leader.visitWrites(tenant, nil)"}},
+	},
+	{
+		name: "B1-durable-grant", guard: test{"internal/lease", "TestDiskStallStopsTheCeilingButNotTheLease"}, expected: `is not less than or equal to`,
+		edits: []edit{{"internal/lease/heartbeat.go", "min(peer.requested, t.maxGranted)", "peer.requested"}},
+	},
+	{
+		name: "B3-no-vote-while-bound", guard: inSimulation("TestBoundFollowerDoesNotVote"), expected: staleLease,
+		edits: []edit{{"internal/shard/election.go", "case raftpb.MsgPreVote, raftpb.MsgVote:", "case raftpb.MsgPreVote, raftpb.MsgVote:\nreturn true"}},
+	},
+	{
+		name: "B4-no-vote-after-restart", guard: inSimulation("TestRestartedFollowerDoesNotVoteDuringItsFormerLease"), expected: staleLease,
+		edits: []edit{{"internal/shard/replica.go", "r.host.Conditions().WaitsForLeases", "false"}, witnessWait},
+	},
+	{
+		name: "B5-vote-carries-floor", guard: inSimulation("TestWriteIsStampedAboveAReadThatOnlyAVoterGranted"), expected: wrongRead,
+		edits: []edit{{"internal/shard/election.go", "response.RejectHint = new(uint64(r.getVoteFloor()))", ""}},
+	},
+	{
+		name: "B5-floor-after-restart", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/power_loss"), expected: wrongRead,
+		edits: []edit{{"internal/lease/table.go", "endedFloor: maxGranted, ", ""}},
+	},
+	{
+		name: "S1-split-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/split"), expected: wrongRead,
+		edits: []edit{{"internal/shard/reshape.go", "right.State.Stamp, right.State.Watermark = r.state.Stamp,", "right.State.Watermark ="}},
+	},
+	{
+		name: "S1-pause-during-split", guard: inSimulation("TestReadWaitsForAPendingSplit"), expected: wrongRead,
+		edits: []edit{{"internal/shard/reshape.go", "return p.command.Reshape != nil", "return false"}},
+	},
+	{
+		name: "S1-split-before-snapshot", guard: inSimulation("TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss"), expected: lostRightHalf,
+		edits: []edit{{"internal/store/snapshot_install.go", "slot.replica.FindUnappliedSplit(state)", "uint64(0)"}},
+	},
+	{
+		name: "S1-wait-for-right-half", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasOnlyLoggedTheSplit"), expected: lostRightHalf,
+		edits: []edit{{"internal/shard/skipped_split.go", "r.getSplitOffEstablishment() != EstablishmentComplete", "false"}},
+	},
+	{
+		name: "S1-replay-before-removal", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/removed"), expected: lostRightHalf,
+		edits: []edit{{"internal/shard/replica.go", "r.isRemovalKnown && !r.HasUnappliedEntries()", "r.isRemovalKnown"}},
+	},
+	{
+		name: "S1-replay-before-merged-away", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/merged_away"), expected: lostRightHalf,
+		edits: []edit{{"internal/store/lifecycle.go", " && !replica.HasUnappliedEntries()", ""}},
+	},
+	{
+		name: "S1-no-stateless-member", guard: inSimulation("TestChainedSplitsRecoverAfterADiskLoss"), expected: lostRightHalf,
+		edits: []edit{{"internal/shard/reshape.go", "case r.mayHaveStatelessMember():", "case false:"}},
+	},
+	{
+		name: "S1-handoff-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
+		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit && false || awaitsMerge)"}},
+	},
+	{
+		name: "S1-split-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the split`,
+		edits: []edit{{"internal/shard/reshape.go", ", Fences: r.listFences(reshape.Created.Span())", ""}},
+	},
+	{
+		name: "S1-split-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the split`,
+		edits: []edit{{"internal/shard/reshape.go", "= r.state.Stamp, r.state.Watermark", "= r.state.Stamp, 0"}},
+	},
+	{
+		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `the cluster settles: .* is merging`,
+		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"}},
+	},
+	{
+		name: "S2-merge-carries-high-water", guard: inSimulation("TestMergeKeepsTheReadPromiseOfTheFasterLeader"), expected: wrongRead,
+		edits: []edit{{"internal/shard/merge.go", ", hlc.Timestamp(right.Stamp))", ")"}},
+	},
+	{
+		name: "S2-merge-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the merge`,
+		edits: []edit{{"internal/shard/reshape.go", "r.putFence(fence)", ""}},
+	},
+	{
+		name: "S2-merge-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the merge`,
+		edits: []edit{{"internal/shard/reshape.go", "r.state.Watermark = max(r.state.Watermark, right.Watermark)", ""}},
+	},
+	{
+		name: "S2-one-sided-fence", guard: inSimulation("TestMergeRaisesAFenceThatOnlyOneShardHad"), expected: `the fence is below a write`,
+		edits: []edit{{"internal/shard/reshape.go", "Timestamp: r.state.Stamp}", "Timestamp: shared[0].Timestamp}"}},
+	},
+	{
+		name: "S2-merge-respects-snapshots", guard: inSimulation("TestMergeRaisesNoWatermarkAboveASnapshot"), expected: `the snapshot is not readable`,
+		edits: []edit{{"internal/shard/merge.go", "own == leftWatermark ||", "true ||"}},
+	},
+	{
+		name: "S2-merge-resets-cache", guard: inSimulation("TestLeaderCacheMissesNoWriteBetweenASplitAndAMerge"), expected: wrongRead,
+		edits: []edit{{"internal/shard/reshape.go", "r.host.Cache().newOwner()", "l.cacheOwner"}},
+	},
+	{
+		name: "S2-merge-carries-retries", guard: inSimulation("TestFirstAttemptAfterAMergeFindsItsRetry"), expected: `the request was applied twice`,
+		edits: []edit{{"internal/shard/reshape.go", "l.retryHighWater = l.highWater", ""}},
+	},
+	{
+		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
+		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "isComplete = false", ""}},
+	},
+	{
+		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
+		edits: []edit{skipAbsorbCheck, {"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
+	},
+	{
+		name: "S2-reservation-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard"), expected: lostWrite,
+		edits: []edit{skipAbsorbCheck, {"internal/store/claims.go", "left.isReserved || ", ""}},
+	},
+	{
+		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
+		edits: []edit{skipAbsorbCheck, {"internal/store/reshape.go", "s.check(s.config.Engine.Flush())", "true"}},
+	},
+	{
+		name: "S2-state-only-snapshot", guard: inSimulation("TestSnapshotOfAFrozenReplicaKeepsLaterWrites"), expected: lostWrite,
+		edits: []edit{{"internal/store/snapshot_install.go", "slot.replica.HasDataOf(state)", "false"}},
+	},
+	{
+		name: "S2-frozen-follower", guard: inSimulation("TestFrozenFollowerAnswersNoRead"), expected: wrongRead,
+		edits: []edit{{"internal/shard/read.go", " && !r.view.IsFrozen", ""}},
+	},
+	{
+		name: "S2-unclaimed-replica-stays", guard: inSimulation("TestSealedReplicaOutlastsItsClaim"), expected: `gave up ID .* although its disk was intact`,
+		edits: []edit{{"internal/store/claims.go", "right == nil || ", "right != nil && "}},
+	},
+	{
+		name: "S2-overlap-at-startup", guard: inSimulation("TestPowerLossRightAfterSnapshotOfAMergedShard"), expected: wrongRead,
+		edits: []edit{{"internal/store/lifecycle.go", " || len(s.claims.listOverlapping(descriptor.Span())) > 0", ""}},
+	},
+	{
+		name: "S2-seal-names-its-lock", guard: inSimulation("TestSealedShardIsAbsorbedOnlyOnce"), expected: wrongRead,
+		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
+	},
+	{
+		name: "S2-absorb-needs-freeze", guard: inSimulation("TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost"), expected: wrongRead,
+		edits: []edit{skipAbsorbCheck},
+	},
+	{
+		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
+		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousVote},
+	},
+	{
+		name: "S4-logged-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
+		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousVote},
+	},
+	{
+		name: "S4-later-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,
+		edits: []edit{peerDiskCheck, unanimousVote},
+	},
+	{
+		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: wrongRead,
+		edits: []edit{ownDiskCheck, unanimousVote},
+	},
+	{
+		name: "S4-unanimous-vote", guard: inSimulation("TestCopiedLeaderKeepsItsLastWrite"), expected: wrongRead,
+		edits: []edit{unanimousVote},
+	},
+	{
+		name: "S4-voucher-for-acknowledgements", guard: inSimulation("TestDeposedLeaderDoesNotCountACopiedDisk"), expected: `(durability|exact-reads) violated`,
+		edits: []edit{peerDiskCheck},
+	},
+	{
+		name: "S4-sole-voter-campaign", guard: inSimulation("TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion"), expected: `the copy campaigned`,
+		edits: []edit{ownDiskCheck},
+	},
+	{
+		name: "S4-follower-read", guard: inSimulation("TestUnconfirmedCopyAnswersNoFollowerRead"), expected: `the unconfirmed copy answered`,
+		edits: []edit{{"internal/shard/replica.go", " && r.isDiskConfirmed(r.config.Node)", ""}},
+	},
+	{
+		name: "S4-restoration-is-durable", guard: inSimulation("TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy"), expected: wrongRead,
+		edits: []edit{{"internal/lease/table.go", " restoration: record.Restoration,", ""}},
+	},
+	{
+		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving`,
+		edits: []edit{{"internal/store/log.go", "limit := durableIndexes[group.Shard]", "limit := ^uint64(0)"}},
+	},
+	{
+		name: "N3-fence-on-reads", guard: inSimulation("TestReadWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a get succeeded at timestamp`,
+		edits: []edit{{"internal/shard/read.go", "fence != nil && fence.Timestamp <= uint64(read.Timestamp)", "false"}},
+	},
+	{
+		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,
+		edits: []edit{{"internal/shard/apply.go", "fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark", "fence.DeletedAt != 0"}},
+	},
+	{
+		name: "G1-snapshot-hold", guard: inSimulation("TestTenantSnapshotOutlastsTheRetention"), expected: `cleanup violated.*snapshot`,
+		edits: []edit{{"internal/store/safe_point.go", "limit = min(limit, hold.timestamp)", ""}},
+	},
+	{
+		name: "G1-running-time", guard: test{"internal/catalog", "TestForwardClockStepSweepsNothingEarly"}, expected: `Should be zero, but was`,
+		edits: []edit{{"internal/catalog/safepoint.go", "return min(expired, now.Add(-retention))", "return max(expired, now.Add(-retention))"}},
+	},
+	{
+		name: "G2-follower-watermark", guard: inSimulation("TestIsolatedFollowerAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
+		edits: []edit{{"internal/shard/read.go", "knowsWatermark := isChecksum", "knowsWatermark := true"}},
+	},
+	{
+		name: "G2-follower-bound-by-tenant", guard: inSimulation("TestFollowerWithAnOutdatedSpanAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
+		edits: []edit{{"internal/shard/read.go", "keyspace.TenantSpan(call.tenant())", "keyspace.Span(r.view.Span)"}},
+	},
+	{
+		name: "G3-rescan-tombstone-order", guard: test{"internal/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `Expected nil, but got`,
+		edits: []edit{{"internal/mvcc/rescan.go", "if bytes.Compare(newest, keys.start) < 0 {",
+			"if decodeSuffix(newest).kind != kindValue { _ = s.deleteKey(newest, 0) }\nif bytes.Compare(newest, keys.start) < 0 {"}},
+	},
+	{
+		name: "G4-read-recheck", guard: test{"internal/shard", "TestReadIsCheckedAgainAfterItsFetch/watermark_above_read"},
+		expected: `the response code is CODE_KEY_NOT_FOUND`, edits: []edit{watermarkRecheck},
+	},
+	{
+		name: "G4-stale-sweep", guard: test{"internal/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
+		edits: []edit{{"internal/mvcc/sweep.go", "s.engine.garbage.find(s.shard) != s.index || ", ""}},
+	},
+}
