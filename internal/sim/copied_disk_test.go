@@ -9,60 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// joinShardAfterCopy copies the disk of a spare node, makes that node a voter, and partitions it with the leader, its only witness.
-func (f *splitFixture) joinShardAfterCopy() (copied *Node, image DiskImage) {
-	copied = f.findSpare(f.acknowledging)
-	require.Empty(f, copied.ListReplicas())
-	f.Partition(copied)
-	f.setConnected(copied, f.leader, true)
-	f.Sleep(time.Second)
-	image = copied.CopyDisk()
-	f.replaceReplica("right", copied, f.acknowledging)
-	f.Sleep(time.Second)
-	f.HealNetwork()
-	f.Partition(copied, f.leader)
-	return copied, image
-}
-
-// partitionWithNewLeader replaces the acknowledging voter by added, makes added the leader, and partitions it with copied.
-func (f *splitFixture) partitionWithNewLeader(copied, added *Node) {
-	f.replaceReplica("right", added, f.acknowledging)
-	f.client.MustLead(f.tenant.ID, "right", added)
-	f.Sleep(time.Second)
-	f.HealNetwork()
-	f.Partition(copied, added)
-	f.Sleep(2 * time.Second)
-}
-
-// rollBackWrite has only witness and copied log a write, stops witness, and restores copied from an older image.
-func (f *splitFixture) rollBackWrite(copied, witness *Node, image DiskImage) {
-	f.client.MustPut(f.tenant, "right")
-	f.Sleep(time.Second)
-	witness.Kill()
-	copied.RestoreDisk(image, true)
-}
-
-func (f *splitFixture) requireUnavailable() {
-	require.Equal(f, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
-}
-
-// restoreAfterWrite is rollBackWrite, and starts copied twice. The shard must stay unavailable, because no running node has the write.
-func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage) {
-	f.rollBackWrite(copied, witness, image)
-	for _, node := range f.Nodes {
-		node.SetClockOffset(-f.config.CommonClockError)
-	}
-	f.client.ResetSession(0)
-	copied.Start()
-	f.Sleep(time.Second)
-	f.HealNetwork()
-	f.requireUnavailable()
-	copied.CutPower(1)
-	copied.Start()
-	f.Sleep(10 * time.Second)
-	f.requireUnavailable()
-}
-
 // clockStep is long enough that every stamp seems to be from after a restore.
 const clockStep = 20 * time.Second
 
@@ -133,13 +79,9 @@ func TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches(t *testing.T) {
 			c.GetLink(copied, other).IsCut = other != copied
 		}
 		f.replaceReplica("right", added, f.leader)
-		getLaggingTerm := func() uint64 {
-			replica, _ := f.lagging.instance.components.Store.GetReplica(f.original.ID())
-			return replica.Route.Term
-		}
-		expectedTerm := getLaggingTerm()
+		expectedTerm := f.getTerm(f.lagging)
 		f.restoreAfterWrite(copied, added, image)
-		require.Equal(c, expectedTerm, getLaggingTerm(), "the copy requested a vote")
+		require.Equal(c, expectedTerm, f.getTerm(f.lagging), "the copy requested a vote")
 	})
 }
 
@@ -194,15 +136,7 @@ func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
 		f := newSplitFixture(c)
 		copied := f.leader
 		c.Sleep(2 * time.Second)
-		// The link is cut before the stall ends, so no frame announces a later sync.
-		copied.StallDisk(250 * time.Millisecond)
-		c.Sleep(150 * time.Millisecond)
-		image := copied.CopyDisk()
-		c.Go(func() {
-			c.Sleep(90 * time.Millisecond)
-			c.GetLink(copied, f.acknowledging).IsCut = true
-		})
-		f.client.MustPut(f.tenant, "right")
+		image := f.copyBeforeUnwitnessedWrite(copied, f.acknowledging)
 		c.Sleep(5 * time.Second)
 		copied.RestoreDisk(image, true)
 		copied.lostID = 0 // No peer may have witnessed the rollback, so the node can keep its ID.
@@ -212,7 +146,7 @@ func TestCopiedLeaderKeepsItsLastWrite(t *testing.T) {
 		f.acknowledging.Kill()
 		c.HealNetwork()
 		c.Sleep(3 * time.Second)
-		require.Equal(c, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+		f.requireUnavailable()
 	})
 }
 
@@ -323,30 +257,19 @@ func TestCopiedDiskDoesNotElectAnEarlierCandidate(t *testing.T) {
 		copied := f.leader
 		f.client.MustLead(f.tenant.ID, "right", copied)
 		c.Sleep(time.Second)
-		getTerm := func(node *Node) uint64 {
-			replica, _ := node.instance.components.Store.GetReplica(f.original.ID())
-			return replica.Route.Term
-		}
-		term := getTerm(copied)
+		term := f.getTerm(copied)
 		c.Partition(copied)
 		candidate, witness := f.lagging, f.acknowledging
 		f.waitForStep("a follower wins a pre-vote", func() bool {
 			candidate, witness = witness, candidate
-			return getTerm(candidate) > term
+			return f.getTerm(candidate) > term
 		})
 		candidate.StallDisk(time.Hour)
 		c.HealNetwork()
 		c.Partition(candidate)
 		c.Sleep(time.Second)
-		require.Equal(c, term, getTerm(witness))
-		copied.StallDisk(250 * time.Millisecond)
-		c.Sleep(150 * time.Millisecond)
-		image := copied.CopyDisk()
-		c.Go(func() {
-			c.Sleep(90 * time.Millisecond)
-			c.GetLink(copied, witness).IsCut = true
-		})
-		f.client.MustPut(f.tenant, "right")
+		require.Equal(c, term, f.getTerm(witness))
+		image := f.copyBeforeUnwitnessedWrite(copied, witness)
 		copied.RestoreDisk(image, true)
 		copied.lostID = 0 // No peer has witnessed a later sync.
 		copied.Start()
@@ -357,6 +280,6 @@ func TestCopiedDiskDoesNotElectAnEarlierCandidate(t *testing.T) {
 		c.Sleep(time.Second)
 		candidate.StallDisk(0)
 		c.Sleep(3 * time.Second)
-		require.Equal(c, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+		f.requireUnavailable()
 	})
 }

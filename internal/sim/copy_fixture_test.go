@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// joinShardAfterCopy copies the disk of a spare node, makes that node a voter, and partitions it with the leader, its only witness.
+func (f *splitFixture) joinShardAfterCopy() (copied *Node, image DiskImage) {
+	copied = f.findSpare(f.acknowledging)
+	require.Empty(f, copied.ListReplicas())
+	f.Partition(copied)
+	f.setConnected(copied, f.leader, true)
+	f.Sleep(time.Second)
+	image = copied.CopyDisk()
+	f.replaceReplica("right", copied, f.acknowledging)
+	f.Sleep(time.Second)
+	f.HealNetwork()
+	f.Partition(copied, f.leader)
+	return copied, image
+}
+
+// partitionWithNewLeader replaces the acknowledging voter by added, makes added the leader, and partitions it with copied.
+func (f *splitFixture) partitionWithNewLeader(copied, added *Node) {
+	f.replaceReplica("right", added, f.acknowledging)
+	f.client.MustLead(f.tenant.ID, "right", added)
+	f.Sleep(time.Second)
+	f.HealNetwork()
+	f.Partition(copied, added)
+	f.Sleep(2 * time.Second)
+}
+
+// rollBackWrite has only witness and copied log a write, stops witness, and restores copied from an older image.
+func (f *splitFixture) rollBackWrite(copied, witness *Node, image DiskImage) {
+	f.client.MustPut(f.tenant, "right")
+	f.Sleep(time.Second)
+	witness.Kill()
+	copied.RestoreDisk(image, true)
+}
+
+func (f *splitFixture) requireUnavailable() {
+	require.Equal(f, wire.Code_CODE_UNAVAILABLE, f.client.Get(f.tenant, "right", Read{}).Code)
+}
+
+// restoreAfterWrite is rollBackWrite, and starts copied twice. The shard must stay unavailable, because no running node has the write.
+func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage) {
+	f.rollBackWrite(copied, witness, image)
+	for _, node := range f.Nodes {
+		node.SetClockOffset(-f.config.CommonClockError)
+	}
+	f.client.ResetSession(0)
+	copied.Start()
+	f.Sleep(time.Second)
+	f.HealNetwork()
+	f.requireUnavailable()
+	copied.CutPower(1)
+	copied.Start()
+	f.Sleep(10 * time.Second)
+	f.requireUnavailable()
+}
+
+// copyBeforeUnwitnessedWrite returns an image of the leader's disk that lacks an acknowledged write.
+// The link to follower is cut before the stall ends, so no frame announces a later sync.
+func (f *splitFixture) copyBeforeUnwitnessedWrite(copied, follower *Node) DiskImage {
+	copied.StallDisk(250 * time.Millisecond)
+	f.Sleep(150 * time.Millisecond)
+	image := copied.CopyDisk()
+	f.Go(func() {
+		f.Sleep(90 * time.Millisecond)
+		f.GetLink(copied, follower).IsCut = true
+	})
+	f.client.MustPut(f.tenant, "right")
+	return image
+}
+
+func (f *splitFixture) getTerm(node *Node) uint64 {
+	replica, _ := node.instance.components.Store.GetReplica(f.original.ID())
+	return replica.Route.Term
+}
