@@ -35,24 +35,35 @@ func (c *connection) run(ctx context.Context) {
 		c.timedPingID = 0
 		c.appendPing() // Its response, on the next stream, ends the failure.
 		c.mutex.Unlock()
-		// Each redial but the first needs a new call, or else a whole cluster would dial a failed catalog replica ten times a second.
-		for isDue := false; !isDue; {
-			if c.isInDemand.Swap(false) {
-				lastDemand, isDue = time.Now(), true
-			}
-			if ctx.Err() != nil || time.Since(lastDemand) > demandTimeout {
-				return
-			}
-			select {
-			case <-time.After(delay/2 + rand.N(delay)):
-			case <-ctx.Done():
-			}
-			if c.isInDemand.Swap(false) {
-				lastDemand, isDue = time.Now(), true
-			}
-			isDue = isDue || delay == minReconnectDelay
+		if !c.awaitRedial(ctx, delay, &lastDemand) {
+			return
 		}
 		delay = min(2*delay, maxReconnectDelay)
+	}
+}
+
+// awaitRedial returns false if run must end. Each redial but the first needs a new call,
+// or else a whole cluster would dial a failed catalog replica ten times a second.
+func (c *connection) awaitRedial(ctx context.Context, delay time.Duration, lastDemand *time.Time) bool {
+	isDue := delay == minReconnectDelay
+	recordDemand := func() {
+		if c.isInDemand.Swap(false) {
+			*lastDemand, isDue = time.Now(), true
+		}
+	}
+	for {
+		recordDemand()
+		if ctx.Err() != nil || time.Since(*lastDemand) > demandTimeout {
+			return false
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay)):
+		case <-ctx.Done():
+		}
+		recordDemand()
+		if isDue {
+			return true
+		}
 	}
 }
 
