@@ -138,7 +138,8 @@ func (c *Catalog) readItem(ctx context.Context, key string, at, after hlc.Timest
 	if response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_KEY_NOT_FOUND {
 		return nil, 0, response.Err()
 	}
-	if c.runningClock.advance(c.config.Clock.Read()); response.Code == wire.Code_CODE_KEY_NOT_FOUND {
+	c.runningClock.advance(c.config.Clock.Read())
+	if response.Code == wire.Code_CODE_KEY_NOT_FOUND {
 		return nil, readAt, nil
 	}
 	return &wire.Item{Value: response.Value, Timestamp: response.VersionTimestamp}, readAt, nil

@@ -61,7 +61,7 @@ func (c *Catalog) beginTransaction(ctx context.Context) (*transaction, error) {
 	}, nil
 }
 
-// beginOwnedTransaction checks the epoch, and adds the time since this epoch's last commit to the running time.
+// beginOwnedTransaction checks the epoch, and adds the running time since this epoch's last commit to the root.
 func (c *Catalog) beginOwnedTransaction(ctx context.Context) (*transaction, error) {
 	t, err := c.beginTransaction(ctx)
 	if err != nil {

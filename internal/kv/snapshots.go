@@ -80,12 +80,13 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 	defer cancel()
 	creation := &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())}
 	// A request to every shard is too large a burst for the catalog's leader.
-	if creation.AfterIsFresh = tenant == allTenants && !at.IsSet; creation.AfterIsFresh {
+	if tenant == allTenants && !at.IsSet {
 		fresh, err := s.db.router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), s.Timestamp())
 		if err != nil {
 			return Snapshot{}, err
 		}
 		s.Observe(fresh)
+		creation.AfterIsFresh = true
 	}
 	request := &wire.ControlRequest{RequestId: s.db.router.NewRequestID(), Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: creation}}
 	response, err := s.callController(ctx, request)

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// The pause between two rounds of Discover, or attempts of Join, doubles from the first to the second.
+	// The pause between two attempts of Join doubles from minPollInterval to maxPollInterval.
 	minPollInterval = 50 * time.Millisecond
 	maxPollInterval = time.Second
-	// maxDiscoverInterval replaces the second in Discover. 600 nodes that polled every second saturated their seeds. Init calls every founder, so it adds no delay.
+	// maxDiscoverInterval replaces maxPollInterval in Discover, where 600 nodes saturated their seeds.
+	// Init calls every founder, so it adds no delay.
 	maxDiscoverInterval = 16 * time.Second
 	joinTimeout         = 5 * time.Second
 )
