@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	// refreshInterval is how long a revocation takes to reach a node.
+	// refreshInterval is how long a revocation takes to reach a node that polls.
 	refreshInterval = time.Second
-	// confirmationLifetime is how long ObserveLogLength suspends polling. It exceeds the interval between a node's reports.
+	// confirmationLifetime is how long ObserveLogLength suspends polling. It exceeds the interval between a node's reports,
+	// and adds to the longest delay of a revocation, which docs/security.md states.
 	confirmationLifetime = 3 * time.Second
 	// minRefreshInterval bounds the catalog reads that unknown tokens cause, however many arrive.
 	minRefreshInterval = 100 * time.Millisecond
