@@ -81,7 +81,7 @@ end:
 	/* applyReshape */
 	:: d_step { node != lostNode && HAS_UNAPPLIED_SPLIT -> APPLIED(node, shard) = SPLIT; APPLIED(node, shard + 1) = UNSPLIT }
 
-	/* beginInstallation and commitSplit */
+	/* beginInstallation and commitSkippedSplit */
 	:: d_step { ACCEPTS(UNSPLIT) -> storeDurably(UNSPLIT) }
 	:: d_step { ACCEPTS(SPLIT) && !MUST_APPLY_SPLIT -> storeDurably(SPLIT) }
 	:: d_step { ACCEPTS(SPLIT) && MUST_APPLY_SPLIT && !CONTAINS(learned[shard], node) -> learned[shard] = learned[shard] | (1 << node) }
