@@ -379,7 +379,7 @@ func TestSafePointAdvancesOnASlowLeader(t *testing.T) {
 				c.control(&wire.ControlRequest{Operation: &wire.ControlRequest_CreateSnapshot{CreateSnapshot: &wire.CreateSnapshotRequest{TtlMs: 60_000}}})
 				time.Sleep(2 * time.Second)
 				c.shards.Intercept(func(ctx context.Context, address string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
-					if err := (task.System{}).Sleep(ctx, delays[request.Operation]); err != nil {
+					if err := (task.System{}).Sleep(ctx, time.Millisecond+delays[request.Operation]); err != nil {
 						return nil, err
 					}
 					return c.deliverCall(ctx, address, request, execute)
