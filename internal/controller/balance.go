@@ -30,7 +30,9 @@ const (
 	// baseSizeDivisor sets the weight of an empty replica, as a fraction of Policy.SplitBytes.
 	// It also hides the error of sizes that omit the memtable, which otherwise moves shards whenever a node flushes.
 	baseSizeDivisor = 8
-	sizeTolerance   = 0.12
+	// minBaseSize exceeds the error of a size estimate, which counts whole blocks.
+	minBaseSize   = 1 << 20
+	sizeTolerance = 0.12
 	// replicaRateShare narrows the tolerance for metricRate, which leaves the rest of it to the leaders.
 	replicaRateShare = 0.75
 	// rateImportance is how much more a relative deviation in rate costs than one in size.
@@ -48,7 +50,7 @@ const (
 )
 
 func (p *planner) weighReplica(shard *shardView) weights {
-	base := float64(p.policy.SplitBytes) / baseSizeDivisor
+	base := max(float64(p.policy.SplitBytes)/baseSizeDivisor, minBaseSize)
 	if shard.isCatalog() { // Only its leader has its load.
 		return weights{metricSize: base}
 	}

@@ -292,3 +292,9 @@ func TestOverloadedNodeKeepsItsCoolShards(t *testing.T) {
 	m.shards[1].load.rate = 6000
 	require.Zero(t, m.converge(t))
 }
+
+func TestErrorOfASizeEstimateMovesNothing(t *testing.T) {
+	m := newModel(t, 12, 2, 2, 2)
+	m.policy.SplitBytes, m.shards[1].load.sizeBytes = 8<<10, 95<<10
+	require.Empty(t, m.plan())
+}
