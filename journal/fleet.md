@@ -1,5 +1,7 @@
 # Running on 15 to 600 machines
 
+The sections up to "600 machines" are the first round. [The second](#second-round) addresses what that left broken.
+
 ## Problem and rig
 
 Nothing had run on more than 6 machines. These runs used one-core virtual machines in three zones, with 20 replicas and 100,000 keys a node, real clocks set
@@ -85,7 +87,7 @@ Even between faults the slowest request of a second took 0.6 to 5 s, so outages 
 All 60 histories passed `verify`: 113 million records, which cover about 80% of the operations. So did the 20 of the second run on 201 nodes (96 million), with a power loss,
 a zone's disk stall, a power loss of the catalog's leader and a zone cut off. No inline check failed in any run.
 
-### Still broken at 600
+### Left broken at 600
 
 - **The catalog's leader does not fit on one such core.** Idle, its machine is 42% busy. Under load it handles 4,000 to 5,000 packets a second each way, and the controller changed 14 times in 4.5 minutes.
 - **Cleanup removed almost nothing during those 4.5 minutes.** The backlog grew to 152,000 writes a node, and was swept only after the load ended. The safe point failed to
@@ -93,6 +95,91 @@ a zone's disk stall, a power loss of the catalog's leader and a zone cut off. No
 - **A tenant with 10% of the traffic spreads slowly,** because its node must send snapshots while it is saturated. On 201 nodes its newest keys still overloaded their nodes at 1,333 a second.
 
 Not tried: catalog replicas on larger machines that hold no data, reports that are aggregated on the way, and splitting a large tenant before loading it.
+
+## Second round
+
+The stalled cleanup is in [safe-point.md](safe-point.md#a-slow-leader).
+
+### What reached the catalog's leader
+
+A temporary counter in the dispatcher, with 300 nodes and 2,000 shards on one machine, two load processes and 6,000 operations a second. One run each.
+
+| Source, a second | Before | After | Change |
+| --- | --- | --- | --- |
+| Reports | 266 | 49 batches | Followers collect them for 65 ms, and each changed route is sent once a batch |
+| Requests to shards for each fresh snapshot | 2,000 in one burst | 0 | The caller reads the fresh timestamp |
+| Leader transfers | 2.6 to 4.4, for as long as the load ran | 0, except after a split | Count balancing returned idle shards to busy nodes, and load balancing moved them away again |
+| Data requests and their replication | A node's share | 0 | The catalog's nodes hold no data from 100 nodes on |
+| Token polls, on 102 secured nodes | 102 | 0 | Report responses carry the log's length. A revocation reached all nodes in 1.03 to 1.13 s, in three trials |
+| The audits' safe point reads, tenant lookups, changes | 4, 1, 1 | The same | |
+| Directory requests | 0 | 0 | |
+| TCP segments in / out, heartbeats and keepalives included | 749 / 508 | 238 / 173 | |
+
+The guess that clients' lookups caused the 4,000 to 5,000 packets was wrong. A data node has 1,260 in and 1,100 out at 500 operations a second, so at 1,333 most of the
+leader's were probably those of its data shards. Its 14 changes in 270 s are also close to one for each fresh snapshot, but that was not tested.
+
+Relays on data nodes were rejected by reasoning: they would add to those nodes' p99, and do not know the leader. A longer delay would make every waiting connection send a ping.
+A follower's load still grows with the cluster, to a quarter of all reports.
+
+### Peers and copies
+
+Balancing moved single replicas whenever no move of a whole shard was possible in that pass, and later moves copied the new pairs. The model had not shown it,
+because its loads did not shift. These runs are on one machine, loading included, at 18,000 operations a second.
+
+| Version | Nodes | Mean / most peers at the end | Replica changes |
+| --- | --- | --- | --- |
+| Before, three runs | 60 | 5.1 / 10, 5.6 / 12, 8.4 / 16 | 710, 684, 982 |
+| New pairs only for a node that differs from its peers in size, and an overloaded node keeps its cool shards; alternately with the above | 60 | 2.2 / 5, 2.1 / 5, 2.0 / 2 | 567, 687, 602 |
+| Also keep cool shards while a hotter one is moving (no clear gain, dropped) | 60 | 2.6 / 8 | 595 |
+| Five reserved nodes, which leave zones of 38, 38 and 39 | 120 | 3.3 / 4 | 66 |
+| The same, balancing from 300 requests a second a node in place of 500 (dropped) | 120 | 5.5 / 16 | 2,084 |
+| Five reserved nodes and a spare one (chosen) | 120 | 2.0 / 2 | 51 |
+
+The lower threshold took the busiest node from about 470 to 280 requests a second, for 30 times the copies.
+
+### The largest tenant
+
+The likely cause was the loaders. All 15,360 queued at one shard and retried every 100 ms, and the pause after a slow write was too short to stop that. Each process now has a congestion window for each tenant,
+and its retries back off. The separate gain of keeping cool shards was not measured. A client that retries without backoff can still slow the spreading.
+
+| Nodes | Keys | Loading | Most refusals a second, sampled every 5 s | Busiest node within 1.3 times the mean |
+| --- | --- | --- | --- | --- |
+| 201 | 8.0 million | 92 s | 135 | After 65 s |
+| 243 | 9.7 million | 89 s | 0 | After 70 s |
+| 600, packed | 2.4 million | 86 s | 0 | Never: the mean was 50, and splits stop at 500 |
+
+The 201 nodes had loaded 20 million keys in 3.7 minutes before, so the mean rate is no higher; it reached 140,000 to 175,000 a second once the tenant had spread.
+When the measured load began, the newest keys were hot for 20 to 30 s: the busiest node had three to five times the mean, and on 201 nodes 1,941 warm-up or background calls were refused.
+It then stayed between 1.1 and 1.7 times the mean at 400 and 500 a second.
+
+### Scaling again
+
+The rig differed from the first round's: 40,000 keys a node, a GC interval of 2 s, and a four-core load machine for every 15 to 17 nodes, which is too little for 1,333 a second.
+Rates ran in descending order, after 45 to 70 s at the first. [The results](../docs/performance.md#separate-machines) miss the goal. Histories were verified only on 15 and 600 nodes.
+The figures for 201 lack one of 13 processes, whose file was not retrieved.
+
+- **The rig has a cost that grows with its size.** On 201 nodes at 300 a second, the p99 of all operations averaged 54 ms in even seconds and 15 ms in odd ones. On 80 idle machines with no Driftproof process,
+  a spinning loop lost 35 to 60 ms every 2 s, at the same moment on the four that ran it. The likely cause is the tunnel's probing of all its peers.
+- Above 256 machines the tunnel keeps only the links in use, which is why 243 nodes ran, with 14 load machines. The period was gone.
+- **Load machines then decided the p99.** At 200 a second, the eight with up to 0.12 cores of steal time saw a read p99 of 7.6 to 9.0 ms, five with up to 0.5 saw 10.5 to 13.2 ms, and one with 1.3 saw 34 ms.
+  Without that one, 300, 200 and 100 a second gave 21 / 14, 16 / 10.2 and 14 / 8.7 ms, much as on 60 nodes. That selection was made after the run, and does not count.
+- On the first 15-node cluster the median doubled from one second to the next and stayed high, for an unknown reason. It had one load machine.
+
+### 600 nodes on 41 machines
+
+Six four-core machines ran 30 load processes. The catalog's leader was moved to a known machine by draining before the load, and was confirmed a second before that machine lost power.
+
+| The leader's machine | Busy | Packets a second, in / out |
+| --- | --- | --- |
+| 201 nodes, 100,000 operations a second | 22% | 288 / 220 |
+| 243 nodes, 97,000 | 22% | 328 / 257 |
+| 600 nodes, idle | 18% | 212 / 206 |
+| 600 nodes, 30,000 | 18% | 368 / 280 |
+
+These include a status and a list of all shards every 5 s. The followers were 15 to 30% busy. The safe point trailed by 22 to 47 s, as billing snapshots held it.
+With 47 machines the tunnel has far fewer peers than with 660, so the 18% is not comparable with the earlier 42%.
+
+Left as it is: in the first 10 s after `init`, while 600 processes started on 113 cores, the catalog needed three terms and one status request timed out.
 
 ## 10 GB a node
 

@@ -27,7 +27,7 @@ The retention counts from a write's timestamp, not from its acknowledgement. The
 
 Each transaction adds the monotonic time since the previous commit of the same epoch, and the controller commits at least once a
 second. The clock is read after the root and before the commit, so the intervals of two controllers cannot overlap. The time
-between controllers is not counted. One step adds at most 2 s: without that limit, a paused cluster would sweep its history on
+between controllers is not counted. The time between two answers of the shard adds at most 2 s: without that limit, a paused cluster would sweep its history on
 resuming (`TestDowntimeIsNotRunningTime`). The cost is one catalog entry a second in an idle cluster.
 
 A snapshot expires when its TTL has passed both in running time and on the clock less the skew bound.
@@ -44,3 +44,27 @@ A snapshot at an explicit timestamp holds the tenant that had the name at that t
 
 A snapshot without a timestamp takes its transaction's read timestamp, which is above the fresh timestamp of its span (T9).
 Taking the fresh timestamp itself could fail forever where asking 4,000 shards takes longer than a short retention.
+
+## A slow leader
+
+On 600 machines cleanup stopped for 4.5 minutes ([fleet.md](fleet.md)). The first guess, that the 14 takeovers lost the running time, was wrong: with 15 nodes on one machine and the leader
+paused every 12 s, the safe point trailed by at most 48 s, as billing snapshots held it. A slow leader reproduced it, even without a takeover: the catalog's five nodes shared one core with 24 busy loops for 140 s.
+
+| Cause | Change |
+| --- | --- |
+| An advance was six requests in sequence under one timeout of 3 s, and every attempt started again. All other changes waited behind it | Each request has its own timeout, and three reads run in parallel |
+| One of them was a scan of the snapshots, which queued behind tenants' scans | The handle caches the snapshots for one version of the root |
+| An advance that committed after 5 s was never published | It may take 30 s |
+| A transaction added at most 2 s of running time, however long it took | The limit applies between two answers of the shard |
+| Reports timed out after 1 s, so no node got the safe point | The timeout grows to 3 s with failures |
+| A snapshot whose creation timed out had an ID that nobody knew, and held cleanup for its TTL | The caller repeats the request in the background and deletes the result. The workload also retries its deletions |
+
+`TestSafePointAdvancesOnASlowLeader` delays transactions, scans and reports in turn; before the changes, each alone stopped the safe point for good.
+Three alternating runs with real processes, all changes together:
+
+| | Before | After |
+| --- | --- | --- |
+| Versions removed a second on a node, in the last 75 s | 0.2, 0.0, 0.1 | 565, 163, 247 |
+| Greatest lag of the safe point | 158, 165, 162 s | 74, 88, 120 s |
+
+About 700 a second would have kept up, so a leader with 4% of a core still falls behind. Snapshots held the safe point for much of the third run, and answers more than 2 s apart still lose running time.
