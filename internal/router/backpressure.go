@@ -2,17 +2,24 @@ package router
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// suppressionPeriod is short beside the queue at which a node sheds, so the node does not run dry.
-const suppressionPeriod = 5 * time.Millisecond
+const (
+	// A suppression lasts suppressionRoundTrips times the latency of the last refusal, within these bounds.
+	// The upper one is below the time after which a node without excess stops shedding.
+	suppressionRoundTrips                      = 8
+	minSuppressionPeriod, maxSuppressionPeriod = 5 * time.Millisecond, 200 * time.Millisecond
+	// A request costs requestCredit and an answer earns answerCredit, so the node refuses about one request in nine.
+	requestCredit, answerCredit = 8, 9
+)
 
-// backpressure repeats a node's CODE_OVERLOADED locally for a moment. A refusal costs the node a
-// third as much as an answer, so refusing two of three requests would take half of its capacity.
+// backpressure repeats a node's CODE_OVERLOADED locally, since a node must read and decode what it refuses.
+// After a refusal, requests pass as fast as the shard answers the tenant, and at least once in minSuppressionPeriod.
 type backpressure struct {
 	// slots are indexed by a hash of shard and tenant. A collision only drops a suppression.
 	slots [1024]atomic.Pointer[suppression]
@@ -20,30 +27,63 @@ type backpressure struct {
 
 type suppression struct {
 	shard, tenant uint64
-	until         time.Time
-	message       string
+
+	mutex sync.Mutex
+	// passedAt is the time of the first refusal, or of the last request that passed.
+	until, passedAt time.Time
+	credit          int
+	message         string
 }
 
 func (b *backpressure) getSlot(request *wire.Request) *atomic.Pointer[suppression] {
 	return &b.slots[(request.ShardId*31+request.TenantId)%uint64(len(b.slots))]
 }
 
-func (b *backpressure) record(request *wire.Request, refusal *wire.Response, now time.Time) {
-	b.getSlot(request).Store(&suppression{
-		shard: request.ShardId, tenant: request.TenantId, until: now.Add(suppressionPeriod), message: strings.Clone(refusal.Message),
-	})
-}
-
-// check returns a refusal if the shard refused the tenant a moment ago, and nil otherwise.
-func (b *backpressure) check(request *wire.Request, now time.Time) *wire.Response {
-	recent := b.getSlot(request).Load()
-	if recent == nil || recent.shard != request.ShardId || recent.tenant != request.TenantId || !now.Before(recent.until) {
+func (b *backpressure) findSuppression(request *wire.Request) *suppression {
+	s := b.getSlot(request).Load()
+	if s == nil || s.shard != request.ShardId || s.tenant != request.TenantId || !request.IsRateLimited() {
 		return nil
 	}
-	return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: recent.message}
+	return s
 }
 
-// isSuppressible reports whether a node sheds request. Administration and the catalog are exempt there too.
-func isSuppressible(request *wire.Request) bool {
-	return request.TenantId != 0 && request.Operation <= wire.Operation_OPERATION_HISTORY
+// recordResponse takes the final response to a request that was sent at sentAt.
+func (b *backpressure) recordResponse(request *wire.Request, response *wire.Response, sentAt time.Time, getNow func() time.Time) {
+	s, isRefusal := b.findSuppression(request), response.Code == wire.Code_CODE_OVERLOADED
+	if s == nil {
+		if !isRefusal || !request.IsRateLimited() {
+			return
+		}
+		s = &suppression{shard: request.ShardId, tenant: request.TenantId, passedAt: getNow()}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isRefusal {
+		s.credit += answerCredit
+		return
+	}
+	now := getNow()
+	s.until = now.Add(min(max(suppressionRoundTrips*now.Sub(sentAt), minSuppressionPeriod), maxSuppressionPeriod))
+	s.message = strings.Clone(response.Message)
+	b.getSlot(request).Store(s)
+}
+
+// check returns a refusal if request should not be sent, and nil otherwise.
+func (b *backpressure) check(request *wire.Request, now time.Time) *wire.Response {
+	s := b.findSuppression(request)
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case !now.Before(s.until):
+		b.getSlot(request).CompareAndSwap(s, nil)
+	case s.credit >= requestCredit:
+		s.credit -= requestCredit
+	case now.Sub(s.passedAt) < minSuppressionPeriod:
+		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: s.message}
+	}
+	s.passedAt = now
+	return nil
 }

@@ -9,13 +9,42 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+var testRefusal = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "cause"}
+
 func TestBackpressureCoversOneShardAndTenantForOnePeriod(t *testing.T) {
 	var b backpressure
 	now, refused := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7}
 	require.Nil(t, b.check(refused, now))
-	b.record(refused, &wire.Response{Message: "cause"}, now)
-	require.EqualError(t, b.check(refused, now.Add(suppressionPeriod-1)).Err(), "overloaded: cause")
-	require.Nil(t, b.check(refused, now.Add(suppressionPeriod)))
+	b.recordResponse(refused, testRefusal, now, func() time.Time { return now })
+	require.EqualError(t, b.check(refused, now.Add(minSuppressionPeriod-1)).Err(), "overloaded: cause")
 	require.Nil(t, b.check(&wire.Request{ShardId: 3, TenantId: 7}, now))
 	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7 + uint64(len(b.slots))}, now))
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_READ_TIMESTAMP}, now))
+	require.Nil(t, b.check(&wire.Request{ShardId: 2, TenantId: 7, Operation: wire.Operation_OPERATION_FENCE}, now))
+	for range 10 {
+		require.Nil(t, b.check(refused, now.Add(minSuppressionPeriod)))
+	}
+}
+
+func TestBackpressurePassesRequestsAsFastAsTheShardAnswers(t *testing.T) {
+	const latency = 20 * time.Millisecond
+	var b backpressure
+	now, request := time.Unix(100, 0), &wire.Request{ShardId: 2, TenantId: 7}
+	getNow := func() time.Time { return now }
+	countPassed := func(elapsed time.Duration) (passedCount int) {
+		for range 1000 {
+			if b.check(request, now.Add(elapsed)) == nil {
+				passedCount++
+			}
+		}
+		return passedCount
+	}
+	b.recordResponse(request, testRefusal, now.Add(-latency), getNow)
+	require.Zero(t, countPassed(0))
+	for range 80 {
+		b.recordResponse(request, &wire.Response{}, now.Add(-latency), getNow)
+	}
+	require.Equal(t, 90, countPassed(0))
+	require.Equal(t, 1, countPassed(minSuppressionPeriod))
+	require.Equal(t, 1000, countPassed(suppressionRoundTrips*latency))
 }

@@ -90,7 +90,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 			continue
 		}
 		request.ShardId = route.Shard.ShardId
-		if refusal := r.backpressure.check(request, delivery.now); refusal != nil && isSuppressible(request) {
+		if refusal := r.backpressure.check(request, delivery.now); refusal != nil {
 			return delivery.conclude(refusal)
 		}
 		node := search.selectNode(route)
@@ -100,9 +100,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		}
 		response, isFinal := delivery.attempt(ctx, node)
 		if isFinal {
-			if response.Code == wire.Code_CODE_OVERLOADED && isSuppressible(request) {
-				r.backpressure.record(request, response, r.runtime.Now())
-			}
+			r.backpressure.recordResponse(request, response, delivery.now, r.runtime.Now)
 			if uint64(node) != route.LeaderNodeId && isLeaderResponse(request, response) {
 				r.cache.setLeader(route.Shard, node)
 			}

@@ -52,7 +52,7 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	a := &s.admission
 	byteCount, requestCount := a.byteCount.Add(measureRequest(request)), a.requestCount.Add(1)
 	tenantCount := a.tenantCounts[request.TenantId%tenantSlotCount].Add(1)
-	if isExempt(request) {
+	if !request.IsSheddable() {
 		return nil
 	}
 	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
@@ -60,8 +60,7 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !s.throttle.isOtherTenant(request)) {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
-	// A timestamp read names the first tenant of its span, and may be part of a snapshot of the whole cluster.
-	if buckets := a.buckets.Load(); buckets != nil && request.Operation != wire.Operation_OPERATION_READ_TIMESTAMP {
+	if buckets := a.buckets.Load(); buckets != nil && request.IsRateLimited() {
 		if bucket := (*buckets)[keyspace.TenantID(request.TenantId)]; bucket != nil {
 			if refusal := bucket.take(now); refusal != nil {
 				return refusal
@@ -70,11 +69,6 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	}
 	s.throttle.sample.record(keyspace.TenantID(request.TenantId), measureRequest(request))
 	return nil
-}
-
-// isExempt reports whether request is the catalog's or administrative. Cleanup and rebalancing must continue under overload.
-func isExempt(request *wire.Request) bool {
-	return request.TenantId == uint64(keyspace.CatalogTenant) || request.Operation > wire.Operation_OPERATION_READ_TIMESTAMP
 }
 
 func (a *admission) isShedding(now time.Duration) bool {

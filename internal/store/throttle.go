@@ -72,7 +72,7 @@ func (t *throttle) isOtherTenant(request *wire.Request) bool {
 }
 
 func (t *throttle) appliesTo(request *wire.Request) bool {
-	return t.windowBytes.Load() > 0 && t.isDominant(request) && !isExempt(request)
+	return t.windowBytes.Load() > 0 && t.isDominant(request) && request.IsSheddable()
 }
 
 // observe records the latency of an answered get or write.
@@ -84,7 +84,7 @@ func (t *throttle) observe(request *wire.Request, latency time.Duration) {
 			fastest = latency
 		}
 	}
-	if t.isOtherTenant(request) && !isExempt(request) {
+	if t.isOtherTenant(request) && request.IsSheddable() {
 		t.otherCount.Add(1)
 		if latency > jitterFactor*fastest+delay {
 			t.slowCount.Add(1)
