@@ -31,7 +31,8 @@ import (
 const DefaultSegmentBytes = 16 << 20
 
 // maxReusedBufferBytes bounds the memory that a burst leaves in each of the two frame buffers.
-const maxReusedBufferBytes = 4 << 20
+// A larger buffer is reused until it is maxBufferSlack times the size of its frame.
+const maxReusedBufferBytes, maxBufferSlack = 4 << 20, 16
 
 var (
 	// ErrCorrupt marks damage to data that a Sync had made durable (S6).
@@ -250,7 +251,7 @@ func (l *Log) Sync() (Sequence, error) {
 	}
 	l.syncedPosition.Store(int64(padded.end))
 	l.syncedSequence.Store(uint64(padded.sequence))
-	if cap(padded.data) <= maxReusedBufferBytes {
+	if cap(padded.data) <= max(maxReusedBufferBytes, maxBufferSlack*len(padded.data)) {
 		l.freeBuffer = padded.data[:0]
 	}
 	l.completeReleases()
