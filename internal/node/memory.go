@@ -9,8 +9,12 @@ import (
 // memory limit takes over when that would exceed the budget.
 const garbagePercent = 400
 
+// getReserve returns the part of the budget for what neither share counts: the executable, and the
+// blocks that malloc keeps after a backlog of memtables has displaced them from the cache.
+func getReserve(budget ByteSize) ByteSize { return min((max(budget, 256<<20)-256<<20)/4, 256<<20) }
+
 // getEngineShare returns the part of the budget for the engine's block cache and memtables.
-func getEngineShare(budget ByteSize) ByteSize { return budget / 2 }
+func getEngineShare(budget ByteSize) ByteSize { return (budget - getReserve(budget)) / 2 }
 
 // getCacheShare returns the part of the budget for the cache of newest versions, which is on the Go heap.
 func getCacheShare(budget ByteSize) ByteSize { return budget / 8 }
@@ -23,10 +27,11 @@ func configureGarbageCollector(budget ByteSize) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbagePercent)
 	}
+	limit := budget - getReserve(budget)
 	if !isEngineOnGoHeap {
-		budget -= getEngineShare(budget)
+		limit -= getEngineShare(budget)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(budget))
+		debug.SetMemoryLimit(int64(limit))
 	}
 }
