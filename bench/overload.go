@@ -48,7 +48,7 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 		return err
 	}
 	defer session.close()
-	peak, err := b.measurePeak(ctx, session)
+	peak, peakSpec, err := b.measurePeak(ctx, session)
 	if err != nil {
 		return err
 	}
@@ -57,6 +57,10 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 	spec.Rate, spec.Concurrency = b.factor*peak.throughput, b.maxCallCount
 	var result *runResult
 	var samples []*sample
+	before, err := target.cluster.Nodes[0].GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	electionCount, err := target.countElections(ctx, func() (err error) {
 		result, err = session.measure(ctx, spec, func(ctx context.Context) (err error) {
 			samples, err = sampleProbes(ctx, probes, spec.Duration+recoveryWindow)
@@ -67,12 +71,23 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 	if err != nil {
 		return err
 	}
+	after, err := target.cluster.Nodes[0].GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("new_shards=%d\n", int(after.ShardCount)-int(before.ShardCount)) // Each elects its first leader.
 	recoverySamples := samples[slices.IndexFunc(samples, func(s *sample) bool { return s.start.After(result.end) }):]
 	fmt.Printf("%.0f offered: %s\n", spec.Rate, result)
 	peakMiB, err := target.readPeakResidentMiB()
 	if err != nil {
 		return err
 	}
+	// A new cluster has little to compact, so the peak can exceed what the nodes sustain.
+	sustained, err := session.measure(ctx, peakSpec)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d clients again: %s\nsuccess_percent_of_sustained=%.0f\n", peakSpec.Concurrency, sustained, 100*result.throughput/sustained.throughput)
 	refusals := selectLatencies(samples, func(s *sample) bool { return errors.Is(s.err, client.ErrOverloaded) })
 	refusalCount := result.errorCounts[client.ErrorCode(client.ErrOverloaded)]
 	fmt.Printf("peak_ops_per_second=%.0f\nsuccess_percent_of_peak=%.0f\nrefused_requests=%d\nother_failed_requests=%d\n",
@@ -83,23 +98,24 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 	return nil
 }
 
-// measurePeak returns the closed-loop run with the highest throughput, whatever its latency.
-func (b *overloadBenchmark) measurePeak(ctx context.Context, session *loadSession) (peak *runResult, err error) {
+// measurePeak returns the closed-loop run with the highest throughput, whatever its latency, and a spec that repeats it.
+func (b *overloadBenchmark) measurePeak(ctx context.Context, session *loadSession) (peak *runResult, peakSpec loadSpec, err error) {
 	spec := b.spec
 	// Like the overload, the peak must include the cost of cleanup.
 	spec.Warmup += b.retention + 2*b.gcInterval
 	for range peakRunCount {
 		result, err := session.measure(ctx, spec)
 		if err != nil {
-			return nil, err
+			return nil, peakSpec, err
 		}
 		fmt.Printf("%d clients: %s\n", spec.Concurrency, result)
 		if peak == nil || result.throughput > peak.throughput {
-			peak = result
+			peak, peakSpec = result, spec
+			peakSpec.Warmup = b.spec.Warmup
 		}
 		spec.Concurrency, spec.Warmup = spec.Concurrency*peakConcurrencyStep, b.spec.Warmup
 	}
-	return peak, nil
+	return peak, peakSpec, nil
 }
 
 // computeRecovery returns the time from loadEnd until the first sample after which latency stays normal.
