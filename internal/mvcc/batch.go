@@ -161,7 +161,7 @@ func (b *Batch) Commit() error {
 		return err
 	}
 	b.engine.deleted.excludePuts(&b.puts)
-	b.garbage.publishRecords()
+	b.engine.backlog.unsweptWriteCount.Add(b.garbage.publishRecords())
 	b.engine.space.writtenBytes.Add(b.dataBytes)
 	return nil
 }

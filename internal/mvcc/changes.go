@@ -34,7 +34,7 @@ func (r *Reader) ScanChanges(span keyspace.Span, since, at hlc.Timestamp, limit 
 	}
 	result := newPage(limit)
 	for cursor.isPositioned() {
-		r.engine.options.Pace()
+		r.engine.options.Pace(0)
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
 		if cursor.stepCount > maxScanSteps || result.isFull() {
 			return result.items, appendUserKey(nil, prefix), nil

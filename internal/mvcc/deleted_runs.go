@@ -57,7 +57,7 @@ func (r *Reader) skipDeletedKeys(cursor *versionCursor, keys keyRange, at hlc.Ti
 	cursor.advanceTo(passed.start)
 	var deletedBy hlc.Timestamp
 	for ; cursor.isPositioned(); cursor.advanceTo(r.key) {
-		r.engine.options.Pace()
+		r.engine.options.Pace(0)
 		// A key whose newest version is swept was deleted at or below the watermark.
 		entry, isSwept := decodeSuffix(cursor.key), cursor.state == pebble.IterAtLimit
 		if cursor.stepCount > maxScanSteps || (!isSwept && (entry.kind == kindValue || entry.timestamp > at.Add(-minRunAge))) {

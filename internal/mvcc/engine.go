@@ -36,8 +36,11 @@ type Engine struct {
 	garbage      garbageIndexes
 	predecessors predecessorTable
 	space        spaceTracker
-	backlog      flushBacklog
+	backlog      backlog
 	deleted      deletedRuns
+
+	// flushMutex is held during a forced flush. Each seals a memtable, and Pebble stalls all commits at four, however empty they are.
+	flushMutex sync.Mutex
 
 	failOnce sync.Once
 	// failure is set before failed is closed.
@@ -101,6 +104,8 @@ func (e *Engine) Close() error { return errors.Join(e.Flush(), e.db.Close()) }
 func (e *Engine) Flush() error {
 	e.options.SimulateLatency()
 	defer e.options.SimulateLatency()
+	e.flushMutex.Lock()
+	defer e.flushMutex.Unlock()
 	if err := e.getFailure(); err != nil {
 		return err
 	}

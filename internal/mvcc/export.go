@@ -51,7 +51,7 @@ func (x *Export) Next() ([]byte, error) {
 		chunk = make([]byte, chunkHeaderBytes, targetChunkBytes+targetChunkBytes/16)
 	}
 	for len(x.ranges) > 0 && len(chunk) < targetChunkBytes {
-		x.reader.engine.options.Pace()
+		x.reader.engine.options.Pace(0)
 		var err error
 		if chunk, err = x.appendEntry(x.reader.iterator, chunk); err != nil {
 			return nil, x.reader.engine.fail(err)

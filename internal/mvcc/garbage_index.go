@@ -207,10 +207,12 @@ func (g *garbageBuilder) writeRecords(batch *Batch) {
 }
 
 // publishRecords offers the committed records to sweeps.
-func (g *garbageBuilder) publishRecords() {
+func (g *garbageBuilder) publishRecords() (writeCount int64) {
 	for _, record := range g.records {
 		record.index.tail.Store(record.tail)
+		writeCount += int64(record.writeCount)
 	}
+	return writeCount
 }
 
 func (g *garbageBuilder) reset() {

@@ -27,7 +27,8 @@ type Options struct {
 	// node (S6), and must neither block nor call the Engine.
 	OnFatal func(error)
 	// Pace, if set, is called often by flushes, compactions, sweeps, scans and exports. It may block to let requests run.
-	Pace func()
+	// urgency rises from 0 to 1 as that kind of work falls behind the writes.
+	Pace func(urgency float64)
 	// ManualFlush turns off background flushes and compactions, so that the durable state depends only
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
 	// simulator: without compactions, reads slow down with every flush (journal/storage-tuning.md).
@@ -42,7 +43,7 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.Default
 	}
 	if o.Pace == nil {
-		o.Pace = func() {}
+		o.Pace = func(float64) {}
 	}
 	if o.SimulateLatency == nil {
 		o.SimulateLatency = func() {}
@@ -57,11 +58,17 @@ func (o Options) withDefaults() Options {
 
 func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 32 }
 
+// getMemtableBytes returns an eighth of the memory, since up to five memtables exist while flushes are behind.
+// A small budget gets up to a quarter, because flushes of less than 32 MiB cost much more CPU.
+func (o Options) getMemtableBytes() int64 {
+	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
+}
+
 // makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
-	memtableBytes := min(max(e.options.MemoryBytes/4, 256<<10), 128<<20)
+	memtableBytes := e.options.getMemtableBytes()
 	options := &pebble.Options{
-		FS:                          &tableFS{e.options.FS, e.options.Pace},
+		FS:                          &tableFS{e.options.FS, e.paceTableWrite},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,

@@ -64,7 +64,7 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 	var newest []byte
 	visitCount := 0
 	for iterator.First(); iterator.Valid(); visitCount++ {
-		s.engine.options.Pace()
+		s.engine.options.Pace(s.engine.getSweepUrgency())
 		prefix := getPrefix(iterator.Key())
 		if visitCount >= maxRescanEntries {
 			return bytes.Clone(prefix), nil

@@ -76,7 +76,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 	}
 	var prefix, target []byte
 	for absentCount := 0; cursor.isPositioned(); absentCount++ {
-		r.engine.options.Pace()
+		r.engine.options.Pace(0)
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
 		if bounded != nil && cursor.stepCount > maxScanSteps {
 			return prefix, nil

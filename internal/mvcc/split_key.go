@@ -46,7 +46,7 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 func (e *Engine) visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
 	var previous []byte
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		e.options.Pace()
+		e.options.Pace(0)
 		key, value := iterator.Key(), iterator.LazyValue()
 		if prefix := getPrefix(key); !bytes.Equal(prefix, previous) {
 			if previous != nil {

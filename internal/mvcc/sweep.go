@@ -103,7 +103,7 @@ func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) error
 	slices.SortFunc(writes, func(a, b indexedWrite) int { return bytes.Compare(a.seekKey, b.seekKey) })
 	ranges := makeDataRanges(s.span)
 	for len(writes) > 0 {
-		s.engine.options.Pace()
+		s.engine.options.Pace(s.engine.getSweepUrgency())
 		newest, writeCount := writes[0].seekKey, 1
 		for writeCount < len(writes) && bytes.Equal(getPrefix(writes[writeCount].seekKey), getPrefix(newest)) {
 			writeCount++
@@ -210,6 +210,7 @@ func (s *Sweep) Commit() (versionsRemoved int, err error) {
 	if err := s.engine.commit(deletions); err != nil {
 		return 0, err
 	}
+	s.engine.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
 	s.engine.space.addGarbage(s.span, s.removedBytes)
 	if s.needsFlush {
 		s.engine.space.needsFlush.Store(true)

@@ -15,7 +15,7 @@ const tableBufferBytes = 256 << 10
 // filling the buffer takes a compaction several milliseconds.
 type tableFS struct {
 	vfs.FS
-	pace func()
+	pace func(vfs.DiskWriteCategory)
 }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -23,7 +23,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
 		return file, err
 	}
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: fs.pace}, nil
+	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: func() { fs.pace(category) }}, nil
 }
 
 // tableFile is only appended to, by one goroutine at a time.

@@ -62,6 +62,7 @@ type process struct {
 	certificates  *certs.Reloader
 	authenticator *auth.Authenticator
 
+	pacer       *pacing.Pacer
 	node        *core.Node
 	peerService transport.Service
 	// transport is that of the latest node ID, or nil.
@@ -96,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer pacer.Close()
 	p := newProcess(config, endpoints, pacing.NewFS())
+	p.pacer = pacer
 	if err := p.loadCertificates(); err != nil {
 		return err
 	}
@@ -103,10 +105,10 @@ func Run(ctx context.Context, config Config) error {
 		Dialer:       p.dialer,
 		GetClusterID: p.getClusterID,
 		LocalAddress: endpoints.grpcAdvertised,
-		Local:        func(requests []*wire.Request, respond func(*wire.Response)) { p.node.Submit(requests, respond) },
+		Local:        p.submitRequests,
 	})
 	defer pool.Close()
-	if p.node, err = core.Open(p.makeCoreConfig(pool, pacer)); err != nil {
+	if p.node, err = core.Open(p.makeCoreConfig(pool)); err != nil {
 		return err
 	}
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
@@ -131,7 +133,7 @@ func newProcess(config Config, endpoints endpoints, fileSystem vfs.FS) *process 
 	return p
 }
 
-func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core.Config {
+func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 	return core.Config{
 		DataDirectory:     p.config.DataDirectory,
 		Address:           p.endpoints.grpcAdvertised,
@@ -149,10 +151,10 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, pacer *pacing.Pacer) core
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
-		Pace:              pacer.Pace,
+		Pace:              p.pacer.Pace,
 		FingerprintFile:   fingerprintFile,
 		Clock:             p.clock,
-		Runtime:           task.NewRecyclingSystem(pacer.BeginTask),
+		Runtime:           task.NewRecyclingSystem(p.pacer.BeginTask),
 		Caller:            pool,
 		Exchanger:         exchanger{dialOptions: p.dialOptions},
 		OpenNetwork:       p.openNetwork,
@@ -168,6 +170,13 @@ func fingerprintFile(path string) (string, error) {
 		return "", fmt.Errorf("stat %s: %w", path, err)
 	}
 	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), nil
+}
+
+func (p *process) submitRequests(requests []*wire.Request, respond func(*wire.Response)) {
+	if len(requests) > 0 {
+		p.pacer.ObserveRequests(len(requests), requests[0].IsClosedLoop)
+	}
+	p.node.Submit(requests, respond)
 }
 
 func (p *process) getClusterID() string { return p.node.ClusterID() }

@@ -88,7 +88,7 @@ func (p *process) startSecurity(ctx context.Context, group *errgroup.Group, http
 
 // acceptClientStream limits the stream to what its caller may do.
 func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, error) {
-	submit := p.node.Submit
+	submit := p.submitRequests
 	if p.authenticator != nil {
 		principal, err := server.AuthorizeStream(ctx, p.authenticator, auth.AccessAuthenticated)
 		if err != nil {

@@ -11,13 +11,15 @@ import (
 // a burst, as a network card moderates its interrupts, and the next burst handles all that has arrived.
 // The pause keeps the only scheduler slot, so no thread waits in the poller and senders have none to wake.
 //
-// A pause slows clients that wait for each response, so there is none unless bursts have recently taken over
+// A pause adds latency, so there is none unless bursts have recently taken over
 // half of the time. It also vanishes as bursts approach maxBurstPeriod. See journal/one-core-throughput.md.
 const (
 	pauseFactor    = 3
 	maxBurstPeriod = 1500 * time.Microsecond
 	// maxBalance bounds how long the past load counts.
 	maxBalance = 5 * time.Millisecond
+	// maxRequestBalance bounds how long past requests count.
+	maxRequestBalance = 256
 	// pollInterval is the time between two polls of the network in a long burst.
 	pollInterval = time.Millisecond
 	// minPause is the shortest pause that repays its timer.
@@ -36,6 +38,17 @@ func (p *Pacer) BeginTask() {
 	}
 	// Go runs a new task ahead of the other connections' readers, whose messages it could have shared.
 	runtime.Gosched()
+}
+
+// ObserveRequests counts requests that have arrived. isClosedLoop is their sender's hint.
+func (p *Pacer) ObserveRequests(count int, isClosedLoop bool) {
+	if p.coreCount > 1 {
+		return
+	}
+	if !isClosedLoop {
+		count = -count
+	}
+	p.closedLoopBalance.Store(min(max(p.closedLoopBalance.Load()+int64(count), -maxRequestBalance), maxRequestBalance))
 }
 
 // burstMeter chooses the pauses.
@@ -64,7 +77,7 @@ func (p *Pacer) pauseAfterBursts() {
 			return
 		case start := <-p.burstStarts:
 			waitForBurst(runnable)
-			if pause := meter.recordBurst(start, time.Now()); pause > 0 && !p.hasWaiters() {
+			if pause := meter.recordBurst(start, time.Now()); pause > 0 && p.mayPause() {
 				sleepWithSlot(pause - timerSlack)
 			} else {
 				yieldToSyncs()
@@ -94,9 +107,8 @@ func pollNetwork() {
 	runtime.ReadMemStats(&unused)
 }
 
-// hasWaiters reports whether background work waits in Pace, and so has a use for the time of a pause.
-func (p *Pacer) hasWaiters() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.resumed != nil
+// mayPause is false if background work waits in Pace, and so has a use for the time, or if most
+// requests come from closed loops, which send nothing during a pause.
+func (p *Pacer) mayPause() bool {
+	return len(p.turn) == 0 && p.closedLoopBalance.Load() <= 0
 }

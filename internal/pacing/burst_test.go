@@ -60,3 +60,15 @@ func TestPollNetworkWakesAReadyReader(t *testing.T) {
 		runtime.Gosched()
 	})
 }
+
+func TestNodePausesUnlessMostRequestsComeFromClosedLoops(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	pacer := startPacer(t)
+	for _, closedCount := range []int{7, 3, 10, 0} {
+		for range maxRequestBalance {
+			pacer.ObserveRequests(closedCount, true)
+			pacer.ObserveRequests(10-closedCount, false)
+		}
+		require.Equal(t, closedCount < 5, pacer.mayPause(), "%d of 10 requests from closed loops", closedCount)
+	}
+}

@@ -2,7 +2,7 @@ package pacing
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// NewFS returns the operating system's file system, with syncs that let other goroutines run.
+// NewFS returns the operating system's file system, with syncs and removals that let other goroutines run.
 // On Linux, a file from OpenReadWrite makes large writes past the page cache, and has one writer at a time.
 func NewFS() vfs.FS { return yieldingFS{vfs.Default} }
 

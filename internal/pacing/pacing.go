@@ -10,44 +10,40 @@ package pacing
 
 import (
 	"errors"
+	"math"
 	"os"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
 // Background work runs for a fifth of the time that it last had to wait, within these bounds, for each core.
+// The first core counts half, because requests have no other to run on.
 const (
 	waitDivisor = 5
 	minQuantum  = 250 * time.Microsecond
 	maxQuantum  = time.Millisecond
-	// An average wait above saturationWait means a standing queue of requests. The excess is added to the
-	// quantum, because flushes that fall behind would stop all writes for seconds (journal/overload.md).
-	saturationWait = 3 * time.Millisecond
-	// maxAveragedWait keeps one pause from counting as saturation.
-	maxAveragedWait = 30 * time.Millisecond
-	averageLength   = 16
+	// maxUrgencyFactor multiplies the quantum at an urgency of 1 (journal/overload.md).
+	maxUrgencyFactor = 32
 )
 
 // Pacer is safe for concurrent use.
 type Pacer struct {
 	origin         time.Time
-	coreCount      time.Duration
+	coreCount      int
 	reader, writer *os.File
 	// quantumEnd is the time since origin until which Pace returns at once.
 	quantumEnd atomic.Int64
+	// turn holds a value while a call of Pace waits for its byte. Further calls queue
+	// behind it, so that the share of background work does not grow with the number of its tasks.
+	turn   chan struct{}
+	polled chan struct{}
 	// isInBurst is set from the start of a task until no goroutine is runnable. burstStarts then holds at most one time.
 	isInBurst   atomic.Bool
 	burstStarts chan time.Time
 	closed      chan struct{}
-
-	mutex sync.Mutex
-	// resumed is non-nil while a byte is in the pipe, and is closed when it has been read.
-	resumed chan struct{}
-	// lastWait belongs to measuredRound, a value of resumed. averageWait follows the last averageLength rounds.
-	measuredRound         chan struct{}
-	lastWait, averageWait time.Duration
+	// closedLoopBalance is the recent requests of closed loops less the others, within ±maxRequestBalance.
+	closedLoopBalance atomic.Int64
 }
 
 // New returns a running Pacer. The caller closes it after the last call of Pace.
@@ -56,9 +52,10 @@ func New() (*Pacer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pacer{origin: time.Now(), coreCount: time.Duration(runtime.GOMAXPROCS(0)), reader: reader, writer: writer}
+	p := &Pacer{origin: time.Now(), coreCount: runtime.GOMAXPROCS(0), reader: reader, writer: writer}
+	p.turn, p.polled = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.burstStarts, p.closed = make(chan time.Time, 1), make(chan struct{})
-	go p.resumeWaiters()
+	go p.readPipe()
 	go p.pauseAfterBursts()
 	return p, nil
 }
@@ -70,54 +67,42 @@ func (p *Pacer) Close() error {
 }
 
 // Pace is called often by long loops. Once their quantum has ended, it blocks until waiting requests have run.
-func (p *Pacer) Pace() {
-	start := time.Since(p.origin)
-	if int64(start) < p.quantumEnd.Load() {
+// urgency is 0 for work that keeps up, and rises to 1 as its backlog grows.
+func (p *Pacer) Pace(urgency float64) {
+	if p.isInQuantum() {
 		return
 	}
-	p.mutex.Lock()
-	if p.resumed == nil {
-		if _, err := p.writer.Write([]byte{0}); err != nil {
-			p.mutex.Unlock()
-			return
-		}
-		p.resumed = make(chan struct{})
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	if p.isInQuantum() {
+		return
 	}
-	resumed := p.resumed
-	p.mutex.Unlock()
-	<-resumed
-	runtime.Gosched() // Goes behind the goroutines that the same poll made runnable.
+	start := time.Since(p.origin)
+	p.waitForPoll()
 	end := time.Since(p.origin)
-	quantum := min(max((end-start)/waitDivisor, minQuantum), maxQuantum) + max(p.averageWaits(resumed, start, end)-saturationWait, 0)
-	p.quantumEnd.Store(int64(end + p.coreCount*quantum))
+	quantum := float64(min(max((end-start)/waitDivisor, minQuantum), maxQuantum)) * math.Pow(maxUrgencyFactor, urgency)
+	p.quantumEnd.Store(int64(end + time.Duration(quantum*(float64(p.coreCount)-0.5))))
 }
 
-// averageWaits records the time that requests took in a round, and returns the lower of that and its average.
-// It leaves out the quanta of other background work, which would otherwise lengthen each other.
-func (p *Pacer) averageWaits(round chan struct{}, start, end time.Duration) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.measuredRound != round {
-		p.measuredRound, p.lastWait = round, min(max(end-max(start, time.Duration(p.quantumEnd.Load())), 0), maxAveragedWait)
-		p.averageWait += (p.lastWait - p.averageWait) / averageLength
+func (p *Pacer) isInQuantum() bool { return int64(time.Since(p.origin)) < p.quantumEnd.Load() }
+
+func (p *Pacer) waitForPoll() {
+	if _, err := p.writer.Write([]byte{0}); err != nil {
+		return
 	}
-	return min(p.lastWait, p.averageWait)
+	<-p.polled
+	runtime.Gosched() // Goes behind the goroutines that the same poll made runnable.
 }
 
-func (p *Pacer) resumeWaiters() {
+// readPipe is blocked in the poller whenever a byte is written.
+func (p *Pacer) readPipe() {
+	defer close(p.polled)
 	var buffer [1]byte
 	for {
-		_, err := p.reader.Read(buffer[:])
-		yieldToSyncs()
-		p.mutex.Lock()
-		resumed := p.resumed
-		p.resumed = nil
-		p.mutex.Unlock()
-		if resumed != nil {
-			close(resumed)
-		}
-		if err != nil {
+		if _, err := p.reader.Read(buffer[:]); err != nil {
 			return
 		}
+		yieldToSyncs()
+		p.polled <- struct{}{}
 	}
 }

@@ -52,7 +52,7 @@ func TestPaceRunsAReadyReaderFirst(t *testing.T) {
 	pacer := startPacer(t)
 	requireReaderRunsDuring(t, func() {
 		pacer.quantumEnd.Store(0)
-		pacer.Pace()
+		pacer.Pace(0)
 	})
 }
 
@@ -69,4 +69,14 @@ func TestFSWritesAndSyncsAndReportsErrors(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "table", string(content))
+}
+
+func TestFSRemovesFilesAndDirectories(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "000001.sst")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, NewFS().Remove(path))
+	require.ErrorIs(t, NewFS().Remove(path), os.ErrNotExist)
+	require.NoError(t, NewFS().Remove(directory))
+	require.NoDirExists(t, directory)
 }

@@ -56,6 +56,13 @@ func sleepWithSlot(duration time.Duration) {
 func runSync(name string, number, descriptor, address, length, offset uintptr) (int, error) {
 	syncCount.Add(1)
 	defer syncCount.Add(-1)
+	return runBlocking(name, number, descriptor, address, length, offset)
+}
+
+// runBlocking repeats runBlockingSyscall until no signal interrupts it.
+//
+//go:uintptrescapes
+func runBlocking(name string, number, descriptor, address, length, offset uintptr) (int, error) {
 	for {
 		switch result, errno := runBlockingSyscall(number, descriptor, address, length, offset); errno {
 		case 0:
@@ -65,6 +72,17 @@ func runSync(name string, number, descriptor, address, length, offset uintptr) (
 			return 0, os.NewSyscallError(name, errno)
 		}
 	}
+}
+
+// Remove lets other goroutines run, because freeing a table's cached pages and blocks takes 10 ms or more.
+func (fs yieldingFS) Remove(name string) error {
+	if path, err := unix.BytePtrFromString(name); err == nil {
+		directory := unix.AT_FDCWD
+		if _, err := runBlocking("unlinkat", unix.SYS_UNLINKAT, uintptr(directory), uintptr(unsafe.Pointer(path)), 0, 0); err == nil {
+			return nil
+		}
+	}
+	return fs.FS.Remove(name) // It removes a directory, or reports the error.
 }
 
 // yieldingFile is a file of the operating system whose syncs let other goroutines run.

@@ -127,6 +127,7 @@ func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
 
 // maintainLog schedules a truncation. A busy engine flushes often enough by itself; an idle one is flushed here.
 func (s *Store) maintainLog() {
+	s.config.Engine.SampleBacklog()
 	// Older indexes are safe, and enough until they hold a truncation back.
 	durableIndexes := s.syncer.lastDurableIndexes
 	if s.syncer.blockedCount.Load() > 0 {

@@ -14,6 +14,7 @@ const reclaimInterval = 3 * time.Second
 func (s *Store) sweepReplicas() {
 	swept := map[*shard.View]hlc.Timestamp{}
 	defer func() { s.sweptWatermarks = swept }()
+	defer s.config.Engine.EndSweepPass()
 	var pending []*shard.Status
 	for _, replica := range s.registry.list() {
 		status := replica.Status()

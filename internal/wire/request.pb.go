@@ -349,7 +349,9 @@ type Request struct {
 	// A later page of a history holds only versions below this timestamp.
 	HistoryBefore uint64 `protobuf:"fixed64,30,opt,name=history_before,json=historyBefore,proto3" json:"history_before,omitempty"`
 	// If not 0, a scan returns the net changes above this timestamp, tombstones included. The watermark must not be above it.
-	Since         uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
+	// A hint: the sender has a fixed number of calls in flight, so a delayed response delays its next request.
+	IsClosedLoop  bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +573,13 @@ func (x *Request) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *Request) GetIsClosedLoop() bool {
+	if x != nil {
+		return x.IsClosedLoop
+	}
+	return false
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1176,7 +1185,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x9d\a\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xc3\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1210,7 +1219,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eother_shard_id\x18\x18 \x01(\x04R\fotherShardId\x12%\n" +
 	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12%\n" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
-	"\x05since\x18\x1a \x01(\x06R\x05since\"\xea\x01\n" +
+	"\x05since\x18\x1a \x01(\x06R\x05since\x12$\n" +
+	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

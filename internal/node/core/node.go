@@ -64,7 +64,7 @@ type Config struct {
 	TrustCopiedData bool
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
 	// Pace is mvcc.Options.Pace.
-	Pace                                          func()
+	Pace                                          func(urgency float64)
 	EngineMemoryBytes, CacheBytes, AdmissionBytes int64
 	ManualFlush                                   bool
 	SegmentBytes, LogKeepBytes                    int64

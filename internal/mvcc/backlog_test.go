@@ -3,9 +3,13 @@ package mvcc
 import (
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -13,8 +17,15 @@ func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
 	t.Parallel()
 	const memtableBytes, valueBytes = 1 << 20, 16 << 10
 	resumeFlushes := make(chan struct{})
+	var wasUrgent atomic.Bool
 	engine, err := Open(testDirectory, Options{
-		FS: vfs.NewMem(), MemoryBytes: 4 * memtableBytes, Logger: slog.New(slog.DiscardHandler), Pace: func() { <-resumeFlushes },
+		FS: vfs.NewMem(), MemoryBytes: 4 * memtableBytes, Logger: slog.New(slog.DiscardHandler),
+		Pace: func(urgency float64) {
+			<-resumeFlushes
+			if urgency == 1 {
+				wasUrgent.Store(true)
+			}
+		},
 	})
 	require.NoError(t, err)
 	f, keyCount := &fixture{Engine: engine, t: t}, 0
@@ -34,6 +45,26 @@ func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
 
 	close(resumeFlushes)
 	require.NoError(t, f.Flush())
+	require.True(t, wasUrgent.Load(), "no flush was paced with urgency 1")
 	require.Zero(t, f.getWriteDelay(valueBytes))
 	require.NoError(t, f.Close())
+}
+
+func TestConcurrentFlushesDoNotBlockCommits(t *testing.T) {
+	t.Parallel()
+	resumeFlushes := make(chan struct{})
+	f := newFixture(t, Options{MemoryBytes: 1 << 20, Pace: func(float64) { <-resumeFlushes }})
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer close(resumeFlushes)
+	var hasCommitted atomic.Bool
+	tasks.Go(func() {
+		for index := range 20 {
+			f.write(func(batch *Batch) { putVersion(batch, fmt.Sprint(index), 1, nil) })
+			tasks.Go(func() { assert.NoError(t, f.Flush()) })
+			time.Sleep(time.Millisecond)
+		}
+		hasCommitted.Store(true)
+	})
+	require.Eventually(t, hasCommitted.Load, 30*time.Second, time.Millisecond, "a commit waits for the blocked flush")
 }

@@ -1,0 +1,87 @@
+package mvcc
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// Writes are delayed from a backlog of delayedMemtableCount memtables on. Pebble stops them at four.
+	delayedMemtableCount = 2
+	// The delay starts at minDelayPerByte, and doubles doublingsPerMemtable times for each further memtable.
+	minDelayPerByte      = 8 * time.Nanosecond
+	doublingsPerMemtable = 4
+	maxWriteDelay        = 50 * time.Millisecond
+	// memtableEntryBytes approximates a memtable's cost of an entry beyond its key and value.
+	memtableEntryBytes = 48
+)
+
+// The urgency of background work rises from 0 to 1 between each pair of values. A node that keeps up stays below the first.
+const (
+	minUrgentMemtables, maxUrgentMemtables = 1.5, delayedMemtableCount
+	minUrgentSublevels, maxUrgentSublevels = 4, 8
+	minUrgentWrites, maxUrgentWrites       = 64_000, 128_000
+)
+
+// flushCategory is Pebble's name for the files that a flush writes.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
+// backlog estimates how far background work is behind the writes.
+type backlog struct {
+	// flushed <= flushing <= committed count bytes. The first two are committed at the start of the last finished and the last
+	// started flush, so committed-flushed is too low by what the newest memtable held then.
+	committed, flushing, flushed atomic.Int64
+	// sublevelCount is the depth of level 0 at the last SampleBacklog.
+	sublevelCount atomic.Int32
+	// unsweptWriteCount is the writes committed less the writes swept since the last EndSweepPass.
+	unsweptWriteCount atomic.Int64
+}
+
+// SampleBacklog updates the urgency of compactions. It is called about once a second.
+func (e *Engine) SampleBacklog() { e.backlog.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels) }
+
+// EndSweepPass reports that every shard has been swept up to a recent watermark.
+func (e *Engine) EndSweepPass() { e.backlog.unsweptWriteCount.Store(0) }
+
+func computeUrgency(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
+
+// computeSecondaryUrgency is computeUrgency for work that yields to the flush once writes are delayed.
+func (e *Engine) computeSecondaryUrgency(value, low, high float64) float64 {
+	if e.countUnflushedMemtables() >= delayedMemtableCount {
+		return 0
+	}
+	return computeUrgency(value, low, high)
+}
+
+func (e *Engine) getSweepUrgency() float64 {
+	return e.computeSecondaryUrgency(float64(e.backlog.unsweptWriteCount.Load()), minUrgentWrites, maxUrgentWrites)
+}
+
+func (e *Engine) paceTableWrite(category vfs.DiskWriteCategory) {
+	switch category {
+	case vfs.WriteCategoryUnspecified: // A staged snapshot.
+		e.options.Pace(0)
+	case flushCategory:
+		e.options.Pace(computeUrgency(e.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables))
+	default:
+		e.options.Pace(e.computeSecondaryUrgency(float64(e.backlog.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
+	}
+}
+
+func (e *Engine) countUnflushedMemtables() float64 {
+	return float64(e.backlog.committed.Load()-e.backlog.flushed.Load()) / float64(e.pebbleOptions.MemTableSize)
+}
+
+// getWriteDelay returns how long a writer that has committed byteCount bytes should pause. It is 0 unless flushes are behind.
+// Short pauses leave the cores and the disk to the flush, where Pebble's own stall would block reads and writes for seconds.
+func (e *Engine) getWriteDelay(byteCount uint64) time.Duration {
+	memtableCount := e.countUnflushedMemtables()
+	if memtableCount < delayedMemtableCount {
+		return 0
+	}
+	delay := float64(byteCount) * float64(minDelayPerByte) * math.Exp2((memtableCount-delayedMemtableCount)*doublingsPerMemtable)
+	return time.Duration(min(delay, float64(maxWriteDelay)))
+}
