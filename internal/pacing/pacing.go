@@ -32,8 +32,8 @@ type Pacer struct {
 	origin         time.Time
 	coreCount      int
 	reader, writer *os.File
-	// quantumEnd is the time since origin until which Pace returns at once.
-	quantumEnd atomic.Int64
+	// Pace(0) returns at once for quantum from quantumStart, which is a time since origin.
+	quantumStart, quantum atomic.Int64
 	// turn holds a value while a call of Pace waits for its byte. Further calls queue
 	// behind it, so that the share of background work does not grow with the number of its tasks.
 	turn   chan struct{}
@@ -69,22 +69,25 @@ func (p *Pacer) Close() error {
 // Pace is called often by long loops. Once their quantum has ended, it blocks until waiting requests have run.
 // urgency is 0 for work that keeps up, and rises to 1 as its backlog grows.
 func (p *Pacer) Pace(urgency float64) {
-	if p.isInQuantum() {
+	if p.isInQuantum(urgency) {
 		return
 	}
 	p.turn <- struct{}{}
 	defer func() { <-p.turn }()
-	if p.isInQuantum() {
+	if p.isInQuantum(urgency) {
 		return
 	}
 	start := time.Since(p.origin)
 	p.waitForPoll()
 	end := time.Since(p.origin)
-	quantum := float64(min(max((end-start)/waitDivisor, minQuantum), maxQuantum)) * math.Pow(maxUrgencyFactor, urgency)
-	p.quantumEnd.Store(int64(end + time.Duration(quantum*(float64(p.coreCount)-0.5))))
+	quantum := min(max((end-start)/waitDivisor, minQuantum), maxQuantum)
+	p.quantum.Store(int64(time.Duration(p.coreCount)*quantum - quantum/2))
+	p.quantumStart.Store(int64(end))
 }
 
-func (p *Pacer) isInQuantum() bool { return int64(time.Since(p.origin)) < p.quantumEnd.Load() }
+func (p *Pacer) isInQuantum(urgency float64) bool {
+	return float64(int64(time.Since(p.origin))-p.quantumStart.Load()) < float64(p.quantum.Load())*math.Pow(maxUrgencyFactor, urgency)
+}
 
 func (p *Pacer) waitForPoll() {
 	if _, err := p.writer.Write([]byte{0}); err != nil {

@@ -51,7 +51,7 @@ func TestPaceRunsAReadyReaderFirst(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	pacer := startPacer(t)
 	requireReaderRunsDuring(t, func() {
-		pacer.quantumEnd.Store(0)
+		pacer.quantum.Store(0)
 		pacer.Pace(0)
 	})
 }

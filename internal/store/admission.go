@@ -19,6 +19,8 @@ const (
 	// A queue above the limit for burstTimeout is overload, not a burst. Shedding then lasts until recoveryTimeout after the last excess.
 	burstTimeout    = 250 * time.Millisecond
 	recoveryTimeout = 500 * time.Millisecond
+	// Peers offer a node no leadership until overloadReportTimeout after shedding, which lapses whenever clients back off.
+	overloadReportTimeout = 5 * time.Second
 	// lightTenantLimit is the number of requests in progress up to which a tenant is exempt from shedding.
 	lightTenantLimit = 4
 	tenantSlotCount  = 1024
@@ -73,6 +75,10 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 
 func (a *admission) isShedding(now time.Duration) bool {
 	return now < time.Duration(a.sheddingUntil.Load())
+}
+
+func (a *admission) wasOverloaded(now time.Duration) bool {
+	return a.sheddingUntil.Load() != 0 && a.isShedding(now-overloadReportTimeout)
 }
 
 // observeQueue reports whether a request that finds the queue in excess should be shed.

@@ -112,7 +112,7 @@ func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
 	heartbeat.IsReply, heartbeat.WantsReply, heartbeat.IsDraining = isReply, wantsReply, s.isDraining.Load()
-	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.isShedding(now.Monotonic)
+	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
 	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()
 	if body, err := heartbeat.MarshalVT(); s.check(err) {
 		s.counters.heartbeats.Add(1)
