@@ -14,6 +14,10 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// maxCycleMessageBytes bounds the Raft messages of one cycle; the one that crosses it still fits. Replicas that catch up
+// would otherwise hold up requests, and make batches so large that each takes a memtable's place in the engine's queue.
+const maxCycleMessageBytes = 2 << 20
+
 // input is one item of a worker's inbox. Exactly one field is set.
 type input struct {
 	calls     []*shard.Call
@@ -59,6 +63,9 @@ type worker struct {
 	// ticking slots are not idle. All slots were last ticked under tickedConditions.
 	ticking          []*slot
 	tickedConditions shard.Conditions
+	// deferred holds messages for later cycles, in arrival order. After deliverDeferred it is empty unless messageBytes >= maxCycleMessageBytes.
+	deferred     []envelope
+	messageBytes int
 	// created holds the right halves of this cycle's splits.
 	created []*wire.ShardState
 	// afterCommit runs once this cycle's batch is in the engine.
@@ -114,8 +121,13 @@ func (w *worker) runCycle() {
 		w.closeReplicas(inbox)
 		return
 	}
+	w.messageBytes = 0
+	w.deliverDeferred()
 	for _, item := range inbox {
 		w.dispatch(item)
+	}
+	if len(w.deferred) > 0 {
+		w.trigger.Fire()
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	if w.isTickDue.Swap(false) {
@@ -148,7 +160,11 @@ func (w *worker) dispatch(item input) {
 		item.action()
 	}
 	for _, envelope := range item.envelopes {
-		w.deliver(envelope)
+		if w.messageBytes < maxCycleMessageBytes {
+			w.deliverCounted(envelope)
+		} else {
+			w.deferred = append(w.deferred, envelope)
+		}
 	}
 	for _, call := range item.calls {
 		if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
@@ -158,6 +174,19 @@ func (w *worker) dispatch(item input) {
 			w.Redirect(call)
 		}
 	}
+}
+
+func (w *worker) deliverDeferred() {
+	count := 0
+	for ; count < len(w.deferred) && w.messageBytes < maxCycleMessageBytes; count++ {
+		w.deliverCounted(w.deferred[count])
+	}
+	w.deferred = slices.Delete(w.deferred, 0, count)
+}
+
+func (w *worker) deliverCounted(received envelope) {
+	w.messageBytes += estimateMessageBytes(received.message)
+	w.deliver(received)
 }
 
 func (w *worker) activateSynced() {
