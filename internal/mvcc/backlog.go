@@ -22,8 +22,10 @@ const (
 // The urgency of background work rises from 0 to 1 between each pair of values. A node that keeps up stays below the first.
 const (
 	minUrgentMemtables, maxUrgentMemtables = 1.5, delayedMemtableCount
-	minUrgentSublevels, maxUrgentSublevels = 4, 8
-	minUrgentWrites, maxUrgentWrites       = 64_000, 128_000
+	minUrgentSublevels, maxUrgentSublevels = 3, 6
+	minUrgentWrites, maxUrgentWrites       = 48_000, 96_000
+	// Compactions and sweeps may fall backlogSlack times as far behind while they would delay an urgent flush, or requests that do not queue anyway.
+	backlogSlack = 4
 )
 
 // flushCategory is Pebble's name for the files that a flush writes.
@@ -38,20 +40,24 @@ type backlog struct {
 	sublevelCount atomic.Int32
 	// unsweptWriteCount is the writes committed less the writes swept since the last EndSweepPass.
 	unsweptWriteCount atomic.Int64
+	isSaturated       atomic.Bool
 }
 
 // SampleBacklog updates the urgency of compactions. It is called about once a second.
 func (e *Engine) SampleBacklog() { e.backlog.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels) }
+
+// SetSaturated reports whether the node has a standing queue of requests.
+func (e *Engine) SetSaturated(isSaturated bool) { e.backlog.isSaturated.Store(isSaturated) }
 
 // EndSweepPass reports that every shard has been swept up to a recent watermark.
 func (e *Engine) EndSweepPass() { e.backlog.unsweptWriteCount.Store(0) }
 
 func computeUrgency(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 
-// computeSecondaryUrgency is computeUrgency for work that yields to the flush once writes are delayed.
+// computeSecondaryUrgency is computeUrgency for compactions and sweeps.
 func (e *Engine) computeSecondaryUrgency(value, low, high float64) float64 {
-	if e.countUnflushedMemtables() >= delayedMemtableCount {
-		return 0
+	if !e.backlog.isSaturated.Load() || e.countUnflushedMemtables() >= delayedMemtableCount {
+		value /= backlogSlack
 	}
 	return computeUrgency(value, low, high)
 }

@@ -68,3 +68,20 @@ func TestConcurrentFlushesDoNotBlockCommits(t *testing.T) {
 	})
 	require.Eventually(t, hasCommitted.Load, 30*time.Second, time.Millisecond, "a commit waits for the blocked flush")
 }
+
+func TestSweepBecomesUrgentSoonerOnASaturatedNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.write(func(batch *Batch) {
+		for index := range maxUrgentWrites {
+			putVersion(batch, fmt.Sprint(index), 1, nil)
+		}
+	})
+	require.Zero(t, f.getSweepUrgency())
+	f.SetSaturated(true)
+	require.InDelta(t, 1, f.getSweepUrgency(), 0)
+	f.commitSweep(f.planSweep(1))
+	require.Less(t, f.getSweepUrgency(), 1.0)
+	f.EndSweepPass()
+	require.Zero(t, f.getSweepUrgency())
+}

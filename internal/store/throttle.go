@@ -166,6 +166,8 @@ func (t *throttle) refuseExpired(now time.Duration) {
 }
 
 func (s *Store) adjustThrottle() {
-	s.throttle.refuseExpired(s.config.Clock.Read().Monotonic)
+	now := s.config.Clock.Read().Monotonic
+	s.config.Engine.SetSaturated(s.admission.sampleSaturation(len(s.workers), now))
+	s.throttle.refuseExpired(now)
 	s.throttle.adjust(s.admission.byteCount.Load(), s.startCalls)
 }

@@ -14,10 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxCycleMessageBytes bounds the Raft messages of one cycle; the one that crosses it still fits. Replicas that catch up
-// would otherwise hold up requests, and make batches so large that each takes a memtable's place in the engine's queue.
-const maxCycleMessageBytes = 2 << 20
-
 // input is one item of a worker's inbox. Exactly one field is set.
 type input struct {
 	calls     []*shard.Call
@@ -39,6 +35,8 @@ type worker struct {
 	isTickDue atomic.Bool
 	// isQuiet is set between cycles while all replicas are idle.
 	isQuiet atomic.Bool
+	// behindCycleCount is the number of consecutive cycles that have deferred Raft messages.
+	behindCycleCount atomic.Int64
 	// cycleStartedAt is the monotonic time at which the cycle in progress began; 0 between cycles.
 	cycleStartedAt atomic.Int64
 	// awaitsSync asks the syncer for a cycle after its next pass.
@@ -63,9 +61,7 @@ type worker struct {
 	// ticking slots are not idle. All slots were last ticked under tickedConditions.
 	ticking          []*slot
 	tickedConditions shard.Conditions
-	// deferred holds messages for later cycles, in arrival order. After deliverDeferred it is empty unless messageBytes >= maxCycleMessageBytes.
-	deferred     []envelope
-	messageBytes int
+	messages         messageBudget
 	// created holds the right halves of this cycle's splits.
 	created []*wire.ShardState
 	// afterCommit runs once this cycle's batch is in the engine.
@@ -121,13 +117,15 @@ func (w *worker) runCycle() {
 		w.closeReplicas(inbox)
 		return
 	}
-	w.messageBytes = 0
-	w.deliverDeferred()
+	w.dispatch(input{envelopes: w.messages.beginCycle()})
 	for _, item := range inbox {
 		w.dispatch(item)
 	}
-	if len(w.deferred) > 0 {
+	if w.messages.hasDeferred() {
+		w.behindCycleCount.Add(1)
 		w.trigger.Fire()
+	} else {
+		w.behindCycleCount.Store(0)
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	if w.isTickDue.Swap(false) {
@@ -160,10 +158,8 @@ func (w *worker) dispatch(item input) {
 		item.action()
 	}
 	for _, envelope := range item.envelopes {
-		if w.messageBytes < maxCycleMessageBytes {
-			w.deliverCounted(envelope)
-		} else {
-			w.deferred = append(w.deferred, envelope)
+		if w.messages.admit(envelope) {
+			w.deliver(envelope)
 		}
 	}
 	for _, call := range item.calls {
@@ -174,19 +170,6 @@ func (w *worker) dispatch(item input) {
 			w.Redirect(call)
 		}
 	}
-}
-
-func (w *worker) deliverDeferred() {
-	count := 0
-	for ; count < len(w.deferred) && w.messageBytes < maxCycleMessageBytes; count++ {
-		w.deliverCounted(w.deferred[count])
-	}
-	w.deferred = slices.Delete(w.deferred, 0, count)
-}
-
-func (w *worker) deliverCounted(received envelope) {
-	w.messageBytes += estimateMessageBytes(received.message)
-	w.deliver(received)
 }
 
 func (w *worker) activateSynced() {
