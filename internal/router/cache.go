@@ -78,6 +78,10 @@ func findInTree(tree *routeTree, tenant keyspace.TenantID, userKey []byte) (foun
 
 // listOverlapping returns the routes that overlap a non-empty span, in key order.
 func listOverlapping(tree *routeTree, span keyspace.Span) (routes []*wire.Route) {
+	// A new client inserts the directory in key order, and needs no search.
+	if last, exists := tree.Max(); !exists || (len(last.route.Shard.EndKey) > 0 && bytes.Compare(last.route.Shard.EndKey, span.Start) <= 0) {
+		return nil
+	}
 	start := span.Start
 	if first := findInTree(tree, start.Tenant(), start.UserKey()); first != nil {
 		start = first.Shard.StartKey
