@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,15 +16,13 @@ const (
 	requestOverheadBytes = 1 << 10
 	// standingQueueLimit is the number of requests per worker that keeps it busy with full batches.
 	standingQueueLimit = 2048
-	// A node is saturated once its queue has mostly exceeded shortQueueLimit a worker for saturationSampleCount samples.
-	shortQueueLimit, saturationSampleCount = 256, 5
+	// A node is saturated once its queue has mostly exceeded saturatedQueueLength a worker for saturationSampleCount samples.
+	saturatedQueueLength, saturationSampleCount = 256, 5
 	// A queue above the limit for burstTimeout is overload, not a burst. Shedding then lasts until recoveryTimeout after the last excess.
 	burstTimeout    = 250 * time.Millisecond
 	recoveryTimeout = 500 * time.Millisecond
 	// Peers offer a node no leadership until overloadReportTimeout after shedding, which lapses whenever clients back off.
 	overloadReportTimeout = 5 * time.Second
-	// A worker is behind once it has deferred Raft messages in more than maxBehindCycles consecutive cycles.
-	maxBehindCycles = 8
 	// lightTenantLimit is the number of requests in progress up to which a tenant is exempt from shedding.
 	lightTenantLimit = 4
 	tenantSlotCount  = 1024
@@ -65,7 +62,7 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 		return nil
 	}
 	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
-	isShedding := a.observeQueue(requestCount > s.getQueueLimit(now) || byteCount > byteLimit/2, now)
+	isShedding := a.observeQueue(requestCount > int64(standingQueueLimit*len(s.workers)) || byteCount > byteLimit/2, now)
 	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !s.throttle.isOtherTenant(request)) {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
@@ -80,16 +77,8 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	return nil
 }
 
-// getQueueLimit is lower on an overloaded node that falls behind as a follower, since no leader waits for it.
-func (s *Store) getQueueLimit(now time.Duration) int64 {
-	if s.admission.wasOverloaded(now) && slices.ContainsFunc(s.workers, func(w *worker) bool { return w.behindCycleCount.Load() > maxBehindCycles }) {
-		return int64(shortQueueLimit * len(s.workers))
-	}
-	return int64(standingQueueLimit * len(s.workers))
-}
-
 func (a *admission) sampleSaturation(workerCount int, now time.Duration) (isSaturated bool) {
-	if a.requestCount.Load() >= int64(shortQueueLimit*workerCount) {
+	if a.requestCount.Load() >= int64(saturatedQueueLength*workerCount) {
 		a.saturationScore = min(a.saturationScore+1, 2*saturationSampleCount-1)
 	} else {
 		a.saturationScore = max(a.saturationScore-1, 0)

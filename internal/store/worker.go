@@ -35,8 +35,6 @@ type worker struct {
 	isTickDue atomic.Bool
 	// isQuiet is set between cycles while all replicas are idle.
 	isQuiet atomic.Bool
-	// behindCycleCount is the number of consecutive cycles that have deferred Raft messages.
-	behindCycleCount atomic.Int64
 	// cycleStartedAt is the monotonic time at which the cycle in progress began; 0 between cycles.
 	cycleStartedAt atomic.Int64
 	// awaitsSync asks the syncer for a cycle after its next pass.
@@ -122,10 +120,7 @@ func (w *worker) runCycle() {
 		w.dispatch(item)
 	}
 	if w.messages.hasDeferred() {
-		w.behindCycleCount.Add(1)
 		w.trigger.Fire()
-	} else {
-		w.behindCycleCount.Store(0)
 	}
 	w.spareInbox = slices.Delete(inbox, 0, len(inbox))
 	if w.isTickDue.Swap(false) {
