@@ -75,7 +75,7 @@ func (b *overloadBenchmark) run(ctx context.Context, target *servers, probes []*
 	if err != nil {
 		return err
 	}
-	fmt.Printf("new_shards=%d\n", int(after.ShardCount)-int(before.ShardCount)) // Each elects its first leader.
+	fmt.Printf("new_shards=%d\n", after.ShardCount-before.ShardCount) // Each elects its first leader.
 	recoverySamples := samples[slices.IndexFunc(samples, func(s *sample) bool { return s.start.After(result.end) }):]
 	fmt.Printf("%.0f offered: %s\n", spec.Rate, result)
 	peakMiB, err := target.readPeakResidentMiB()

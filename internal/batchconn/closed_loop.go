@@ -3,8 +3,8 @@ package batchconn
 import "sync/atomic"
 
 const (
-	windowCallCount = 256
-	maxScore        = 8
+	loopWindowCallCount = 256
+	maxLoopScore        = 8
 )
 
 // loopDetector tells a fixed number of callers that wait for each response from arrivals that do not depend on responses.
@@ -13,7 +13,7 @@ type loopDetector struct {
 	startedCount, finishedCount atomic.Int64
 	// peak is the most calls in flight in this window, and previousPeak in the last.
 	peak, previousPeak atomic.Int64
-	// score rises with each window that repeats the peak, and falls with each other one; 0 <= score <= maxScore.
+	// score rises with each window that repeats the peak, and falls with each other one; 0 <= score <= maxLoopScore.
 	score atomic.Int64
 }
 
@@ -22,14 +22,14 @@ func (d *loopDetector) startCall() (isClosedLoop bool) {
 	if activeCount := startedCount - d.finishedCount.Load(); activeCount > d.peak.Load() {
 		d.peak.Store(activeCount)
 	}
-	if startedCount%windowCallCount == 0 {
+	if startedCount%loopWindowCallCount == 0 {
 		if peak := d.peak.Swap(0); d.previousPeak.Swap(peak) == peak {
-			d.score.Store(min(d.score.Load()+1, maxScore))
+			d.score.Store(min(d.score.Load()+1, maxLoopScore))
 		} else {
 			d.score.Store(max(d.score.Load()-1, 0))
 		}
 	}
-	return d.score.Load() >= maxScore/2
+	return d.score.Load() >= maxLoopScore/2
 }
 
 func (d *loopDetector) finishCall() { d.finishedCount.Add(1) }

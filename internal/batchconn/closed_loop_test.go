@@ -13,7 +13,7 @@ func TestLoopDetectorFollowsTheKindOfLoad(t *testing.T) {
 	// In each step some calls start, and each call in flight finishes with a probability of a quarter.
 	measureClosedFraction := func(countStarts func() int) float64 {
 		closedCount, callCount := 0.0, 0.0
-		for callCount < 200*windowCallCount {
+		for callCount < 200*loopWindowCallCount {
 			for range countStarts() {
 				activeCount, callCount = activeCount+1, callCount+1
 				if detector.startCall() {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -37,10 +38,14 @@ func requireReaderRunsDuring(t *testing.T, step func()) {
 		}
 	})
 	const writeCount = 200
-	for range writeCount {
-		_, err := writer.Write([]byte{0})
-		require.NoError(t, err)
-		step()
+	// A round fails if another thread of the runtime takes the event and the kernel then deschedules it. Without a poll, every round fails.
+	for deadline := time.Now().Add(time.Minute); readCount.Load() <= writeCount/2 && time.Now().Before(deadline); {
+		readCount.Store(0)
+		for range writeCount {
+			_, err := writer.Write([]byte{0})
+			require.NoError(t, err)
+			step()
+		}
 	}
 	require.Greater(t, readCount.Load(), int64(writeCount/2))
 	require.NoError(t, writer.Close())

@@ -20,6 +20,7 @@ const (
 
 // backpressure repeats a node's CODE_OVERLOADED locally, since a node must read and decode what it refuses.
 // After a refusal, requests pass as fast as the shard answers the tenant, and at least once in minSuppressionPeriod.
+// A refusal may be due to the tenant's rate limit, so it is not repeated for a request that is exempt from that.
 type backpressure struct {
 	// slots are indexed by a hash of shard and tenant. A collision only drops a suppression.
 	slots [1024]atomic.Pointer[suppression]

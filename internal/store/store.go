@@ -174,7 +174,7 @@ func Open(config Config) (*Store, error) {
 	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.maintainLog)
-	s.runPeriodically(throttleInterval, s.adjustThrottle)
+	s.runPeriodically(throttleInterval, s.reactToLoad)
 	s.runPeriodically(reclaimInterval, s.reclaimSpace)
 	return s, nil
 }

@@ -165,7 +165,8 @@ func (t *throttle) refuseExpired(now time.Duration) {
 	}
 }
 
-func (s *Store) adjustThrottle() {
+// reactToLoad tells the engine whether requests queue, and ends an interval of the throttle.
+func (s *Store) reactToLoad() {
 	now := s.config.Clock.Read().Monotonic
 	s.config.Engine.SetSaturated(s.admission.sampleSaturation(len(s.workers), now))
 	s.throttle.refuseExpired(now)
