@@ -57,3 +57,25 @@ Left as it is:
 - `bench`, `chaos` and `workload` each compute quantiles: of sorted durations, of unsorted numbers and of histogram buckets. Each takes a few lines.
 - `bench` has three implementations of one interface, which look alike because they call three different APIs.
 - `mvcc`'s `visitValues` takes a nil page to mean "no bound", and tests that four times. Its two callers otherwise share the loop.
+
+## Third review: `9f1cd90` to `c60dfdf`
+
+A third language model that wrote none of the code read the changes as diffs, without most tests and the performance figures.
+It read the catalog's transactions, the safe point and the authenticator in full. The first two rows rest on reading, not on new tests.
+
+| Check | Found | Done |
+| --- | --- | --- |
+| Safe point (G1, G2) | No way to advance early or past a snapshot. Running time never rises faster than the monotonic clock. The snapshot cache is valid for one root version, which is also the commit's condition. A relayed confirmation still counts from when the node asked | |
+| Revocation | From 100 nodes on it takes one report interval, up to 2.5 s, and 7 s if reports are delayed and then lost: 1 s for the sample, 3 s for the response and 3 s without polling. The manual said about a second | Corrected the manual, not the behaviour |
+| Layers, switches | No upward import by the linter's rules, and no dead switch | |
+| One job a file | Three tables in the safeguards' file; fixture and scenarios in `copied_disk_test.go`; a test file of `lease` without a source file | Split or merged |
+| Logic twice | Two searches for an unapplied split, two checks of demand before a redial, one safeguard edit and three scenario steps. The duplicate search found no copy in product code | Merged |
+| Clarity | Timestamp 0 meant a wait for a split-off shard. Two conditions hid a side effect | A named field, and separate statements |
+| Vocabulary | `maxScore`, `windowCallCount`, and `adjustThrottle`, which had gained a second job | Renamed |
+| Docs | Placement from 100 nodes on, the reserve in `--memory`, one metric's help text and a few comments | Corrected |
+
+Left as it is:
+
+- `registry.destroyed` repeats `slot.minReplica != 0`. A slot belongs to one worker and other workers ask, so merging them would put a lock around every use of the slot's field.
+- Three one-line saturating counters in `batchconn`, `store` and `pacing` differ in type and bounds.
+- `balancer.mayAddPeers` is a field that serves as a parameter of `considerMove`.
