@@ -118,3 +118,7 @@ oldest attempt that may have taken effect. An independent review found it as str
 With syncs of 75 to 300 ms and 2% loss, a restarted cluster of 30 shards took 12 to 45 s to settle (median 24 of 12 seeds), and another seed over 62 s.
 A campaign needs up to four syncs, but its timeout allowed only for the network. With four times the last sync's duration added, the same seeds take 6 to 11 s (median 8).
 Without loss, six seeds had 80 to 120 elections instead of 260 to 602. When all disks are also file copies, whose elections are unanimous, 12 seeds take 11 to 21 s.
+
+## Runs at b859855
+
+From seed 2,000,000 on, 100,000 mixed seeds, 10,000 of splits and merges, and 3,000 each of moved disks and of unwitnessed copies pass. All 86 safeguard removals are caught.
