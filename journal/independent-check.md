@@ -137,9 +137,57 @@ Each check has a corruption of the record that it must report. In addition, node
 | `skew-check` | 29,041 `clock` |
 | `floor` | None in one round. In 161 s, 21 `linearizable` and 12 `exact_read` |
 
-### Not checked
+## The third check
+
+A third model that wrote none of the product checked `b859855`, after changes to copied data directories, fresh snapshots, the safe point,
+back-pressure, pacing and election timeouts. The promises above still stand. The documentation has three new statements: the rules for
+file copies, the deletion of a snapshot whose creation had an unknown outcome, and the delay of a revocation from 100 nodes on.
+The first two were checked. No run violated a promise.
+
+### Recorded runs
+
+They hold 22,258,457 operations. Each had three to seven cores, partly shared with the other runs. All 32 black-box checks had evidence.
+
+| Run | Seed | Nodes | Seconds | Operations | Faults | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `test/blackbox` | 401 | 3 | 274 | 1,798,448 | 59, with 77 splits and 17 merges | No violation |
+| `test/blackbox` | 402 | 5 | 245 | 1,465,782 | 65, with 91 splits and 28 merges | No violation |
+| `test/blackbox`, nodes with `GOMAXPROCS=1` | 403 | 3 | 246 | 1,741,380 | 62, with 76 splits and 16 merges | No violation |
+| `driftproof chaos`, all faults | 16385047678102405212 | 5 | 181 | 313,195 | 236 | Every check passes |
+| `parcel` at 120,000 a second, each node pinned to one core | 425 | 3 | 60 | 7,495,231 | A kill, a pause, clocks at ±300 ms | `verify --linearizability` passes. 538,390 `overloaded` |
+| The same at 350,000 a second | 428 | 3 | 41 | 9,444,421 | The same | It passes. 3,050,810 `overloaded` |
+
+Seed 425 was overloaded only around its faults, so 428 was added. There 138,000 operations a second succeeded, and the generator dropped
+5.2 million arrivals, which are not counted above. The last three rows use the product's own checker.
+
+### Scripted scenarios
+
+A temporary script put unique keys into 16 tenants over HTTP, and stopped nodes with SIGKILL under that load. Copies were made with `cp -r`.
+After each step it scanned all tenants for every acknowledged value and timestamp, and for any refused write, and then wrote to each tenant.
+Clusters had three nodes unless stated.
+
+| Scenario | Seeds | Acknowledged writes | Result |
+| --- | --- | --- | --- |
+| All nodes killed, copied and started without a flag, then one killed. Three times each on 3 and 5 nodes | 411, 420 | 19,907 | All readable within 1.1 s, and again after the kill. IDs unchanged |
+| The same copy of a one-node cluster, three times | 412 | 10,299 | All readable. ID unchanged |
+| A current copy of one node, then a peer killed, six times | 414 | 25,326 | All readable. IDs unchanged |
+| One node down, and current copies of one or both of the others | 413, 415 | 16,073 | Reads refused. With `--trust-copied-data` all readable, also after a restart without it |
+| An old copy beside a node that missed later writes, without the flag. In 419 and 424 an earlier start had the flag | 416, 419, 422, 424 | 33,432 | Reads refused until the third node returned. Then all readable, and the copy got a new ID |
+| The same with the flag, and the lagging node had seen a later run of the copied one | 417 | | The copy was quarantined, and nothing served for 60 s without the third node |
+| The same with the flag, and it had not | 423 | 9,949 | 5,005 writes lost, as `docs/operations.md` warns |
+| An old copy with the flag, and both peers up | 418 | 8,895 | All readable. The copy got a new ID |
+| Fresh snapshots without a session, under clocks at ±300 ms, steps of up to 1 h, kills, pauses and partitions. 80 s each on 5 and 3 nodes | 421, 427 | 60,805 | None of 21,451 was below an earlier acknowledged write. All 42,284 answered reads at them showed the write |
+| Snapshots requested while all disks stall, five times | 426 | | 32 had an unknown outcome, and none was listed 8 s later. Acknowledged ones stayed |
+| One clock 1 h ahead, then that node killed, with 4 s of retention | 426 | | The watermark passed a new write after 8.8 s in both states |
+
+Seed 417 failed the script, which expected the documented loss. The scenario was wrong: the lagging node stopped after the copied one had
+restarted, so it could detect the rollback, as the log showed. That also weakens 416 and 419. In 422 to 424 it stopped before the copy was made.
+
+## Not checked
 
 - Loss of unsynced writes in a power failure, block-level rollbacks, damaged files and full disks.
-- Drains, decommissions, more than 5 nodes, and a frozen monotonic clock.
+- Drains, decommissions, a frozen monotonic clock, and more than 5 nodes, so nothing that starts at 100 nodes.
+- File copies of a running node, from before a chosen membership change, or from a cluster's time with one node.
+- The Go client's deletion of a snapshot after an unknown outcome. Whether any of the 32 above was created at all was not observed.
 - Batches, multi-gets and scans of changes over HTTP and gRPC; `import`; credentials and TLS; size limits; a restore under faults.
 - Snapshot expiry, the return of disk space, the cost of ceiling renewal, the accuracy of rate limits, a flood's effect on other tenants, and all latencies.
