@@ -64,7 +64,7 @@ caller's own `encoding/json`.
 
 | Gap | Figure | Why |
 | --- | --- | --- |
-| A new client fetches and decodes every route | With 4,000 shards, connecting and one get take 17 ms instead of 1.6, and a CLI call 40 instead of 16. The client's part is 10 ms, and 72 ms with 40,000 (`go test ./internal/router -bench .`) | It is paid once for each process. Fetching routes on demand would need a protocol change, and would make calls over many shards sequential |
+| A new client fetches and decodes every route | With 4,000 shards, connecting and one get take 17 ms instead of 1.6, and a CLI call 40 instead of 16. The client's part is 10 ms, and 72 ms with 40,000 (`go test ./internal/router -bench .`) | It is paid once for each process. Fetching routes on demand would need a protocol change, and would make calls over many shards sequential. Skipping the overlap search for routes in key order (3fe40e9) later took the client's part from 8.3-8.9 ms to 6.7-7.1 |
 | A CLI call takes 16 ms | 15 ms of CPU are process start, with 1,200 page faults | Only a separate, smaller executable would help |
 | Listing one tenant's snapshots reads all of them | 10 ms with 9,000 | The count is limited to 16,384 |
 | A scan of changes passes every key of its range | Not timed | There is no index by time |

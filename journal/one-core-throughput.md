@@ -116,4 +116,59 @@ The computed floor is 16 µs with everything batched, and 50 µs with one reques
 and storage alone takes 29 µs. The latency limits bind when the busiest node passes about 85% of its core.
 
 Not tried: letting followers apply every 20 ms, which would save two of the three memtable entries of most writes; and overlapping syncs.
-Not explained: about one short run in six has one node that stalls for 100 to 300 ms, often while a replica moves.
+
+## Stalls during replica moves
+
+About one short run in six had a node that stalled for 100 to 300 ms. A flight recorder that saved an execution trace after each slow request showed the worker blocked in Pebble's commit.
+Each installed snapshot and destroyed replica forces a flush, which seals a memtable, and Pebble stalls all commits at four, however empty. `Engine.Flush` now runs one at a time.
+One of two `node-failure` runs had four such stalls before, and two runs had none after. No stall of `parcel` itself was caught in a trace, so that it has this cause is inferred.
+Of nine later runs of 60 s, one at 10,000 still had a p99.9 of 230 ms.
+
+Traces of the gaps between polls found two more causes of about 10 ms. `unlink` held the scheduler slot, and no longer does. The collector's mark worker still does.
+
+## Closed loops
+
+A node cannot tell a closed loop from arrivals at a fixed rate, but the client can: only a closed loop reaches the same peak of calls in flight in window after window.
+It marks its requests, and a node that gets mostly such requests does not pause. No request of `parcel` was marked in two runs. Bounding the pause by the
+round trip to the peers was considered; it would have helped only on one machine. Three alternating runs of `kv --cores-per-node 1 --keys 20000`, thousands a second:
+
+| Clients | 16 | 64 | 1,024 |
+| --- | --- | --- | --- |
+| `ffe72a0` | 16.6, 23.0, 18.7 | 36.7, 40.5, 45.4 | 169, 170, 108 |
+| `26ebc1b` | 25.1, 25.7, 27.4 | 62.0, 66.7, 70.5 | 213, 151, 153 |
+
+## One quantum for all background work
+
+A flush, a compaction, a sweep and a scan each had a quantum between two polls. To see small effects on a busy machine, six nodes switched between the variants every 1.3 s
+for two minutes, and the generators kept a histogram for each. Cells are the first generator's milliseconds, then the second's, which was much slower in all variants.
+
+| Variant | Rate | Read p90 | Read p99 | Write p99 |
+| --- | --- | --- | --- | --- |
+| A quantum for each task | 8,500 | 3.0, 6.9 | 11.5, 21.2 | 26.3, 32.0 |
+| The same without `pollNetwork` | 8,500 | 3.5, 9.0 | 12.1, 30.0 | 25.4, 37.5 |
+| One quantum for all | 8,500 | 2.2, 7.2 | 7.3, 32.9 | 16.4, 37.5 |
+| The same without `pollNetwork` | 8,500 | 2.4, 8.8 | 8.1, 34.8 | 17.3, 38.1 |
+| One quantum for all | 9,000 | 3.9, 6.8 | 15.2, 21.6 | 32.7, 36.6 |
+| The same without `pollNetwork` | 9,000 | 4.3, 8.5 | 15.8, 27.1 | 30.8, 38.8 |
+| **Half that quantum** | 9,000 | 3.5, 7.7 | 13.7, 24.6 | 26.2, 34.2 |
+| A poll every 0.5 ms | 9,000 | 4.2, 7.3 | 15.8, 28.8 | 35.0, 43.8 |
+| No pauses | 9,000 | 3.7, 10.1 | 13.8, 29.8 | 33.3, 43.1 |
+
+`pollNetwork` stays. In all four pairs it lowers the read p90, by 8 to 23%, and the read p99, by 4 to 29%, for 0.7% of the CPU.
+
+Write / read p99 of alternating 60 s runs, with 18 nodes on an otherwise idle machine. The old build also exceeds its earlier 6,500 there, so much of the rise is the machine.
+
+| Rate | `ffe72a0` | `d2ebec5` |
+| --- | --- | --- |
+| 8,000 | 23.0 / 11.1 *, 15.9 / 7.6, 18.4 / 9.0 | 13.4 / 6.4, 14.0 / 6.4, 13.8 / 6.3 |
+| 9,500 | Not run, 21.5 / 10.1, 18.2 / 9.3 | 15.1 / 8.2, 15.7 / 7.3, 33.8 / 6.7 |
+| 10,000, `b859855` on another machine | | 20.2 / 11.7 *, 67.6 / 13.6, 16.3 / 7.9 |
+
+At 10,000 the busiest node uses 95% of its core, and an operation takes 90 µs against floors of 16 and 50. The profile at 9,000 is flat: workers 28%, the log's sync 11%, cache misses
+and scans 10%, compactions 9%, sweeps 8%, socket writers 6%. The new build spends 1 to 7% more CPU at one rate.
+
+With 6.5 KiB values on six nodes at 3,000, the write p99 went from 10.5, 15.0 and 11.0 to 8.8, 10.5 and 8.6 ms. Eighteen nodes at 4,000 had a p99 of 1.5 to 4.7 s with no core
+above 77%, so their one disk probably binds. That was not profiled, nor run with the old build.
+
+On several cores, `kv` at 768 clients went from 242, 299 and 334 thousand to 272, 306 and 328. Six alternating runs of `scan --cores-per-node 2` on the busy machine gave
+323 to 528 MB/s before (median 370) and 266 to 493 after (median 330), which does not exclude a loss.

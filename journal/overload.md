@@ -69,7 +69,45 @@ The runs from here on used 12 cores of a 32-core machine whose other cores and d
 
 With `--duration 20s`, three runs at 36670a7 gave 91, 101 and 101% of peaks of 101,000 to 119,000, and recovered in 0.4, 4.6 and 8.0 s. After the
 [one-core changes](one-core-throughput.md) the peaks rose to between 122,000 and 169,000, while the overloaded nodes stayed at 95,000 to 105,000. So the share fell to 83, 67 and 62%.
-Why they do not keep the gain was not profiled.
+
+### Why the share fell
+
+The profile of an overloaded node was nearly that of a node at its peak. Execution traces and Pebble's events showed the causes:
+
+- A flush of 0.3 s took 3 to 9 s, and Pebble stalled writes for up to 3.6 s. The first guess was `sync_file_range`; it was 0.1 s of the trace, and waits in `Pace` were 8 s.
+  They averaged 3 ms, which was the pacer's threshold for saturation. The forced polls of a burst had probably shortened them.
+- A follower that caught up applied everything in one batch. Pebble seals a memtable for a batch of half its size: one stall had four with 62 MiB in all.
+- Five memtables of 128 MiB exceeded the engine's 512 MiB.
+
+Each row is one run on 10 cores of a busy machine, and includes the rows above it. The changes within a row were not measured separately.
+
+| Build | Peak, thousands | Success, % | Write stalls | MiB | New terms | Recovery |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it was, two runs | 96, 137 | 94, 58 | Not counted, 3 | 1,212, 1,219 | 4, 11 | 6.0, 7.4 s |
+| The engine's backlog sets the quantum; the client sends as fast as the shard answers | 148 | 78 | 7 | 1,289 | 1 | 4.2 s |
+| Memtables of an eighth, a memory reserve, reuse of large log buffers | 127 | 86 | 4 | 902 | 1 | 6.2 s |
+| One quantum for all background tasks, halved; `unlink` releases the scheduler slot | 110 | 91 | 29 | 925 | 12 | 0.6 s |
+| 2 MiB of messages a cycle; only urgent work gets the long quantum; overload is reported 5 s longer | 159 | 82 | 2 | 885 | 1 | 3.6 s |
+| Compactions and sweeps hurry only while requests queue; only entries are deferred | 126 | 94 | 1 | 893 | 0 | 0.6 s |
+
+Three runs each on an otherwise idle machine. The first two rows alternated; the last ran on another such machine.
+
+| Build | Peak, thousands | Succeeded | MiB | New terms | Recovery, s | `node-failure`, write p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ffe72a0` | 142, 156, 171 | 104, 133, 107 | 1,176 | 2, 2, 8 | 4.6, 4.8, 3.0 | 9.9, 9.5, 8.6 |
+| `26ebc1b`, the last row but one | 188, 192, 184 | 134, 135, 142 | 965 to 1,033 | 1, 1, 1 | 8.0, 7.8, 8.0 | 27.4, 10.0, 33.4 |
+| `3552fce`, shipped | 144, 178, 178 | 132, 142, 145 | 878 to 954 | 1, 0, 1, all splits | 0.6, 0.6, 0.6 | 8.1, 8.2, 6.6 |
+
+The middle row was a mistake: ingested snapshots deepen level 0, so compactions became urgent on a node that was not overloaded, and took 53 of 76 ms in a trace.
+
+A queue limit of 256 for a node that lags as a follower (`9ccef77`, removed in `3552fce`) gained nothing. With a busy loop on one node's core, success was 88% with it and 94% without.
+
+**90% of the peak is still missed.** The peak comes from a young cluster: four closed loops of 2,048 clients in a row gave 124, 112, 107 and 96 thousand, and the overload after them 99.
+The benchmark therefore also repeats the best loop at the end. An overloaded cluster spends 21 µs an operation against a floor of 16: workers 33%, sweeps 18%, flushes and
+table writes 14%, compactions 9%, the collector 8% (3% in a closed loop), reading and admitting requests 5%, socket writes 4%. Three in ten requests that reach a node are still refused.
+
+Left as found: Pebble calls `runtime.Gosched` hundreds of times while it evicts deleted tables from its cache, which held up sweeps for 2 s in five short traces.
+At `--memory 256MiB` there is no reserve, and a node's resident size is 286 MiB, of which 30 are the executable.
 
 ## One tenant floods
 
