@@ -57,6 +57,19 @@ The p50 fell in both runs. Less contention from the rest of the machine is the l
 The same pair ran for 10 minutes at bf0cee7, with the framed transport, and passed every check: 77.2% and 88.6% of 720,000 operations succeeded.
 Goroutines stayed at about 86 and 103 a node. That is too short to show level memory, because the caches were still filling.
 
+## A repeat that failed
+
+The pair ran again at 72707f3, on 6 cores. Without restarts, every check passed on 10.4 million calls in two hours.
+
+With every fault (seed 5025777137942396723), the run ended after 45 minutes: 16 shards were still under-replicated 10 minutes after a rollback. Its history of 3.75 million calls passed.
+The rebuilt node had been restarted while it created its storage, so it counted as a file copy, and it next started while its clock was one hour ahead. That version ignored
+a copy until every member had vouched or a stamp passed the time of its start. One member was the node's own former ID, so the wait was an hour. Consistent with that, the same binary
+repaired the kept directories within 25 s when it was started 90 minutes later. The cause is inferred from this and the logs, and was not reproduced.
+Since 93b21f4 [no clock is involved](merge-and-cleanup-review.md).
+
+The run without restarts also sampled the nodes' memory. By half hours, the mean resident size was 274, 304, 315 and 319 MiB, and at most 346. Go held 243 MiB from the second on, and the engine 32 to 36.
+The executable took 30 MiB, and `malloc`'s heap 34 and 64 MiB on two nodes: about twice the engine's use. So the growth outside Go is probably free blocks that `malloc` keeps.
+
 ## What grew
 
 | Figure | Growth | Cause |
