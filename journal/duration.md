@@ -65,7 +65,7 @@ With every fault (seed 5025777137942396723), the run ended after 45 minutes: 16 
 The rebuilt node had been restarted while it created its storage, so it counted as a file copy, and it next started while its clock was one hour ahead. That version ignored
 a copy until every member had vouched or a stamp passed the time of its start. One member was the node's own former ID, so the wait was an hour. Consistent with that, the same binary
 repaired the kept directories within 25 s when it was started 90 minutes later. The cause is inferred from this and the logs, and was not reproduced.
-Since 93b21f4 [no clock is involved](merge-and-cleanup-review.md).
+Since 93b21f4 [no clock is involved](merge-and-cleanup-review.md). At dc8a820, two runs of 20 minutes with every fault pass, one with that seed. They end before the point of the failure.
 
 The run without restarts also sampled the nodes' memory. By half hours, the mean resident size was 274, 304, 315 and 319 MiB, and at most 346. Go held 243 MiB from the second on, and the engine 32 to 36.
 The executable took 30 MiB, and `malloc`'s heap 34 and 64 MiB on two nodes: about twice the engine's use. So the growth outside Go is probably free blocks that `malloc` keeps.
