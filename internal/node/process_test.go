@@ -34,9 +34,11 @@ type fixture struct {
 	keys []string
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startConfiguredFixture(t, localcluster.Config{}) }
+
+func startConfiguredFixture(t *testing.T, config localcluster.Config) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, Cluster: clustertest.Start(t, localcluster.Config{})}
+	f := &fixture{t: t, Cluster: clustertest.Start(t, config)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	t.Cleanup(cancel)
 	f.ctx = ctx
@@ -191,6 +193,25 @@ func TestCurrentCopyKeepsItsID(t *testing.T) {
 	f.Nodes[1].Kill()
 	require.NoError(t, node.Restart())
 	f.checkAndWrite(node)
+}
+
+func TestCopyOfOneNodeClusterServesOnlyWhenTrusted(t *testing.T) {
+	f := startConfiguredFixture(t, localcluster.Config{NodeCount: 1})
+	node, currentCopy := f.Nodes[0], filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, node.Restart())
+	f.checkAndWrite(node)
+	require.NoError(t, node.CopyData(currentCopy))
+	require.NoError(t, node.RestoreData(currentCopy))
+	for range 2 {
+		require.NoError(t, node.Restart())
+		f.requireRefusal("--trust-copied-data", "get", "--endpoints", node.Address, "--tenant", "tenant", "--timeout", "10s", f.keys[0])
+	}
+	command := node.Command
+	for _, flags := range [][]string{{"--trust-copied-data"}, nil} {
+		node.Command = slices.Concat(command, flags)
+		require.NoError(t, node.Restart())
+		f.checkAndWrite(node)
+	}
 }
 
 func TestUnusableDataDirectoryIsRefused(t *testing.T) {

@@ -221,6 +221,8 @@ func (r *Replica) parkOrRedirect(call *Call) {
 	switch {
 	case r.isLeaderAlive():
 		r.redirect(call)
+	case r.isCopiedSoleVoter():
+		call.Finish(wire.ErrorResponse(DescribeCopiedSoleVoter(r.config.Node, r.state.Shard.ID())))
 	case r.now() < call.parkedUntil:
 		r.parked = append(r.parked, call)
 	case !r.host.Conditions().IsClockHealthy:

@@ -24,6 +24,9 @@ import (
 // sending anything more. So a candidate that counts a copy also needs the vote of every other voter.
 // Pre-votes do not suffice: they promise nothing about later entries, and carry no floor.
 //
+// A sole voter commits alone, so its copy has no witness at all. It never counts: either a later
+// voter reports the rollback, or the operator restarts it with --trust-copied-data.
+//
 // Nobody can tell when every shard has judged a copy, so it stays marked for good. To keep it from
 // depending on each later member, a leader names the restore in an entry. A replica that has applied
 // that entry holds everything that the copy can have lost, and needs no voucher. Comparing stamps
@@ -63,7 +66,21 @@ func (r *Replica) isDiskConfirmed(node keyspace.NodeID) bool {
 			return false
 		}
 	}
-	return true
+	return r.hasOtherVoter(node)
+}
+
+func (r *Replica) hasOtherVoter(node keyspace.NodeID) bool {
+	return slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && member.Node() != node })
+}
+
+func (r *Replica) isCopiedSoleVoter() bool {
+	return r.findUnloggedRestoration(r.config.Node) != nil && !r.hasOtherVoter(r.config.Node)
+}
+
+// DescribeCopiedSoleVoter returns the error for the requests of a shard whose only voter runs on a file copy.
+func DescribeCopiedSoleVoter(node keyspace.NodeID, shard keyspace.ShardID) error {
+	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d runs on a copied data directory, and shard %d has no other voter to confirm it; "+
+		"if this is the newest copy, restart the node once with --trust-copied-data", node, shard)
 }
 
 // recordVote reports whether Raft may count a granted vote now. The last voter's grant releases those that were withheld.

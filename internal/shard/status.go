@@ -22,6 +22,8 @@ type Status struct {
 	IsAwake   bool
 	// HasUnloggedRestore is set until the replica has applied an entry that names its node's start on a file copy.
 	HasUnloggedRestore bool
+	// IsCopiedSoleVoter is set if, in addition, the shard has no other voter.
+	IsCopiedSoleVoter bool
 	// HasCommitted is set once the replica has applied any entry of its shard.
 	HasCommitted bool
 	// HasCaughtUp is set once the replica has served, or has applied what its first leader had committed.
@@ -58,6 +60,7 @@ func (r *Replica) currentStatus() Status {
 		HasCaughtUp:        r.catchUpIndex != 0 && r.state.AppliedIndex >= r.catchUpIndex,
 		IsAwake:            r.isAwake,
 		HasUnloggedRestore: r.findUnloggedRestoration(r.config.Node) != nil,
+		IsCopiedSoleVoter:  r.isCopiedSoleVoter(),
 		Watermark:          hlc.Timestamp(r.state.Watermark),
 		View:               r.view,
 	}

@@ -177,11 +177,7 @@ func TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion(t *testing.T) {
 	runScenario(t, Config{NetworkLatency: 10 * time.Millisecond, SyncLatency: 4 * time.Millisecond, FlushInterval: time.Hour}, func(c *Cluster) {
 		f := newSettledFixture(c)
 		copied := f.leader
-		for _, removed := range listOthers(c, copied) {
-			require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(copied, "right"), 0, removed.id))
-			f.waitForStep("the voter is removed", func() bool { return f.findDescriptor(copied, "right").FindByNode(removed.id) == nil })
-		}
-		require.Len(c, f.findDescriptor(copied, "right").Replicas, 1)
+		f.removeOtherVoters(copied)
 		f.waitForStep("the leader applies a promotion", func() bool {
 			return !f.findDescriptor(copied, "right").HasQuorum(func(member *wire.Replica) bool { return member.Node() == copied.id })
 		})
@@ -282,4 +278,32 @@ func TestCopiedDiskDoesNotElectAnEarlierCandidate(t *testing.T) {
 		c.Sleep(3 * time.Second)
 		f.requireUnavailable()
 	})
+}
+
+// The copy cannot tell that its shard has gained voters since.
+func TestCopiedSoleVoterWaitsForLaterVoters(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		copied := f.leader
+		f.removeOtherVoters(copied)
+		copied.FlushEngine()
+		image := copied.CopyDisk()
+		c.WaitUntilSettled()
+		f.client.MustPut(f.tenant, "right")
+		c.Sleep(time.Second)
+		f.lagging.Kill()
+		f.acknowledging.Kill()
+		copied.RestoreDisk(image, true)
+		copied.Start()
+		c.Sleep(3 * time.Second)
+		f.requireUnavailable()
+	})
+}
+
+func (f *splitFixture) removeOtherVoters(kept *Node) {
+	for _, removed := range listOthers(f.Cluster, kept) {
+		require.NoError(f, f.client.ChangeReplicas(f.findDescriptor(kept, "right"), 0, removed.id))
+		f.waitForStep("the voter is removed", func() bool { return f.findDescriptor(kept, "right").FindByNode(removed.id) == nil })
+	}
+	require.Len(f, f.findDescriptor(kept, "right").Replicas, 1)
 }

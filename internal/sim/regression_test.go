@@ -19,7 +19,7 @@ import (
 var failedSeeds = []uint64{
 	// TestSweepAfterSplit
 	1, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16,
-	// TestRepairOnNodeThatRestartedBeforeJoining
+	// TestRepairOnNodeThatWasCopiedBeforeJoining
 	25, 31, 38, 92, 93, 103, 105, 125, 141, 175, 217, 248, 250, 252, 269, 270,
 	// Errors in the checks: a snapshot from before its tenant, and a full disk that was not polled yet.
 	142, 173, 10515,
@@ -59,15 +59,15 @@ func TestSweepAfterSplit(t *testing.T) {
 	})
 }
 
-// A restart between the new disk token and the new storage makes the directory look like a copy.
-// Its learners then waited for the dead voter that they were to replace.
-func TestRepairOnNodeThatRestartedBeforeJoining(t *testing.T) {
+// The learners on a directory that was copied before it joined waited for the dead voter that they were to replace.
+func TestRepairOnNodeThatWasCopiedBeforeJoining(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		node := c.Nodes[2]
 		node.WipeDisk()
 		node.Start()
 		c.Sleep(500 * time.Millisecond)
 		node.Kill()
+		node.RestoreDisk(node.CopyDisk(), true)
 	})
 }
 
@@ -81,6 +81,7 @@ func TestRepairOnNodeThatCrashedBeforeSavingItsFingerprint(t *testing.T) {
 		node.Start()
 		c.Sleep(500 * time.Millisecond)
 		node.Kill()
+		node.RestoreDisk(node.CopyDisk(), true)
 		c.HealNetwork()
 		node.Start()
 		for !node.IsOpen() {

@@ -117,6 +117,14 @@ func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 	return ReplicaStatus{}, false
 }
 
+// CheckCopy returns an error if the node runs on a file copy of a one-node cluster (S4).
+func (s *Store) CheckCopy() error {
+	if replica := s.registry.get(keyspace.CatalogShard); replica != nil && replica.Status().IsCopiedSoleVoter {
+		return shard.DescribeCopiedSoleVoter(s.config.Node, keyspace.CatalogShard)
+	}
+	return nil
+}
+
 // SampleKeys returns keys of recent requests to a shard that this node leads, oldest first.
 func (s *Store) SampleKeys(id keyspace.ShardID) []keyspace.Key {
 	if replica := s.registry.get(id); replica != nil {

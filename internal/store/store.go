@@ -140,7 +140,7 @@ func Open(config Config) (*Store, error) {
 		record.Restoration = nil
 	} else if config.IsDiskCopied {
 		config.Logger.Warn("the data directory may be a copy: it counts in a shard only once the other members confirm it; " +
-			"if a peer is lost for good and this is the newest copy, restart with --trust-copied-data")
+			"if it has no peer or one is lost for good, and this is the newest copy, restart once with --trust-copied-data")
 		record.Restoration = &wire.Restoration{BootId: uint64(s.boot)}
 		s.isCopyUnconfirmed = true
 	}

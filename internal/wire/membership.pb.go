@@ -41,9 +41,9 @@ type Identity struct {
 	// The data of the last of quarantined_node_ids may not have been renamed yet.
 	IsQuarantinePending bool `protobuf:"varint,8,opt,name=is_quarantine_pending,json=isQuarantinePending,proto3" json:"is_quarantine_pending,omitempty"`
 	// Identifies the files that the node last ran on. A copy of them has another fingerprint.
-	StorageFingerprint string `protobuf:"bytes,9,opt,name=storage_fingerprint,json=storageFingerprint,proto3" json:"storage_fingerprint,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Fingerprint   string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -132,9 +132,9 @@ func (x *Identity) GetIsQuarantinePending() bool {
 	return false
 }
 
-func (x *Identity) GetStorageFingerprint() string {
+func (x *Identity) GetFingerprint() string {
 	if x != nil {
-		return x.StorageFingerprint
+		return x.Fingerprint
 	}
 	return ""
 }
@@ -391,7 +391,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\"\xf5\x02\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\"\xe6\x02\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -404,8 +404,8 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\vhas_storage\x18\x06 \x01(\bR\n" +
 	"hasStorage\x120\n" +
 	"\x14quarantined_node_ids\x18\a \x03(\x04R\x12quarantinedNodeIds\x122\n" +
-	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12/\n" +
-	"\x13storage_fingerprint\x18\t \x01(\tR\x12storageFingerprint\"\xd0\x02\n" +
+	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12 \n" +
+	"\vfingerprint\x18\t \x01(\tR\vfingerprint\"\xd0\x02\n" +
 	"\fAnnouncement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +

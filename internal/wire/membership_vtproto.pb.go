@@ -32,7 +32,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Plan = m.Plan.CloneVT()
 	r.HasStorage = m.HasStorage
 	r.IsQuarantinePending = m.IsQuarantinePending
-	r.StorageFingerprint = m.StorageFingerprint
+	r.Fingerprint = m.Fingerprint
 	if rhs := m.QuarantinedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -167,10 +167,10 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.StorageFingerprint) > 0 {
-		i -= len(m.StorageFingerprint)
-		copy(dAtA[i:], m.StorageFingerprint)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageFingerprint)))
+	if len(m.Fingerprint) > 0 {
+		i -= len(m.Fingerprint)
+		copy(dAtA[i:], m.Fingerprint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fingerprint)))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -515,7 +515,7 @@ func (m *Identity) SizeVT() (n int) {
 	if m.IsQuarantinePending {
 		n += 2
 	}
-	l = len(m.StorageFingerprint)
+	l = len(m.Fingerprint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -903,7 +903,7 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			m.IsQuarantinePending = bool(v != 0)
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StorageFingerprint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -931,7 +931,7 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StorageFingerprint = string(dAtA[iNdEx:postIndex])
+			m.Fingerprint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1836,7 +1836,7 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsQuarantinePending = bool(v != 0)
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StorageFingerprint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1868,7 +1868,7 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.StorageFingerprint = stringValue
+			m.Fingerprint = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

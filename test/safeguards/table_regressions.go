@@ -41,7 +41,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/lease/table.go", " || now.Monotonic-peer.heartbeatAt >= 3*Period", ""}},
 	},
 	{
-		name: "fix-learner-witness-wait", guard: inSimulation("TestRepairOnNodeThatRestartedBeforeJoining"), expected: `the cluster settles: .*ROLE_LEARNER`,
+		name: "fix-learner-witness-wait", guard: inSimulation("TestRepairOnNodeThatWasCopiedBeforeJoining"), expected: `the cluster settles: .*ROLE_LEARNER`,
 		edits: []edit{{"internal/shard/leader.go", "r.proposeRestoredMembers()", ""}},
 	},
 	{

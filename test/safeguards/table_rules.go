@@ -197,6 +197,14 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{ownDiskCheck},
 	},
 	{
+		name: "S4-sole-voter", guard: inSimulation("TestCopiedSoleVoterWaitsForLaterVoters"), expected: wrongRead,
+		edits: []edit{{"internal/shard/restoration.go", "return r.hasOtherVoter(node)", "return true"}},
+	},
+	{
+		name: "S4-marker-per-start", guard: test{"internal/node/datadir", "TestRestoreThatSkipsUnchangedFilesIsACopy"}, expected: `Should be true`,
+		edits: []edit{{"internal/node/datadir/fingerprint.go", " && name != markerName", " && false"}},
+	},
+	{
 		name: "S4-follower-read", guard: inSimulation("TestUnconfirmedCopyAnswersNoFollowerRead"), expected: `the unconfirmed copy answered`,
 		edits: []edit{{"internal/shard/replica.go", " && r.isDiskConfirmed(r.config.Node)", ""}},
 	},

@@ -121,6 +121,9 @@ func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
 }
 
 func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.Response {
+	if err := current.store.CheckCopy(); err != nil {
+		return wire.ErrorResponse(err)
+	}
 	timeout := router.DefaultTimeout
 	if request.TimeoutMs > 0 {
 		timeout = time.Duration(request.TimeoutMs) * time.Millisecond

@@ -82,10 +82,6 @@ func (c *incarnation) open() (err error) {
 	if err := directory.CreateStorage(c.bootstrapEngine); err != nil {
 		return fmt.Errorf("create the storage in %s: %w", config.DataDirectory, err)
 	}
-	fingerprint, mayBeCopy, err := directory.CheckFingerprint(config.FingerprintFile)
-	if err != nil {
-		return err
-	}
 	if c.engine, err = c.openEngine(directory.EnginePath()); err != nil {
 		return err
 	}
@@ -108,7 +104,7 @@ func (c *incarnation) open() (err error) {
 		MaxClockSkew:     config.MaxClockSkew,
 		GCInterval:       config.GCInterval,
 		LogKeepBytes:     config.LogKeepBytes,
-		IsDiskCopied:     mayBeCopy,
+		IsDiskCopied:     directory.IsCopy(),
 		TrustsCopiedDisk: config.TrustCopiedData,
 		IsDiskFull:       c.node.isDiskFull.Load,
 		Logger:           c.logger,
@@ -118,8 +114,8 @@ func (c *incarnation) open() (err error) {
 		return err
 	}
 	// The store has durably recorded the copy.
-	if mayBeCopy {
-		if err := directory.SaveFingerprint(fingerprint); err != nil {
+	if directory.IsCopy() {
+		if err := directory.AcceptCopy(); err != nil {
 			return err
 		}
 	}

@@ -115,7 +115,7 @@ type Node struct {
 
 // Open locks the data directory. The caller must call Run, which releases it.
 func Open(config Config) (*Node, error) {
-	directory, err := datadir.Open(config.FS, config.DataDirectory, config.Runtime, config.Clock.Read().Wall)
+	directory, err := datadir.Open(config.FS, config.FingerprintFile, config.DataDirectory, config.Runtime, config.Clock.Read().Wall)
 	if err != nil {
 		return nil, err
 	}
@@ -195,10 +195,10 @@ func isIdentityLost(err error) bool {
 	return errors.Is(err, store.ErrRolledBack) || errors.Is(err, errRetired)
 }
 
-// CheckReady returns nil while the store is open, and otherwise a *wire.Error that says why it is not.
+// CheckReady returns nil while the store is open and may serve, and otherwise a *wire.Error that says why not.
 func (n *Node) CheckReady() error {
-	if n.current.Load() != nil {
-		return nil
+	if current := n.current.Load(); current != nil {
+		return current.store.CheckCopy()
 	}
 	return n.describeUnavailable()
 }

@@ -2,6 +2,7 @@
 //
 //	LOCK             held by the running process
 //	identity         disk token, start count, cluster ID, node ID, bootstrap plan
+//	START-N          an empty marker of start N, which tells the directory from its copies
 //	addresses        the address book, which is only a hint
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
@@ -35,19 +36,20 @@ const (
 // Directory is an open, locked data directory. One task at a time may change its identity;
 // Identity and the address book may be used beside that task.
 type Directory struct {
-	fileSystem vfs.FS
-	path       string
-	runtime    task.Runtime
-	lock       io.Closer
+	fileSystem      vfs.FS
+	fingerprintFile FingerprintFunction
+	path            string
+	runtime         task.Runtime
+	lock            io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
-	// isTokenNew is set if this process made the disk token.
-	isTokenNew bool
+	// While isCopy is set, the identity stores no fingerprint, so the next start finds a copy too.
+	isCopy bool
 }
 
 // Open creates or locks the directory at path, checks that it is complete, and records this start.
 // wallTime is the time since the Unix epoch.
-func Open(fileSystem vfs.FS, path string, runtime task.Runtime, wallTime time.Duration) (*Directory, error) {
+func Open(fileSystem vfs.FS, fingerprintFile FingerprintFunction, path string, runtime task.Runtime, wallTime time.Duration) (*Directory, error) {
 	path = filepath.Clean(path)
 	if err := createDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
@@ -58,7 +60,7 @@ func Open(fileSystem vfs.FS, path string, runtime task.Runtime, wallTime time.Du
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by another process: %w", path, err)
 	}
-	d := &Directory{fileSystem: fileSystem, path: path, runtime: runtime, lock: lock}
+	d := &Directory{fileSystem: fileSystem, fingerprintFile: fingerprintFile, path: path, runtime: runtime, lock: lock}
 	if err := d.recover(wallTime); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
@@ -86,11 +88,12 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	if err := d.finishStorage(); err != nil {
 		return err
 	}
-	return d.update(func(identity *wire.Identity) {
-		// The clock is a lower bound, so that a start from an old copy of the disk still replaces the
-		// address that peers remember. Otherwise they could not reach it to report the rollback.
-		identity.StartCount = max(identity.StartCount+1, uint64(max(wallTime.Milliseconds(), 0)))
-	})
+	if err := d.detectCopy(); err != nil {
+		return err
+	}
+	// The clock is a lower bound, so that a start from an old copy of the disk still replaces the
+	// address that peers remember. Otherwise they could not reach it to report the rollback.
+	return d.recordStart(max(identity.StartCount+1, uint64(max(wallTime.Milliseconds(), 0))))
 }
 
 // Close releases the lock.
@@ -138,9 +141,14 @@ func (d *Directory) LoadAddresses() ([]*wire.Node, error) {
 }
 
 // update commits a modified copy of the identity.
-func (d *Directory) update(modify func(*wire.Identity)) error {
+func (d *Directory) update(modify func(*wire.Identity)) (err error) {
 	identity := d.Identity().CloneVT()
 	modify(identity)
+	if d.isCopy {
+		identity.Fingerprint = ""
+	} else if identity.Fingerprint, err = d.readFingerprint(identity); err != nil {
+		return err
+	}
 	payload, err := identity.MarshalVT()
 	if err != nil {
 		return err
@@ -153,7 +161,6 @@ func (d *Directory) update(modify func(*wire.Identity)) error {
 }
 
 func (d *Directory) generateToken() string {
-	d.isTokenNew = true
 	return fmt.Sprintf("%016x%016x", d.runtime.Uint64(), d.runtime.Uint64())
 }
 

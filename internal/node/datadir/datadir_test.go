@@ -25,7 +25,7 @@ const (
 
 func openDirectory(t *testing.T, fileSystem vfs.FS) *Directory {
 	t.Helper()
-	directory, err := Open(fileSystem, testPath, task.System{}, 0)
+	directory, err := Open(fileSystem, fingerprintByContent(fileSystem), testPath, task.System{}, 0)
 	require.NoError(t, err)
 	return directory
 }
@@ -84,33 +84,11 @@ func TestStartCountRisesAfterRollback(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	require.NoError(t, createMember(t, memory).Close())
 	oldCopy := loseUnsynced(memory)
-	original, err := Open(memory, testPath, task.System{}, time.Hour)
+	original, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, time.Hour)
 	require.NoError(t, err)
-	restored, err := Open(oldCopy, testPath, task.System{}, time.Hour+time.Second)
+	restored, err := Open(oldCopy, fingerprintByContent(oldCopy), testPath, task.System{}, time.Hour+time.Second)
 	require.NoError(t, err)
 	require.Greater(t, restored.Identity().StartCount, original.Identity().StartCount)
-}
-
-func TestCopyIsSuspectUntilAccepted(t *testing.T) {
-	checkMayBeCopy := func(directory *Directory, fingerprint string) bool {
-		_, mayBeCopy, err := directory.CheckFingerprint(func(string) (string, error) { return fingerprint, nil })
-		require.NoError(t, err)
-		return mayBeCopy
-	}
-	memory := vfs.NewCrashableMem()
-	require.NoError(t, openDirectory(t, memory).Close())
-	require.True(t, checkMayBeCopy(createMember(t, memory), "original"), "the disk token is from an earlier run")
-
-	memory = vfs.NewCrashableMem()
-	require.False(t, checkMayBeCopy(createMember(t, memory), "original"))
-	require.False(t, checkMayBeCopy(openDirectory(t, loseUnsynced(memory)), "original"))
-	for range 2 {
-		memory = loseUnsynced(memory)
-		require.True(t, checkMayBeCopy(openDirectory(t, memory), "copy"))
-	}
-	memory = loseUnsynced(memory)
-	require.NoError(t, openDirectory(t, memory).SaveFingerprint("copy"))
-	require.False(t, checkMayBeCopy(openDirectory(t, loseUnsynced(memory)), "copy"))
 }
 
 func TestWipedDirectoryHasNewToken(t *testing.T) {
@@ -126,7 +104,7 @@ func TestWipedDirectoryHasNewToken(t *testing.T) {
 func TestSecondOpenIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
 	directory := openDirectory(t, memory)
-	_, err := Open(memory, testPath, task.System{}, 0)
+	_, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
 	require.ErrorContains(t, err, "locked by another process")
 	require.NoError(t, directory.Close())
 	openDirectory(t, memory)
@@ -152,7 +130,7 @@ func TestIncompleteDirectoryIsRefused(t *testing.T) {
 			require.NoError(t, createMember(t, memory).Close())
 			require.NoError(t, memory.RemoveAll(testPath+"/"+name))
 			for range 2 { // A refused start must not repair the evidence.
-				_, err := Open(memory, testPath, task.System{}, 0)
+				_, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
 				require.ErrorContains(t, err, expected)
 			}
 		})
@@ -163,7 +141,7 @@ func TestStorageOfAnotherNodeIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
 	require.NoError(t, createMember(t, memory).Close())
 	require.NoError(t, writeRecord(memory, testPath+"/log/"+ownerName, []byte("other")))
-	_, err := Open(memory, testPath, task.System{}, 0)
+	_, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
 	require.ErrorContains(t, err, "log/ belongs to disk token other")
 }
 
@@ -179,7 +157,7 @@ func TestDamagedIdentityIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.Write(content)
 		require.NoError(t, err)
-		_, err = Open(memory, testPath, task.System{}, 0)
+		_, err = Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
 		return err
 	}
 	for index := range original {
@@ -261,7 +239,7 @@ func TestCrashDuringDeletionOfQuarantinedData(t *testing.T) {
 		require.Empty(t, directory.Identity().QuarantinedNodeIds)
 		names, err := state.List(testPath)
 		require.NoError(t, err)
-		require.ElementsMatch(t, []string{lockName, identityName, engineName, logName}, names)
+		require.ElementsMatch(t, []string{lockName, identityName, formatMarkerName(directory.Identity().StartCount), engineName, logName}, names)
 		requireContent(t, state, engineName, "new")
 	}
 }

@@ -84,31 +84,13 @@ func (d *Directory) finishStorage() error {
 	return nil
 }
 
-// FingerprintFunction returns a value that is constant for the file at path, and differs for a copy of it.
-type FingerprintFunction func(path string) (string, error)
-
-// CheckFingerprint returns the storage's fingerprint, and whether the directory may be a copy that is
-// older than what the node has acknowledged (S4). That includes storage that is first used in a later
-// run than the one that made the disk token: the directory may have been copied before it had any.
-func (d *Directory) CheckFingerprint(fingerprintFile FingerprintFunction) (fingerprint string, mayBeCopy bool, err error) {
-	fingerprint, err = fingerprintFile(d.fileSystem.PathJoin(d.LogPath(), ownerName))
-	if err == nil && d.isTokenNew {
-		err = d.SaveFingerprint(fingerprint)
-	}
-	return fingerprint, fingerprint != d.Identity().StorageFingerprint, err
-}
-
-// SaveFingerprint durably accepts a result of CheckFingerprint as the original.
-func (d *Directory) SaveFingerprint(fingerprint string) error {
-	return d.update(func(identity *wire.Identity) { identity.StorageFingerprint = fingerprint })
-}
-
 // Quarantine gives up the node ID and moves its storage, which must be closed, aside (S4).
 // The directory keeps its cluster ID and gets a new disk token.
 func (d *Directory) Quarantine() error {
+	d.isCopy = false
 	err := d.update(func(identity *wire.Identity) {
 		identity.QuarantinedNodeIds = append(identity.QuarantinedNodeIds, identity.NodeId)
-		identity.IsQuarantinePending, identity.StorageFingerprint = true, ""
+		identity.IsQuarantinePending = true
 		identity.DiskToken, identity.NodeId, identity.Plan, identity.HasStorage = d.generateToken(), 0, nil, false
 	})
 	if err != nil {

@@ -1,0 +1,78 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Each start replaces the marker file with one of a new name. A restore must therefore create the
+// marker again, even with a tool that skips unchanged files, such as rsync.
+const markerPrefix = "START-"
+
+// FingerprintFunction returns a value that is constant for the file at path, and differs for a copy of it.
+type FingerprintFunction func(path string) (string, error)
+
+// IsCopy reports whether the directory is a file copy, which may be older than what the node has acknowledged (S4).
+func (d *Directory) IsCopy() bool { return d.isCopy }
+
+// AcceptCopy durably makes the present files the original.
+func (d *Directory) AcceptCopy() error {
+	d.isCopy = false
+	return d.update(func(*wire.Identity) {})
+}
+
+func (d *Directory) detectCopy() error {
+	identity := d.Identity()
+	fingerprint, err := d.readFingerprint(identity)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.isCopy = identity.StartCount != 0 && (err != nil || fingerprint != identity.Fingerprint)
+	return nil
+}
+
+// readFingerprint covers the marker of identity's start and, for a restore of the storage alone, the log's OWNER file.
+func (d *Directory) readFingerprint(identity *wire.Identity) (string, error) {
+	marker, err := d.fingerprintFile(d.getPath(formatMarkerName(identity.StartCount)))
+	if err != nil || !identity.HasStorage {
+		return marker, err
+	}
+	logPath := d.LogPath()
+	if !d.Identity().HasStorage { // identity is about to commit the staging directory.
+		logPath += stagingSuffix
+	}
+	owner, err := d.fingerprintFile(d.fileSystem.PathJoin(logPath, ownerName))
+	return marker + " " + owner, err
+}
+
+// recordStart commits startCount with a new marker, and deletes the other markers.
+func (d *Directory) recordStart(startCount uint64) error {
+	markerName := formatMarkerName(startCount)
+	marker, err := d.fileSystem.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(marker.Sync(), marker.Close(), syncDirectory(d.fileSystem, d.path)); err != nil {
+		return err
+	}
+	if err := d.update(func(identity *wire.Identity) { identity.StartCount = startCount }); err != nil {
+		return err
+	}
+	names, err := d.fileSystem.List(d.path)
+	for _, name := range names {
+		if strings.HasPrefix(name, markerPrefix) && name != markerName {
+			err = errors.Join(err, d.fileSystem.Remove(d.getPath(name)))
+		}
+	}
+	return errors.Join(err, syncDirectory(d.fileSystem, d.path))
+}
+
+func formatMarkerName(startCount uint64) string {
+	return markerPrefix + strconv.FormatUint(startCount, 10)
+}

@@ -1,0 +1,79 @@
+package datadir
+
+import (
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// fingerprintByContent stands in for the inode number, which a memory file system lacks.
+func fingerprintByContent(fileSystem vfs.FS) FingerprintFunction {
+	return func(path string) (string, error) {
+		file, err := fileSystem.Open(path)
+		if err != nil {
+			return "", err
+		}
+		defer file.Close()
+		content, err := io.ReadAll(file)
+		return "file:" + string(content), err
+	}
+}
+
+// restoreMarker gives the marker of startCount the fingerprint of a copied file.
+func restoreMarker(t *testing.T, fileSystem vfs.FS, startCount uint64) {
+	t.Helper()
+	require.NoError(t, writeRecord(fileSystem, testPath+"/"+formatMarkerName(startCount), []byte("copy")))
+}
+
+func TestNoCrashMakesTheOriginalACopy(t *testing.T) {
+	states := collectCrashStates(vfs.NewCrashableMem(), func(fileSystem vfs.FS) {
+		require.NoError(t, openDirectory(t, fileSystem).Close())
+		require.NoError(t, createMember(t, fileSystem).Close())
+		directory := openDirectory(t, fileSystem)
+		require.NoError(t, directory.Quarantine())
+		createStorage(t, directory, "new")
+	})
+	for _, state := range states {
+		require.False(t, openDirectory(t, state).IsCopy())
+		require.False(t, openDirectory(t, loseUnsynced(state)).IsCopy())
+	}
+}
+
+func TestCopyStaysACopyUntilAccepted(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	original := openDirectory(t, memory)
+	require.NoError(t, original.Close())
+	restoreMarker(t, memory, original.Identity().StartCount)
+	for _, state := range collectCrashStates(memory, func(fileSystem vfs.FS) { createMember(t, fileSystem) }) {
+		require.True(t, openDirectory(t, state).IsCopy())
+	}
+	for _, accept := range []func(*Directory) error{(*Directory).AcceptCopy, (*Directory).Quarantine} {
+		state := loseUnsynced(memory)
+		require.NoError(t, accept(openDirectory(t, state)))
+		require.False(t, openDirectory(t, loseUnsynced(state)).IsCopy())
+	}
+}
+
+func TestRestoreThatSkipsUnchangedFilesIsACopy(t *testing.T) {
+	memory := vfs.NewMem()
+	original := createMember(t, memory)
+	require.NoError(t, original.Close())
+	require.NoError(t, vfs.Copy(memory, testPath+"/"+identityName, "/saved"))
+	require.NoError(t, openDirectory(t, memory).Close())
+
+	require.NoError(t, vfs.Copy(memory, "/saved", testPath+"/"+identityName))
+	if _, err := memory.Stat(testPath + "/" + formatMarkerName(original.Identity().StartCount)); err != nil {
+		restoreMarker(t, memory, original.Identity().StartCount)
+	}
+	require.True(t, openDirectory(t, memory).IsCopy())
+}
+
+func TestDirectoryWithoutItsMarkerIsACopy(t *testing.T) {
+	memory := vfs.NewMem()
+	original := createMember(t, memory)
+	require.NoError(t, original.Close())
+	require.NoError(t, memory.Remove(testPath+"/"+formatMarkerName(original.Identity().StartCount)))
+	require.True(t, openDirectory(t, memory).IsCopy())
+}
