@@ -64,14 +64,14 @@ A second review, of 93b21f4, scripted five more. All but the third and fourth we
 | Effect | Cause | Now |
 | --- | --- | --- |
 | **A lost write** | A leader is copied, sends an entry, syncs it, and loses its link. The follower has seen no later sequence number, and vouches | An election that counts a copy needs every voter's vote. Refusing to vouch after an unsynced entry would stop a cluster that was killed and then copied |
-| **A stale read** | The copy is from when its node was the only voter, and all later voters are down | A documented limit. Refusing it would refuse every copy of a one-node cluster |
+| **A stale read** | The copy is from when its node was the only voter, and all later voters are down | At first a documented limit. It is [now refused](node-identity-and-discovery.md#copies) |
 | No writes | All voters are copies, and a dead learner's removal is unapplied | Only an unapplied joint configuration makes a learner vouch |
 | No leader | A leader logged a stopped node's earlier restore over its later one | Only live members are logged |
 | A replica never wakes | A current copy waited for a voter that had been replaced meanwhile | The copy's own wait is removed. No scenario needed it any more |
 
 That unanimity was first required of pre-votes (6c6ccd8). A third review broke it twice. A candidate can win its pre-vote before the write, and ask for votes after the restore.
-And a pre-vote carries no floor, so a write could land below a read that the copy had served. It also found a harmless wait that remains: a founder that restarted before `init`
-counts as a copy, so its shards elect their first leader only with all founders running.
+And a pre-vote carries no floor, so a write could land below a read that the copy had served. It also found a harmless wait, which 92b3979 removed: a founder that restarted before `init`
+counted as a copy, so its shards elected their first leader only with all founders running.
 
 A replica that applies a merge now also checks that it holds the frozen right shard, because a copy can lose that flush and still be sent the entry.
 

@@ -31,7 +31,20 @@ holding a write, C restored and A down, B and C would form a majority without it
 another inode number or change time, so the identity records both for one file, and a node that finds others waits for
 *all* peers of each shard. False positives (`chown -R`) cost availability only while a peer is down. The first version
 recorded the fingerprint whenever it created storage, which missed a copy taken before `init`: that copy adopts
-the plan again, with empty replicas. Storage is now trusted at once only in the run that made the token.
+the plan again, with empty replicas. The second trusted storage at once only in the run that made the token.
+
+That version had two faults. Its one file never changed, so a restore that skips unchanged files, as `rsync` does, left it in place and went unnoticed.
+And a mere restart before `init` counted as a copy. That was tolerable until a copied sole voter had to stop serving: it cannot know that its shard
+has gained voters since, and it answered with old data in 6 of 6 seeds.
+
+| Option | Result |
+| --- | --- |
+| Document the sole voter as a limit | Shipped for a while, to keep copies of one-node clusters working. It was a wrong answer under default settings |
+| Tell "restarted before `init`" from "copied" by a flag | A copy from before `init` looks the same |
+| Rewrite the one file at each start | A crash before the identity records it makes the original a copy |
+| A marker file with a new name at each start, committed by the identity (92b3979) | Chosen. No crash state of the original counts as a copy, and a restore must create the deleted marker again. It costs three syncs a start |
+
+The price is that a one-node cluster needs `--trust-copied-data` once after a move or a `chown -R`. Its refusals name the flag.
 
 A plain start counter fails for copies too: the restored node announces a lower count than its peers remember, so
 they ignore its new address and cannot tell it about the rollback. The count is therefore at least the Unix time in
