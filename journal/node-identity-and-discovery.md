@@ -44,6 +44,14 @@ has gained voters since, and it answered with old data in 6 of 6 seeds.
 | Rewrite the one file at each start | A crash before the identity records it makes the original a copy |
 | A marker file with a new name at each start, committed by the identity (92b3979) | Chosen. No crash state of the original counts as a copy, and a restore must create the deleted marker again. It costs three syncs a start |
 
+A fourth review broke that commit three times:
+
+| Fault | Fix |
+| --- | --- |
+| **A lost write:** a start completed a pending quarantine, and so stored the copy's fingerprint, before it compared fingerprints | It compares first. A test opens a copy of every crash state |
+| **A lost write:** a copy had logged the removal of the last other voter, won an election with that voter, and then served alone | A leader checks again before it serves |
+| **A lost write:** `rsync` of a running node and back left that run's marker in place | The marker also changes every 10 s and at a stop |
+
 The price is that a one-node cluster needs `--trust-copied-data` once after a move or a `chown -R`. Its refusals name the flag.
 
 A plain start counter fails for copies too: the restored node announces a lower count than its peers remember, so

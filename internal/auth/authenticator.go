@@ -209,7 +209,7 @@ func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionS
 	if principal == nil {
 		err := a.awaitRefresh(ctx)
 		if principal = a.table.findByHash(hash); principal == nil && err != nil {
-			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "this node does not know the token, and cannot read the catalog")
+			return nil, cmp.Or[error](a.config.CheckReady(), wire.Errorf(wire.Code_CODE_UNAVAILABLE, "this node does not know the token, and cannot read the catalog"))
 		}
 	}
 	if principal == nil {

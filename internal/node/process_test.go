@@ -214,6 +214,22 @@ func TestCopyOfOneNodeClusterServesOnlyWhenTrusted(t *testing.T) {
 	}
 }
 
+// A restore with rsync touches the marker only if the node has deleted it since the copy.
+func TestMarkerIsReplacedWhileRunningAndAtAStop(t *testing.T) {
+	node := startConfiguredFixture(t, localcluster.Config{NodeCount: 1}).Nodes[0]
+	findMarker := func() string {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "MARKER-*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		return paths[len(paths)-1]
+	}
+	marker := findMarker()
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoFileExists(t, marker) }, testTimeout, pollInterval)
+	marker = findMarker()
+	require.NoError(t, node.Stop())
+	require.NoFileExists(t, marker)
+}
+
 func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 	f := startFixture(t)
 	node := f.Nodes[2]

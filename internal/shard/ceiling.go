@@ -81,7 +81,8 @@ func (l *leadership) unblock() {
 // proposeFloor starts the term above every timestamp that an earlier leader could have used (T4).
 func (r *Replica) proposeFloor() {
 	l := r.leader
-	if r.state.AppliedTerm != l.term {
+	// A copy can be elected before it applies the removal of the last other voter (S4).
+	if r.state.AppliedTerm != l.term || r.isCopiedSoleVoter() {
 		return
 	}
 	l.phase = phaseFlooring

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -306,4 +307,70 @@ func (f *splitFixture) removeOtherVoters(kept *Node) {
 		f.waitForStep("the voter is removed", func() bool { return f.findDescriptor(kept, "right").FindByNode(removed.id) == nil })
 	}
 	require.Len(f, f.findDescriptor(kept, "right").Replicas, 1)
+}
+
+// The copy has the disk token under which the node has rejoined since, and its start completes the quarantine.
+func TestCopyWithAPendingQuarantineDoesNotVote(t *testing.T) {
+	runScenario(t, Config{NodeCount: 9, SyncLatency: 2 * time.Millisecond}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		spare := f.findSpare(f.acknowledging)
+		older := spare.CopyDisk()
+		f.replaceReplica("right", spare, f.acknowledging)
+		c.Sleep(time.Second)
+		spare.RestoreDisk(older, true)
+		spare.Start()
+		f.waitForStep("the quarantine begins", func() bool {
+			_, err := spare.disk.Stat(fmt.Sprintf("%s/engine.quarantine-%d", dataDirectory, spare.lostID))
+			return err == nil
+		})
+		image := spare.CopyDisk()
+		c.WaitUntilSettled()
+		if f.findDescriptor(f.leader, "right").FindByNode(f.acknowledging.id) == nil {
+			for _, member := range f.findDescriptor(f.leader, "right").Replicas {
+				if node := c.FindNode(member.Node()); node != f.leader && node != f.lagging {
+					f.replaceReplica("right", f.acknowledging, node)
+				}
+			}
+		}
+		c.WaitUntilSettled()
+		f.client.MustLead(f.tenant.ID, "right", f.leader)
+		copied, _ := f.joinShardAfterCopy()
+		f.restoreAfterWrite(copied, f.leader, image)
+	})
+}
+
+// The copy has logged the entry that makes it the sole voter, but not its commit. The outgoing voter has seen no later sync.
+func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
+	for _, delay := range []time.Duration{8 * time.Millisecond, 12 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			result := RunScript(Config{Seed: 1, NetworkLatency: 10 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second}, func(c *Cluster) {
+				f := newSettledFixture(c)
+				copied, outgoing := f.leader, f.acknowledging
+				f.client.MustLead(f.tenant.ID, "right", copied)
+				require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(copied, "right"), 0, f.lagging.id))
+				f.waitForStep("the voter is removed", func() bool { return f.findDescriptor(copied, "right").FindByNode(f.lagging.id) == nil })
+				c.Go(func() { _ = c.NewClient().ChangeReplicas(f.findDescriptor(copied, "right"), 0, outgoing.id) })
+				var images []DiskImage
+				for f.findDescriptor(copied, "right").FindByNode(outgoing.id).IsVoter() {
+					images = append(images, copied.CopyDisk())
+					require.Less(c, len(images), 2000)
+					c.Sleep(time.Millisecond)
+				}
+				c.Partition(copied)
+				f.client.MustPut(f.tenant, "right")
+				copied.RestoreDisk(images[len(images)-int(delay.Milliseconds())], true)
+				copied.lostID = 0 // No peer has witnessed a later sync.
+
+				outgoing.CutPower(1) // It loses its commit index.
+				outgoing.Start()
+				copied.Start()
+				c.HealNetwork()
+				c.Sleep(5 * time.Second)
+				f.requireUnavailable()
+			})
+			// The only replica with the last write is gone, so the shard must stay unavailable.
+			require.ErrorContains(t, result.Err, `no shard that starts at 1/"first" has a serving leader`)
+		})
+	}
 }

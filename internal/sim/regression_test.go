@@ -66,8 +66,7 @@ func TestRepairOnNodeThatWasCopiedBeforeJoining(t *testing.T) {
 		node.WipeDisk()
 		node.Start()
 		c.Sleep(500 * time.Millisecond)
-		node.Kill()
-		node.RestoreDisk(node.CopyDisk(), true)
+		node.MoveDisk()
 	})
 }
 
@@ -80,8 +79,7 @@ func TestRepairOnNodeThatCrashedBeforeSavingItsFingerprint(t *testing.T) {
 		c.Partition(node)
 		node.Start()
 		c.Sleep(500 * time.Millisecond)
-		node.Kill()
-		node.RestoreDisk(node.CopyDisk(), true)
+		node.MoveDisk()
 		c.HealNetwork()
 		node.Start()
 		for !node.IsOpen() {

@@ -117,8 +117,8 @@ func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 	return ReplicaStatus{}, false
 }
 
-// CheckCopy returns an error if the node runs on a file copy of a one-node cluster (S4).
-func (s *Store) CheckCopy() error {
+// CheckCopiedSoleNode returns an error if the node runs on a file copy of a one-node cluster (S4).
+func (s *Store) CheckCopiedSoleNode() error {
 	if replica := s.registry.get(keyspace.CatalogShard); replica != nil && replica.Status().IsCopiedSoleVoter {
 		return shard.DescribeCopiedSoleVoter(s.config.Node, keyspace.CatalogShard)
 	}

@@ -41,7 +41,9 @@ type Identity struct {
 	// The data of the last of quarantined_node_ids may not have been renamed yet.
 	IsQuarantinePending bool `protobuf:"varint,8,opt,name=is_quarantine_pending,json=isQuarantinePending,proto3" json:"is_quarantine_pending,omitempty"`
 	// Identifies the files that the node last ran on. A copy of them has another fingerprint.
-	Fingerprint   string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Names the marker file that the fingerprint covers. 0 before the first.
+	MarkerNumber  uint64 `protobuf:"varint,10,opt,name=marker_number,json=markerNumber,proto3" json:"marker_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *Identity) GetFingerprint() string {
 		return x.Fingerprint
 	}
 	return ""
+}
+
+func (x *Identity) GetMarkerNumber() uint64 {
+	if x != nil {
+		return x.MarkerNumber
+	}
+	return 0
 }
 
 // Announcement is what each side of an exchange tells the other.
@@ -391,7 +400,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\"\xe6\x02\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\"\x8b\x03\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -405,7 +414,9 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"hasStorage\x120\n" +
 	"\x14quarantined_node_ids\x18\a \x03(\x04R\x12quarantinedNodeIds\x122\n" +
 	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12 \n" +
-	"\vfingerprint\x18\t \x01(\tR\vfingerprint\"\xd0\x02\n" +
+	"\vfingerprint\x18\t \x01(\tR\vfingerprint\x12#\n" +
+	"\rmarker_number\x18\n" +
+	" \x01(\x04R\fmarkerNumber\"\xd0\x02\n" +
 	"\fAnnouncement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +

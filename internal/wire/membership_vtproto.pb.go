@@ -33,6 +33,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.HasStorage = m.HasStorage
 	r.IsQuarantinePending = m.IsQuarantinePending
 	r.Fingerprint = m.Fingerprint
+	r.MarkerNumber = m.MarkerNumber
 	if rhs := m.QuarantinedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -166,6 +167,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarkerNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkerNumber))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Fingerprint) > 0 {
 		i -= len(m.Fingerprint)
@@ -518,6 +524,9 @@ func (m *Identity) SizeVT() (n int) {
 	l = len(m.Fingerprint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MarkerNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkerNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -933,6 +942,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerNumber", wireType)
+			}
+			m.MarkerNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1870,6 +1898,25 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprint = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerNumber", wireType)
+			}
+			m.MarkerNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -201,7 +201,11 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/restoration.go", "return r.hasOtherVoter(node)", "return true"}},
 	},
 	{
-		name: "S4-marker-per-start", guard: test{"internal/node/datadir", "TestRestoreThatSkipsUnchangedFilesIsACopy"}, expected: `Should be true`,
+		name: "S4-sole-leader", guard: inSimulation("TestCopyThatLoggedTheLastVoterRemovalDoesNotServe"), expected: `exact-reads violated`,
+		edits: []edit{{"internal/shard/ceiling.go", " || r.isCopiedSoleVoter()", ""}},
+	},
+	{
+		name: "S4-marker-is-replaced", guard: test{"internal/node/datadir", "TestRestoreThatSkipsUnchangedFilesIsACopy"}, expected: `Should be true`,
 		edits: []edit{{"internal/node/datadir/fingerprint.go", " && name != markerName", " && false"}},
 	},
 	{

@@ -121,7 +121,7 @@ func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
 }
 
 func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.Response {
-	if err := current.store.CheckCopy(); err != nil {
+	if err := current.store.CheckCopiedSoleNode(); err != nil {
 		return wire.ErrorResponse(err)
 	}
 	timeout := router.DefaultTimeout

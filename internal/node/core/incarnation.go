@@ -20,6 +20,8 @@ const (
 	// closeTimeout bounds closing the storage, so that a failed disk cannot keep the process alive.
 	closeTimeout        = 30 * time.Second
 	maintenanceInterval = 100 * time.Millisecond
+	// markerInterval is the greatest age of a copy whose restore can pass for the original.
+	markerInterval = 10 * time.Second
 )
 
 var errRetired = errors.New("the cluster has retired this node's ID")
@@ -123,7 +125,7 @@ func (c *incarnation) open() (err error) {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store})
 	}
 	c.startControl()
-	c.tasks.start(c.deleteQuarantined)
+	c.tasks.start(c.maintainDirectory)
 	return nil
 }
 
@@ -189,12 +191,16 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 	return ids
 }
 
-// deleteQuarantined deletes the data of former IDs once no shard needs it. It is the only task that changes the identity.
-func (c *incarnation) deleteQuarantined(ctx context.Context) error {
-	directory := c.node.directory
-	for len(directory.Identity().QuarantinedNodeIds) > 0 {
-		if err := c.node.config.Runtime.Sleep(ctx, maintenanceInterval); err != nil {
-			return err
+// maintainDirectory replaces the marker, and deletes the data of former IDs once no shard needs it.
+// It is the only task that changes the identity.
+func (c *incarnation) maintainDirectory(ctx context.Context) error {
+	directory, runtime := c.node.directory, c.node.config.Runtime
+	for markedAt := runtime.Now(); runtime.Sleep(ctx, maintenanceInterval) == nil; {
+		if now := runtime.Now(); now.Sub(markedAt) >= markerInterval {
+			markedAt = now
+			if err := directory.ReplaceMarker(); err != nil {
+				return err
+			}
 		}
 		if id := c.emptyNodeID.Swap(0); slices.Contains(directory.Identity().QuarantinedNodeIds, id) {
 			if err := directory.DeleteQuarantined(id); err != nil {
@@ -203,7 +209,7 @@ func (c *incarnation) deleteQuarantined(ctx context.Context) error {
 			c.logger.Info("deleted the data of a former node ID", "old_node_id", id)
 		}
 	}
-	return nil
+	return directory.ReplaceMarker()
 }
 
 // close requires that tasks.ctx is done.

@@ -198,7 +198,7 @@ func isIdentityLost(err error) bool {
 // CheckReady returns nil while the store is open and may serve, and otherwise a *wire.Error that says why not.
 func (n *Node) CheckReady() error {
 	if current := n.current.Load(); current != nil {
-		return current.store.CheckCopy()
+		return current.store.CheckCopiedSoleNode()
 	}
 	return n.describeUnavailable()
 }

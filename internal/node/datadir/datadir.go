@@ -2,7 +2,7 @@
 //
 //	LOCK             held by the running process
 //	identity         disk token, start count, cluster ID, node ID, bootstrap plan
-//	START-N          an empty marker of start N, which tells the directory from its copies
+//	MARKER-N         an empty file that tells the directory from its copies
 //	addresses        the address book, which is only a hint
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
@@ -82,18 +82,21 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	if err := syncDirectory(d.fileSystem, d.path); err != nil {
 		return err
 	}
+	// This precedes every update, which stores the fingerprint of the present files.
+	if err := d.detectCopy(); err != nil {
+		return err
+	}
 	if err := d.finishQuarantine(); err != nil {
 		return err
 	}
 	if err := d.finishStorage(); err != nil {
 		return err
 	}
-	if err := d.detectCopy(); err != nil {
-		return err
-	}
 	// The clock is a lower bound, so that a start from an old copy of the disk still replaces the
 	// address that peers remember. Otherwise they could not reach it to report the rollback.
-	return d.recordStart(max(identity.StartCount+1, uint64(max(wallTime.Milliseconds(), 0))))
+	return d.updateWithNewMarker(func(identity *wire.Identity) {
+		identity.StartCount = max(identity.StartCount+1, uint64(max(wallTime.Milliseconds(), 0)))
+	})
 }
 
 // Close releases the lock.

@@ -239,7 +239,7 @@ func TestCrashDuringDeletionOfQuarantinedData(t *testing.T) {
 		require.Empty(t, directory.Identity().QuarantinedNodeIds)
 		names, err := state.List(testPath)
 		require.NoError(t, err)
-		require.ElementsMatch(t, []string{lockName, identityName, formatMarkerName(directory.Identity().StartCount), engineName, logName}, names)
+		require.ElementsMatch(t, []string{lockName, identityName, formatMarkerName(directory.Identity().MarkerNumber), engineName, logName}, names)
 		requireContent(t, state, engineName, "new")
 	}
 }

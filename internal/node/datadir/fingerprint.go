@@ -11,9 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Each start replaces the marker file with one of a new name. A restore must therefore create the
-// marker again, even with a tool that skips unchanged files, such as rsync.
-const markerPrefix = "START-"
+const markerPrefix = "MARKER-"
 
 // FingerprintFunction returns a value that is constant for the file at path, and differs for a copy of it.
 type FingerprintFunction func(path string) (string, error)
@@ -37,23 +35,29 @@ func (d *Directory) detectCopy() error {
 	return nil
 }
 
-// readFingerprint covers the marker of identity's start and, for a restore of the storage alone, the log's OWNER file.
+// readFingerprint covers identity's marker and, for a restore of the storage alone, the log's OWNER file.
 func (d *Directory) readFingerprint(identity *wire.Identity) (string, error) {
-	marker, err := d.fingerprintFile(d.getPath(formatMarkerName(identity.StartCount)))
+	marker, err := d.fingerprintFile(d.getPath(formatMarkerName(identity.MarkerNumber)))
 	if err != nil || !identity.HasStorage {
 		return marker, err
 	}
 	logPath := d.LogPath()
-	if !d.Identity().HasStorage { // identity is about to commit the staging directory.
+	if isRenamed, err := checkExists(d.fileSystem, logPath); err != nil {
+		return "", err
+	} else if !isRenamed {
 		logPath += stagingSuffix
 	}
 	owner, err := d.fingerprintFile(d.fileSystem.PathJoin(logPath, ownerName))
 	return marker + " " + owner, err
 }
 
-// recordStart commits startCount with a new marker, and deletes the other markers.
-func (d *Directory) recordStart(startCount uint64) error {
-	markerName := formatMarkerName(startCount)
+// ReplaceMarker commits a marker file with a new name, and deletes the others. A restore of an earlier copy
+// must then create its marker again, even with a tool that skips unchanged files, such as rsync.
+func (d *Directory) ReplaceMarker() error { return d.updateWithNewMarker(func(*wire.Identity) {}) }
+
+func (d *Directory) updateWithNewMarker(modify func(*wire.Identity)) error {
+	markerNumber := d.Identity().MarkerNumber + 1
+	markerName := formatMarkerName(markerNumber)
 	marker, err := d.fileSystem.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -61,7 +65,11 @@ func (d *Directory) recordStart(startCount uint64) error {
 	if err := errors.Join(marker.Sync(), marker.Close(), syncDirectory(d.fileSystem, d.path)); err != nil {
 		return err
 	}
-	if err := d.update(func(identity *wire.Identity) { identity.StartCount = startCount }); err != nil {
+	err = d.update(func(identity *wire.Identity) {
+		identity.MarkerNumber = markerNumber
+		modify(identity)
+	})
+	if err != nil {
 		return err
 	}
 	names, err := d.fileSystem.List(d.path)
@@ -73,6 +81,6 @@ func (d *Directory) recordStart(startCount uint64) error {
 	return errors.Join(err, syncDirectory(d.fileSystem, d.path))
 }
 
-func formatMarkerName(startCount uint64) string {
-	return markerPrefix + strconv.FormatUint(startCount, 10)
+func formatMarkerName(number uint64) string {
+	return markerPrefix + strconv.FormatUint(number, 10)
 }

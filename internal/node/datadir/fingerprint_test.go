@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/task"
 )
 
 // fingerprintByContent stands in for the inode number, which a memory file system lacks.
@@ -21,10 +23,10 @@ func fingerprintByContent(fileSystem vfs.FS) FingerprintFunction {
 	}
 }
 
-// restoreMarker gives the marker of startCount the fingerprint of a copied file.
-func restoreMarker(t *testing.T, fileSystem vfs.FS, startCount uint64) {
+// restoreMarker gives the marker with number the fingerprint of a copied file.
+func restoreMarker(t *testing.T, fileSystem vfs.FS, number uint64) {
 	t.Helper()
-	require.NoError(t, writeRecord(fileSystem, testPath+"/"+formatMarkerName(startCount), []byte("copy")))
+	require.NoError(t, writeRecord(fileSystem, testPath+"/"+formatMarkerName(number), []byte("copy")))
 }
 
 func TestNoCrashMakesTheOriginalACopy(t *testing.T) {
@@ -45,7 +47,7 @@ func TestCopyStaysACopyUntilAccepted(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	original := openDirectory(t, memory)
 	require.NoError(t, original.Close())
-	restoreMarker(t, memory, original.Identity().StartCount)
+	restoreMarker(t, memory, original.Identity().MarkerNumber)
 	for _, state := range collectCrashStates(memory, func(fileSystem vfs.FS) { createMember(t, fileSystem) }) {
 		require.True(t, openDirectory(t, state).IsCopy())
 	}
@@ -64,8 +66,8 @@ func TestRestoreThatSkipsUnchangedFilesIsACopy(t *testing.T) {
 	require.NoError(t, openDirectory(t, memory).Close())
 
 	require.NoError(t, vfs.Copy(memory, "/saved", testPath+"/"+identityName))
-	if _, err := memory.Stat(testPath + "/" + formatMarkerName(original.Identity().StartCount)); err != nil {
-		restoreMarker(t, memory, original.Identity().StartCount)
+	if _, err := memory.Stat(testPath + "/" + formatMarkerName(original.Identity().MarkerNumber)); err != nil {
+		restoreMarker(t, memory, original.Identity().MarkerNumber)
 	}
 	require.True(t, openDirectory(t, memory).IsCopy())
 }
@@ -74,6 +76,35 @@ func TestDirectoryWithoutItsMarkerIsACopy(t *testing.T) {
 	memory := vfs.NewMem()
 	original := createMember(t, memory)
 	require.NoError(t, original.Close())
-	require.NoError(t, memory.Remove(testPath+"/"+formatMarkerName(original.Identity().StartCount)))
+	require.NoError(t, memory.Remove(testPath+"/"+formatMarkerName(original.Identity().MarkerNumber)))
 	require.True(t, openDirectory(t, memory).IsCopy())
+}
+
+// Open completes a pending quarantine, which must not store the fingerprint of the copied files.
+func TestCopyOfEveryCrashStateIsACopy(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	require.NoError(t, createMember(t, memory).Close())
+	states := collectCrashStates(memory, func(fileSystem vfs.FS) {
+		directory := openDirectory(t, fileSystem)
+		require.NoError(t, directory.Quarantine())
+		createStorage(t, directory, "new")
+	})
+	for index, state := range states {
+		directory, err := Open(state, func(string) (string, error) { return "copy", nil }, testPath, task.System{}, 0)
+		require.NoError(t, err)
+		require.True(t, directory.IsCopy(), "crash state %d of %d", index, len(states))
+	}
+}
+
+func TestRestoreOfTheStorageAloneIsACopy(t *testing.T) {
+	memory := vfs.NewMem()
+	require.NoError(t, createMember(t, memory).Close())
+	directory, err := Open(memory, func(path string) (string, error) {
+		if memory.PathDir(path) != testPath {
+			return "copy", nil
+		}
+		return fingerprintByContent(memory)(path)
+	}, testPath, task.System{}, 0)
+	require.NoError(t, err)
+	require.True(t, directory.IsCopy())
 }
