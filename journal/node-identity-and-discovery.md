@@ -52,6 +52,10 @@ A fourth review broke that commit three times:
 | **A lost write:** a copy had logged the removal of the last other voter, won an election with that voter, and then served alone | A leader checks again before it serves |
 | **A lost write:** `rsync` of a running node and back left that run's marker in place | The marker also changes every 10 s and at a stop |
 
+A fifth review found two faults in that last fix. A directory that was restored under a running node got a fresh marker at the stop, and passed as the original;
+every change of the identity now compares fingerprints first. And a lack of file descriptors, which idle clients can cause, stopped the node at the next marker; that is now retried.
+An `rsync` of `engine/` and `log/` alone stays undetected by the node itself. Directories from before the marker count as copies once, which is safe, and there is no release to migrate.
+
 The price is that a one-node cluster needs `--trust-copied-data` once after a move or a `chown -R`. Its refusals name the flag.
 
 A plain start counter fails for copies too: the restored node announces a lower count than its peers remember, so

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -368,9 +370,13 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 				c.HealNetwork()
 				c.Sleep(5 * time.Second)
 				f.requireUnavailable()
+				require.True(c, slices.ContainsFunc(copied.ListReplicas(), func(replica store.ReplicaStatus) bool {
+					return replica.Route.Shard.Span().Contains(f.tenant.ID, []byte("right")) && replica.Route.LeaderNodeId == uint64(copied.id)
+				}), "the copy was not elected, so the scenario does not reach the leader's check")
 			})
 			// The only replica with the last write is gone, so the shard must stay unavailable.
 			require.ErrorContains(t, result.Err, `no shard that starts at 1/"first" has a serving leader`)
+			require.Len(t, result.Err.(interface{ Unwrap() []error }).Unwrap(), 1)
 		})
 	}
 }

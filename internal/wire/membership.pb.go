@@ -41,6 +41,7 @@ type Identity struct {
 	// The data of the last of quarantined_node_ids may not have been renamed yet.
 	IsQuarantinePending bool `protobuf:"varint,8,opt,name=is_quarantine_pending,json=isQuarantinePending,proto3" json:"is_quarantine_pending,omitempty"`
 	// Identifies the files that the node last ran on. A copy of them has another fingerprint.
+	// Empty from when the node finds a copy until the store has recorded that.
 	Fingerprint string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Names the marker file that the fingerprint covers. 0 before the first.
 	MarkerNumber  uint64 `protobuf:"varint,10,opt,name=marker_number,json=markerNumber,proto3" json:"marker_number,omitempty"`

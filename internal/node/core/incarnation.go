@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/controller"
@@ -198,7 +199,7 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	for markedAt := runtime.Now(); runtime.Sleep(ctx, maintenanceInterval) == nil; {
 		if now := runtime.Now(); now.Sub(markedAt) >= markerInterval {
 			markedAt = now
-			if err := directory.ReplaceMarker(); err != nil {
+			if err := c.replaceMarker(); err != nil {
 				return err
 			}
 		}
@@ -209,7 +210,17 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 			c.logger.Info("deleted the data of a former node ID", "old_node_id", id)
 		}
 	}
-	return directory.ReplaceMarker()
+	return c.replaceMarker()
+}
+
+// replaceMarker tolerates a lack of file descriptors, which client connections can cause.
+func (c *incarnation) replaceMarker() error {
+	err := c.node.directory.ReplaceMarker()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		c.logger.Warn("cannot replace the marker file", "error", err)
+		return nil
+	}
+	return err
 }
 
 // close requires that tasks.ctx is done.

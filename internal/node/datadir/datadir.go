@@ -43,8 +43,8 @@ type Directory struct {
 	lock            io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
-	// While isCopy is set, the identity stores no fingerprint, so the next start finds a copy too.
-	isCopy bool
+	// lastMarkerNumber includes failed attempts, whose marker the identity on disk may already name.
+	lastMarkerNumber uint64
 }
 
 // Open creates or locks the directory at path, checks that it is complete, and records this start.
@@ -80,10 +80,6 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	d.identity.Store(identity)
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.
 	if err := syncDirectory(d.fileSystem, d.path); err != nil {
-		return err
-	}
-	// This precedes every update, which stores the fingerprint of the present files.
-	if err := d.detectCopy(); err != nil {
 		return err
 	}
 	if err := d.finishQuarantine(); err != nil {
@@ -143,11 +139,19 @@ func (d *Directory) LoadAddresses() ([]*wire.Node, error) {
 	return book.Nodes, nil
 }
 
-// update commits a modified copy of the identity.
-func (d *Directory) update(modify func(*wire.Identity)) (err error) {
+// update commits a change of the identity. A copy stays a copy, even one that replaced the files of the open directory.
+func (d *Directory) update(modify func(*wire.Identity)) error {
+	isOriginal, err := d.checkOriginal()
+	if err != nil {
+		return err
+	}
+	return d.commit(modify, isOriginal)
+}
+
+func (d *Directory) commit(modify func(*wire.Identity), isOriginal bool) (err error) {
 	identity := d.Identity().CloneVT()
 	modify(identity)
-	if d.isCopy {
+	if !isOriginal {
 		identity.Fingerprint = ""
 	} else if identity.Fingerprint, err = d.readFingerprint(identity); err != nil {
 		return err

@@ -17,22 +17,22 @@ const markerPrefix = "MARKER-"
 type FingerprintFunction func(path string) (string, error)
 
 // IsCopy reports whether the directory is a file copy, which may be older than what the node has acknowledged (S4).
-func (d *Directory) IsCopy() bool { return d.isCopy }
+func (d *Directory) IsCopy() bool { return d.Identity().Fingerprint == "" }
 
 // AcceptCopy durably makes the present files the original.
-func (d *Directory) AcceptCopy() error {
-	d.isCopy = false
-	return d.update(func(*wire.Identity) {})
-}
+func (d *Directory) AcceptCopy() error { return d.commit(func(*wire.Identity) {}, true) }
 
-func (d *Directory) detectCopy() error {
+// checkOriginal reports whether the present files are those that the identity records, or the directory is new.
+func (d *Directory) checkOriginal() (bool, error) {
 	identity := d.Identity()
-	fingerprint, err := d.readFingerprint(identity)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if identity.StartCount == 0 {
+		return true, nil
 	}
-	d.isCopy = identity.StartCount != 0 && (err != nil || fingerprint != identity.Fingerprint)
-	return nil
+	fingerprint, err := d.readFingerprint(identity)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return fingerprint == identity.Fingerprint, err
 }
 
 // readFingerprint covers identity's marker and, for a restore of the storage alone, the log's OWNER file.
@@ -53,10 +53,17 @@ func (d *Directory) readFingerprint(identity *wire.Identity) (string, error) {
 
 // ReplaceMarker commits a marker file with a new name, and deletes the others. A restore of an earlier copy
 // must then create its marker again, even with a tool that skips unchanged files, such as rsync.
-func (d *Directory) ReplaceMarker() error { return d.updateWithNewMarker(func(*wire.Identity) {}) }
+// It writes nothing if the files were replaced while the directory was open, so that the next start finds a copy.
+func (d *Directory) ReplaceMarker() error {
+	if isOriginal, err := d.checkOriginal(); err != nil || !isOriginal {
+		return err
+	}
+	return d.updateWithNewMarker(func(*wire.Identity) {})
+}
 
 func (d *Directory) updateWithNewMarker(modify func(*wire.Identity)) error {
-	markerNumber := d.Identity().MarkerNumber + 1
+	markerNumber := max(d.Identity().MarkerNumber, d.lastMarkerNumber) + 1
+	d.lastMarkerNumber = markerNumber
 	markerName := formatMarkerName(markerNumber)
 	marker, err := d.fileSystem.Create(d.getPath(markerName), vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/task"
@@ -107,4 +108,38 @@ func TestRestoreOfTheStorageAloneIsACopy(t *testing.T) {
 	}, testPath, task.System{}, 0)
 	require.NoError(t, err)
 	require.True(t, directory.IsCopy())
+}
+
+func TestRestoreIntoAnOpenDirectoryIsACopy(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	directory := createMember(t, memory)
+	restoreMarker(t, memory, directory.Identity().MarkerNumber)
+	require.NoError(t, directory.ReplaceMarker())
+	require.True(t, openDirectory(t, loseUnsynced(memory)).IsCopy())
+	require.NoError(t, directory.DeleteQuarantined(testNodeID-1))
+	require.True(t, openDirectory(t, loseUnsynced(memory)).IsCopy())
+}
+
+func TestRetryOfAFailedMarkerReplacementKeepsTheOriginal(t *testing.T) {
+	for failingIndex := 1; ; failingIndex++ {
+		memory, remainingCount := vfs.NewCrashableMem(), 0
+		directory := createMember(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingCount--; remainingCount == 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		remainingCount = failingIndex
+		_ = directory.ReplaceMarker()
+		if remainingCount > 0 {
+			return
+		}
+		states := collectCrashStates(memory, func(fileSystem vfs.FS) {
+			directory.fileSystem = fileSystem
+			require.NoError(t, directory.ReplaceMarker())
+		})
+		for _, state := range states {
+			require.False(t, openDirectory(t, state).IsCopy(), "call %d failed", failingIndex)
+		}
+	}
 }

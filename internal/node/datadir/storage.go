@@ -87,12 +87,11 @@ func (d *Directory) finishStorage() error {
 // Quarantine gives up the node ID and moves its storage, which must be closed, aside (S4).
 // The directory keeps its cluster ID and gets a new disk token.
 func (d *Directory) Quarantine() error {
-	d.isCopy = false
-	err := d.update(func(identity *wire.Identity) {
+	err := d.commit(func(identity *wire.Identity) {
 		identity.QuarantinedNodeIds = append(identity.QuarantinedNodeIds, identity.NodeId)
 		identity.IsQuarantinePending = true
 		identity.DiskToken, identity.NodeId, identity.Plan, identity.HasStorage = d.generateToken(), 0, nil, false
-	})
+	}, true)
 	if err != nil {
 		return err
 	}
