@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -125,9 +124,6 @@ func (r *rig) assignCores() error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("X_SHARE") != "" {
-		available = slices.Sorted(slices.Values(slices.Repeat(available, 2)))
-	}
 	r.cores = planCores(available, r.nodeCount, r.coresPerNode, r.loadProcessCount)
 	if r.cores.isScaledDown {
 		fmt.Printf("WARNING: %d cores are too few for %d nodes of %d cores and the load. The rig is scaled down, and its figures are not comparable.\n",
@@ -153,7 +149,7 @@ func checkRealDisk(directory string) error {
 	if err := unix.Statfs(directory, &fileSystem); err != nil {
 		return fmt.Errorf("--directory %s: %w", directory, err)
 	}
-	if fileSystem.Type == unix.TMPFS_MAGIC && os.Getenv("X_STATS") == "" {
+	if fileSystem.Type == unix.TMPFS_MAGIC {
 		return fmt.Errorf("--directory %s is on tmpfs, where a sync does nothing; choose a directory on a disk", directory)
 	}
 	return nil

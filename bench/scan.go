@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,10 +39,6 @@ func newScanCommand() *cobra.Command {
 
 func (b *scanBenchmark) run(ctx context.Context) error {
 	if err := errors.Join(checkPositive("keys", b.spec.KeyCount), checkPositive("value-bytes", b.spec.ValueBytes)); err != nil {
-		return err
-	}
-	if os.Getenv("X_SCAN") != "" {
-		_, err := b.measureStore(ctx, storeDriftproof, b.scanDriftproof)
 		return err
 	}
 	etcdSpeed, err := b.measureStore(ctx, storeEtcd, b.scanEtcd)
@@ -147,24 +141,7 @@ func (b *scanBenchmark) scanDriftproof(ctx context.Context, target *servers) ([]
 	if err != nil {
 		return nil, err
 	}
-	timePasses := b.timePasses
-	if b.profilePath != "" {
-		timePasses = func(read pageReader) (all []float64, err error) {
-			for index, node := range target.cluster.Nodes {
-				go saveProfile(ctx, target.cluster.GetNodeCredentials(), node.HTTPAddress, 6*time.Second, fmt.Sprint(b.profilePath, index))
-			}
-			file, _ := os.Create(b.profilePath + "client")
-			_ = pprof.StartCPUProfile(file)
-			defer pprof.StopCPUProfile()
-			for start := time.Now(); time.Since(start) < 6500*time.Millisecond && err == nil; {
-				var speeds []float64
-				speeds, err = b.timePasses(read)
-				all = append(all, speeds...)
-			}
-			return all, err
-		}
-	}
-	return timePasses(func(visit func(key, value []byte)) error {
+	return b.timePasses(func(visit func(key, value []byte)) error {
 		for item, err := range tenant.Scan(ctx, client.ScanQuery{}, client.At(client.Timestamp(timestamp))) {
 			if err != nil {
 				return err

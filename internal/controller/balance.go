@@ -7,9 +7,6 @@ package controller
 import (
 	"cmp"
 	"slices"
-	"time"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 type metric int
@@ -119,9 +116,6 @@ func (p *planner) balanceReplicas() {
 	}
 	// Load comes first, because both metrics share the limits on copies.
 	for _, b.metric = range []metric{metricRate, metricSize} {
-		if pacing.GetSetting("NOMOVE", 0) > float64(b.metric) {
-			continue
-		}
 		for _, group := range groups {
 			b.balanceGroup(slices.Clone(group))
 		}
@@ -157,7 +151,6 @@ func (b *balancer) balanceGroup(nodes []*nodeLoad) {
 		if best.shard == nil {
 			nodes = remaining
 		} else {
-			pacing.RecordTime([]string{"movesize", "moverate"}[b.metric], time.Now())
 			b.startMove(best.shard, best.members)
 		}
 	}

@@ -7,8 +7,6 @@ package controller
 import (
 	"slices"
 	"time"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 const (
@@ -31,9 +29,6 @@ type congestion struct {
 }
 
 func (c *congestion) update(isCongested bool, elapsed time.Duration) {
-	if isCongested {
-		pacing.AddCount("congested", int64(elapsed))
-	}
 	if c.duration += elapsed; !isCongested {
 		c.duration, c.surcharge = 0, max(c.surcharge-surchargeDecay*elapsed.Seconds(), 0)
 	} else if c.duration > congestionDelay {

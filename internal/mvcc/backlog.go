@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 const (
@@ -91,6 +89,5 @@ func (e *Engine) getWriteDelay(byteCount uint64) time.Duration {
 		return 0
 	}
 	delay := float64(byteCount) * float64(minDelayPerByte) * math.Exp2((memtableCount-delayedMemtableCount)*doublingsPerMemtable)
-	pacing.AddCount("delay", int64(min(delay, float64(maxWriteDelay))))
 	return time.Duration(min(delay, float64(maxWriteDelay)))
 }

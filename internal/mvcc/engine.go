@@ -42,8 +42,6 @@ type Engine struct {
 	// flushMutex is held during a forced flush. Each seals a memtable, and Pebble stalls all commits at four, however empty they are.
 	flushMutex sync.Mutex
 
-	isSeparating atomic.Bool
-
 	failOnce sync.Once
 	// failure is set before failed is closed.
 	failure error

@@ -6,13 +6,10 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 // DefaultMemoryBytes is the default of Options.MemoryBytes.
@@ -71,7 +68,7 @@ func (o Options) getMemtableBytes() int64 {
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
 	options := &pebble.Options{
-		FS:                          &tableFS{FS: e.options.FS, pace: e.paceTableWrite},
+		FS:                          &tableFS{e.options.FS, e.paceTableWrite},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -81,17 +78,14 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               8 * memtableBytes,
 		L0StopWritesThreshold:       100,
-		BytesPerSync:                int(pacing.GetSetting("BPS", 512)) << 10,
 		MaxOpenFiles:                10_000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{
 			FlushBegin: func(pebble.FlushInfo) {
-				pacing.RecordTime("flush", time.Now())
 				e.space.unflushedBytes.Store(0)
 				e.backlog.flushing.Store(e.backlog.committed.Load())
 			},
-			CompactionBegin: e.beginCompaction,
 			FlushEnd:        func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
 			BackgroundError: func(err error) { _ = e.fail(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
@@ -125,12 +119,9 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 
 // getValueSeparationPolicy keeps large values in blob files, which compactions of keys do not rewrite.
 func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: int(pacing.GetSetting("DEPTH", 100)), TargetGarbageRatio: pacing.GetSetting("RATIO", busyGarbageRatio), RewriteMinimumAge: time.Duration(pacing.GetSetting("AGE", 0)) * time.Second}
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 100, TargetGarbageRatio: busyGarbageRatio}
 	if e.space.isIdle.Load() {
 		policy.TargetGarbageRatio = idleGarbageRatio
-	}
-	if e.isSeparating.Load() {
-		policy.MaxBlobReferenceDepth = 0
 	}
 	return policy
 }

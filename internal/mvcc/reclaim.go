@@ -6,12 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 const (
@@ -93,7 +91,6 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	metrics := e.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
 	if e.space.needsFlush.Swap(false) || isReclaimable(e.space.unflushedBytes.Load(), diskBytes) {
-		pacing.RecordTime("forced", time.Now())
 		if err := e.Flush(); err != nil {
 			return err
 		}
@@ -109,7 +106,6 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	// Pebble leaves deletions in an intermediate level until that level is full.
 	deletedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate
 	if deletedBytes >= minBusyCompactionBytes && float64(deletedBytes) > busyGarbageRatio*float64(diskBytes) {
-		defer pacing.RecordTime("full", time.Now())
 		return e.compactRanges(ctx, keyRange{makeMetadataKey(tagGarbage), makeTagRange(tagVersion).end})
 	}
 	return nil

@@ -4,11 +4,8 @@ import (
 	"bufio"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 // tableBufferBytes replaces Pebble's system call for each 4 KiB block (journal/storage-write-cost.md).
@@ -18,27 +15,15 @@ const tableBufferBytes = 256 << 10
 // filling the buffer takes a compaction several milliseconds.
 type tableFS struct {
 	vfs.FS
-	pace   func(vfs.DiskWriteCategory)
-	spares spareFiles
+	pace func(vfs.DiskWriteCategory)
 }
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.createFile(name, category)
+	file, err := fs.FS.Create(name, category)
 	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
 		return file, err
 	}
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(countingWriter{file, "b_" + string(category)[strings.LastIndex(string(category), "-")+1:] + name[strings.LastIndex(name, "."):]}, tableBufferBytes), pace: func() { fs.pace(category) }}, nil
-}
-
-type countingWriter struct {
-	vfs.File
-	name string
-}
-
-func (w countingWriter) Write(data []byte) (int, error) {
-	defer pacing.RecordTime("write", time.Now())
-	pacing.AddCount(w.name, int64(len(data)))
-	return w.File.Write(data)
+	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: func() { fs.pace(category) }}, nil
 }
 
 // tableFile is only appended to, by one goroutine at a time.

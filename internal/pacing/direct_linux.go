@@ -17,8 +17,6 @@ const (
 	maxCachedWriteBytes = 32 << 10
 )
 
-var cachedBytes = int(GetSetting("CACHED", maxCachedWriteBytes))
-
 // directFile makes large aligned writes with O_DIRECT and O_DSYNC, so they are durable when WriteAt returns, exactly
 // as after fdatasync. Everything else uses the page cache, whose copy of a block the kernel drops at such a
 // write. See journal/raft-log.md.
@@ -47,7 +45,7 @@ func (f *directFile) Write(data []byte) (int, error) {
 }
 
 func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
-	if len(data) <= cachedBytes || (uintptr(len(data))|uintptr(offset)|uintptr(unsafe.Pointer(&data[0])))%directAlignment != 0 {
+	if len(data) <= maxCachedWriteBytes || (uintptr(len(data))|uintptr(offset)|uintptr(unsafe.Pointer(&data[0])))%directAlignment != 0 {
 		f.isSynced = false
 		return f.File.WriteAt(data, offset)
 	}

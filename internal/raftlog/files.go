@@ -2,25 +2,14 @@ package raftlog
 
 import (
 	"errors"
-	"math/rand/v2"
 	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
-var logDelay = pacing.GetSetting("LOGDELAY", 0)
-
 func writeDurably(file vfs.File, data []byte, offset int64) error {
-	defer pacing.RecordTime("log", time.Now())
-	pacing.AddCount("b_log", int64(len(data)))
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
-	}
-	if logDelay > 0 {
-		time.Sleep(time.Duration(rand.ExpFloat64() * logDelay * 1e6))
 	}
 	return file.SyncData()
 }

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 const (
@@ -68,7 +66,6 @@ func (s *segment) releaseReference() error {
 func (s *segment) writeFrame(padded *frame) error {
 	padded.seal(s.usedBytes)
 	frameEnd := s.usedBytes + int64(len(padded.data))
-	pacing.AddCount("b_frames", int64(len(padded.data)))
 	if frameEnd > s.allocatedBytes && len(padded.data) <= maxPrewritingFrameBytes {
 		s.allocatedBytes = min(frameEnd+prewriteBytes, s.fileBytes)
 		padded.data = append(padded.data, make([]byte, s.allocatedBytes-frameEnd)...)

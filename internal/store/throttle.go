@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/pacing"
 	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -54,7 +53,6 @@ type throttle struct {
 	hasQueued bool
 	// busyIntervalCount counts toward floodIntervalCount.
 	busyIntervalCount int
-	lastBytes         int64
 }
 
 func (t *throttle) getDominantTenants() []keyspace.TenantID {
@@ -96,7 +94,6 @@ func (t *throttle) observe(request *wire.Request, latency time.Duration) {
 
 // enqueue adds calls to the queue, and passes each to start once the window has room for it.
 func (t *throttle) enqueue(calls []*shard.Call, start func([]*shard.Call)) {
-	pacing.AddCount("throttled", int64(len(calls)))
 	respond := calls[0].Respond // The calls of one Submit share it.
 	finish := func(call *shard.Call, response *wire.Response) {
 		t.update(start, func() { t.activeBytes -= measureRequest(call.Request) })
@@ -132,14 +129,11 @@ func (t *throttle) adjust(admittedBytes int64, start func([]*shard.Call)) {
 	t.fastestWrite.Store(min(t.fastestWrite.Load()*1001/1000, math.MaxInt32))
 	areOthersSlow := float64(t.slowCount.Swap(0)) > maxSlowFraction*float64(t.otherCount.Swap(0))
 	t.update(start, func() {
-		total := t.sample.byteCount.Load()
-		isHeavy := float64(total-t.lastBytes)*t.sample.getShare(t.getDominantTenants()...)*10 >= pacing.GetSetting("FLOODRATE", 0)*(1<<20)
-		t.lastBytes = total
 		if t.busyIntervalCount++; admittedBytes < floodBytes {
 			t.busyIntervalCount = 0
 		}
 		switch window := t.windowBytes.Load(); {
-		case isHeavy && pacing.GetSetting("THROTTLE", 1) > 0 && areOthersSlow && t.busyIntervalCount >= floodIntervalCount && t.sample.getShare(t.getDominantTenants()...) >= minThrottledShare:
+		case areOthersSlow && t.busyIntervalCount >= floodIntervalCount && t.sample.getShare(t.getDominantTenants()...) >= minThrottledShare:
 			if window == 0 {
 				window = admittedBytes
 			}
