@@ -20,6 +20,7 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	now, startedAt := s.config.Clock.Read().Monotonic, s.config.Runtime.Now()
 	finish := func(call *shard.Call, response *wire.Response) {
 		s.admission.release(call.Request)
+		s.throttle.countResponse(call.Request, response)
 		switch operation := call.Request.Operation; {
 		case response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED:
 		case operation == wire.Operation_OPERATION_GET:

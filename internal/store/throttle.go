@@ -21,8 +21,13 @@ const (
 	// maxSlowFraction of the other tenants' requests may be slow in an interval.
 	maxSlowFraction = 0.01
 	minWindowBytes  = 16 << 10
-	// A node is flooded once floodIntervalCount consecutive intervals have ended with floodBytes in progress.
+	// A node is flooded only once floodIntervalCount consecutive intervals have ended with floodBytes in progress.
 	floodBytes, floodIntervalCount = 128 << 10, 3
+	// Dominant tenants below both rates, in bytes a second, are large but no flood: one core serves that much, so
+	// a delay has another cause. A smaller window would only queue their requests (journal/large-values.md).
+	floodRequestRate, floodResponseRate = 16 << 20, 128 << 20
+	// Values below minCountedValueBytes do not count toward floodResponseRate, since their requests reach floodRequestRate first.
+	minCountedValueBytes = requestOverheadBytes * floodResponseRate / floodRequestRate
 	// minThrottledShare of the node's load is left to the dominant tenants, however slow the others are.
 	minThrottledShare = 0.5
 )
@@ -43,6 +48,8 @@ type throttle struct {
 	fastestWrite atomic.Int64
 	// otherCount and slowCount <= otherCount count the other tenants' requests in this interval.
 	otherCount, slowCount atomic.Int64
+	// responseBytes counts the pages and large values that the dominant tenants have read in this interval.
+	responseBytes atomic.Int64
 
 	mutex sync.Mutex
 	// queue is empty unless activeBytes >= windowBytes > 0.
@@ -53,6 +60,8 @@ type throttle struct {
 	hasQueued bool
 	// busyIntervalCount counts toward floodIntervalCount.
 	busyIntervalCount int
+	// sampledBytes is sample.byteCount at the start of this interval.
+	sampledBytes int64
 }
 
 func (t *throttle) getDominantTenants() []keyspace.TenantID {
@@ -89,6 +98,13 @@ func (t *throttle) observe(request *wire.Request, latency time.Duration) {
 		if latency > jitterFactor*fastest+delay {
 			t.slowCount.Add(1)
 		}
+	}
+}
+
+// countResponse records the size of a page or a large value.
+func (t *throttle) countResponse(request *wire.Request, response *wire.Response) {
+	if (len(response.Items) > 0 || len(response.Value) >= minCountedValueBytes) && t.isDominant(request) {
+		t.responseBytes.Add(int64(response.SizeVT()))
 	}
 }
 
@@ -132,8 +148,13 @@ func (t *throttle) adjust(admittedBytes int64, start func([]*shard.Call)) {
 		if t.busyIntervalCount++; admittedBytes < floodBytes {
 			t.busyIntervalCount = 0
 		}
+		share, sampledBytes := t.sample.getShare(t.getDominantTenants()...), t.sample.byteCount.Load()
+		requestRate := share * float64(sampledBytes-t.sampledBytes) / throttleInterval.Seconds()
+		responseRate := float64(t.responseBytes.Swap(0)) / throttleInterval.Seconds()
+		t.sampledBytes = sampledBytes
+		isFlooded := t.busyIntervalCount >= floodIntervalCount && (requestRate >= floodRequestRate || responseRate >= floodResponseRate)
 		switch window := t.windowBytes.Load(); {
-		case areOthersSlow && t.busyIntervalCount >= floodIntervalCount && t.sample.getShare(t.getDominantTenants()...) >= minThrottledShare:
+		case isFlooded && areOthersSlow && share >= minThrottledShare:
 			if window == 0 {
 				window = admittedBytes
 			}

@@ -21,10 +21,12 @@ type throttleFixture struct {
 	throttle
 	started []*shard.Call
 	codes   []wire.Code
+	// requestRate is the admitted bytes a second.
+	requestRate float64
 }
 
 func newThrottleFixture() *throttleFixture {
-	f := &throttleFixture{}
+	f := &throttleFixture{requestRate: 2 * floodRequestRate}
 	f.sample.record(1, tenantSampleBytes*tenantSampleCount*9/10)
 	f.sample.record(2, tenantSampleBytes*tenantSampleCount/10)
 	f.observe(floodingPut, time.Millisecond)
@@ -35,6 +37,7 @@ func (f *throttleFixture) start(calls []*shard.Call) { f.started = append(f.star
 
 func (f *throttleFixture) runIntervals(count int, admittedBytes int64, request *wire.Request, latency time.Duration) {
 	for range count {
+		f.sample.byteCount.Add(int64(f.requestRate * throttleInterval.Seconds()))
 		f.observe(request, latency)
 		f.adjust(admittedBytes, f.start)
 	}
@@ -66,6 +69,42 @@ func TestThrottleNeedsAFloodAndAnotherTenantThatIsSlow(t *testing.T) {
 		require.Equal(t, test.isThrottled, f.appliesTo(floodingPut), name)
 		require.False(t, f.appliesTo(otherPut), name)
 	}
+}
+
+func TestThrottleNeedsTheRequestRateOrResponseRateOfAFlood(t *testing.T) {
+	value := make([]byte, 1<<20)
+	for name, test := range map[string]struct {
+		request       *wire.Request
+		response      *wire.Response
+		responseCount int
+		isThrottled   bool
+	}{
+		"few large values":        {floodingPut, &wire.Response{Value: value}, 5, false},
+		"many large values":       {floodingPut, &wire.Response{Value: value}, 20, true},
+		"many pages":              {floodingPut, &wire.Response{Items: []*wire.Item{{Value: value}}}, 20, true},
+		"pages of another tenant": {otherPut, &wire.Response{Items: []*wire.Item{{Value: value}}}, 20, false},
+	} {
+		f := newThrottleFixture()
+		f.requestRate = floodRequestRate * 3 / 4
+		for range 10 {
+			for range test.responseCount {
+				f.countResponse(test.request, test.response)
+			}
+			f.runIntervals(1, 1<<20, otherPut, 50*time.Millisecond)
+		}
+		require.Equal(t, test.isThrottled, f.appliesTo(floodingPut), name)
+	}
+}
+
+func TestThrottleEndsOnceTheRateFallsThoughTheOthersStaySlow(t *testing.T) {
+	const callCount = 100
+	f := newThrottleFixture()
+	f.runIntervals(20, 1<<20, otherPut, 50*time.Millisecond)
+	f.enqueuePuts(callCount, time.Minute)
+	f.requestRate = floodRequestRate / 2
+	f.runIntervals(30, 1<<20, otherPut, 50*time.Millisecond)
+	require.Len(t, f.started, callCount)
+	require.False(t, f.appliesTo(floodingPut))
 }
 
 func TestThrottleAllowsForTheJitterOfDistantZones(t *testing.T) {
