@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
+	"sync"
 
 	"github.com/driftproof/driftproof/internal/kv"
 )
@@ -46,9 +48,14 @@ type Page struct {
 	NextPageToken string
 }
 
+// copyItem lets the caller keep a key or a value without pinning the buffer of its page.
+func copyItem(item kv.Item) Item {
+	item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
+	return Item(item)
+}
+
 func convertPage(page kv.Page) Page {
-	items := convertSlice(page.Items, func(item kv.Item) Item { return Item(item) })
-	return Page{Timestamp: page.Timestamp, Items: items, NextPageToken: page.NextPageToken}
+	return Page{Timestamp: page.Timestamp, Items: convertSlice(page.Items, copyItem), NextPageToken: page.NextPageToken}
 }
 
 // ScanPage returns one page of keys in bytewise order. Without [At], the first page takes a timestamp that
@@ -60,23 +67,38 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ...ReadO
 
 // Scan iterates over the items of all pages of [Tenant.ScanPage], which are at one timestamp.
 // An error ends the iteration. If ctx has no deadline, each page has 5 seconds.
+// From the second page on, it fetches the next page while the caller handles the current one.
 func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOption) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		for query := query; ; {
-			page, err := t.ScanPage(ctx, query, options...)
-			if err != nil {
-				yield(Item{}, err)
-				return
+		var readAhead sync.WaitGroup
+		defer readAhead.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		query, readOptions := kv.ScanQuery(query), mergeReadOptions(options)
+		var next kv.Page
+		var err error
+		fetchPage := func() { next, err = t.handle.ScanPage(ctx, query, readOptions) }
+		fetchPage()
+		for isFirst := true; err == nil; isFirst = false {
+			page := next
+			// Many callers stop within the first page, and need no second.
+			if query.PageToken = page.NextPageToken; page.NextPageToken != "" && !isFirst {
+				readAhead.Go(fetchPage)
 			}
 			for _, item := range page.Items {
-				if !yield(item, nil) {
+				if !yield(copyItem(item), nil) {
 					return
 				}
 			}
-			if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			if page.NextPageToken == "" {
 				return
 			}
+			// If ctx has ended since the read-ahead, fetchPage reports that.
+			if readAhead.Wait(); isFirst || (err == nil && ctx.Err() != nil) {
+				fetchPage()
+			}
 		}
+		yield(Item{}, wrapError(ctx, err))
 	}
 }
 

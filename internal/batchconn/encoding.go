@@ -62,3 +62,22 @@ func decodeBatch(data []byte) ([]*wire.Request, error) {
 	err := batch.UnmarshalVTUnsafe(data)
 	return batch.Requests, err
 }
+
+// decodeResponses replaces the content of batch, and returns frame if the caller may reuse it, or nil. Each value gets its
+// own allocation, so that a caller who keeps one does not pin a whole batch. Only the items of a large page alias frame.
+func decodeResponses(frame []byte, batch *wire.ResponseBatch) (reusable []byte, err error) {
+	*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
+	if cap(frame) <= 2*maxBatchBytes {
+		return frame, batch.UnmarshalVT(frame)
+	}
+	if err := batch.UnmarshalVTUnsafe(frame); err != nil {
+		return nil, err
+	}
+	for index, response := range batch.Responses {
+		items := response.Items
+		response.Items = nil
+		batch.Responses[index] = response.CloneVT()
+		batch.Responses[index].Items = items
+	}
+	return nil, nil
+}

@@ -99,15 +99,10 @@ func (c *connection) receiveBatches(stream *framing.Stream) (err error) {
 		if frame, err = stream.ReadFrame(frame); err != nil {
 			return err
 		}
-		// Each value gets its own allocation, so that a caller who keeps one does not pin a whole batch.
-		*batch = wire.ResponseBatch{Responses: batch.Responses[:0]}
-		if err := batch.UnmarshalVT(frame); err != nil {
+		if frame, err = decodeResponses(frame, batch); err != nil {
 			return fmt.Errorf("decode a batch of responses: %w", err)
 		}
 		buffer = c.deliverResponses(batch.Responses, buffer)
 		clear(batch.Responses)
-		if cap(frame) > 2*maxBatchBytes {
-			frame = nil
-		}
 	}
 }
