@@ -168,7 +168,9 @@ At 10,000 the busiest node uses 95% of its core, and an operation takes 90 µs a
 and scans 10%, compactions 9%, sweeps 8%, socket writers 6%. The new build spends 1 to 7% more CPU at one rate.
 
 With 6.5 KiB values on six nodes at 3,000, the write p99 went from 10.5, 15.0 and 11.0 to 8.8, 10.5 and 8.6 ms. Eighteen nodes at 4,000 had a p99 of 1.5 to 4.7 s with no core
-above 77%, so their one disk probably binds. That was not profiled, nor run with the old build.
+above 77%, so their one disk probably binds. That was not run with the old build. [large-values.md](large-values.md) has the later profile.
 
 On several cores, `kv` at 768 clients went from 242, 299 and 334 thousand to 272, 306 and 328. Six alternating runs of `scan --cores-per-node 2` on the busy machine gave
-323 to 528 MB/s before (median 370) and 266 to 493 after (median 330), which does not exclude a loss.
+323 to 528 MB/s before (median 370) and 266 to 493 after (median 330), which does not exclude a loss. [scan-read-ahead.md](scan-read-ahead.md) found none.
+
+At `0df729e`, the `kv` search chose 1,536 clients, and gave 397,700, 380,200 and 395,500 a second at a write p99 of 18.2 ms. No older build ran beside it, so the rise may be the machine and the client count.

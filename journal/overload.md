@@ -124,7 +124,7 @@ until that is normal. It costs the flood more than half of its throughput, and o
 
 Three guards keep it from harming a workload that is merely busy. Dominance is judged by admitted bytes, because a closed loop piles up in whichever queue
 is throttled and would confirm any guess by requests in progress. It needs 128 KiB in progress for 300 ms, which a large tenant within the latency limits
-does not reach. And "slow" is relative to the node's fastest write, so a slow disk or distant zones do not trigger it. That allowance was first a fixed 8 ms. The review simulated
+does not reach ([wrong for large values](large-values.md#the-throttle-mistook-a-large-tenant-for-a-flood)). And "slow" is relative to the node's fastest write, so a slow disk or distant zones do not trigger it. That allowance was first a fixed 8 ms. The review simulated
 zones 10 to 20 ms apart, where jitter alone exceeds it: a bulk load fell from 955 to 172 writes a second for nothing. With four times the fastest write it stays at 955.
 
 That made a flood miss again, at 24 / 11 ms in three runs, probably because the fastest write was forgotten within seconds and the threshold rose with the flood. Remembering it for
