@@ -183,11 +183,65 @@ Clusters had three nodes unless stated.
 Seed 417 failed the script, which expected the documented loss. The scenario was wrong: the lagging node stopped after the copied one had
 restarted, so it could detect the rollback, as the log showed. That also weakens 416 and 419. In 422 to 424 it stopped before the copy was made.
 
+## The fourth check
+
+A fourth model that wrote none of the product checked `0df729e`, after changes to copied data directories, the Go client's scans and the
+flood throttle. The documentation adds two promises to those above: a copy of a shard's only voter does not serve without
+`--trust-copied-data`, and a restore that skips unchanged files counts as a copy. Both held. **One run violated promise 3.**
+
+| `test/blackbox` seed | Nodes | Seconds | Operations | Faults | Result, on four cores |
+| --- | --- | --- | --- | --- | --- |
+| 501 | 3 | 271 | 1,695,785 | 59, with 72 splits and 14 merges | No violation |
+| 502 | 5 | 253 | 1,425,747 | 62, with 91 splits and 29 merges | No violation |
+| 503 | 3 | 268 | 1,766,127 | 65, with 75 splits and 17 merges | 2 `watermark` violations. The other 31 checks pass |
+
+### A paused controller answered below the watermark
+
+In seed 503 the controller's node was paused for 6.6 s. About 0.2 s after it resumed, two follower reads were answered below a watermark that
+had already been reported. Their data was exact. A follower relies on a safe point that a controller confirmed within 2 s, and the design assumed
+that a deposed controller confirms for at most 1 s. After a pause it still counted itself the leader, and could confirm its outdated safe point to its own node.
+
+A script paused one node and cut it off, waited until the others refused a read with `below_watermark`, and resumed it. The controller's node
+then answered that read for 2.9 s, in 8 clusters of 8. Another node never did, in 4 clusters. The seed was not repeated.
+
+### Copied directories
+
+The method was that of the third check, with 74,931 acknowledged writes in 58 clusters. Nodes stopped under load by SIGKILL or SIGTERM.
+Restores used `cp -r`, `cp -a`, and `rsync -a --delete` with and without `--inplace`. No scenario failed.
+
+| Scenario | Clusters | Result |
+| --- | --- | --- |
+| One node: a current copy, `chmod -R` or hard links | 10 | Refused on two starts. All readable with the flag, and afterwards without it |
+| One node: an old copy. Six were of a paused process, which then stopped cleanly or was killed 12 s later | 14 | Refused |
+| A copy from the one-node time of a cluster that grew to three | 12 | Refused while alone (8 clusters). With its peers all readable, under a new ID |
+| An old copy and a lagging node, a majority of the members before two decommissions under load | 8 | Refused until the new members returned. Then all readable, under a new ID |
+| An old copy of a paused process, beside a lagging node | 6 | The same, until the third node returned |
+| Current copies of all three nodes, without the flag | 6 | All readable. IDs unchanged |
+| Originals on 1 and 3 nodes: 80 restarts each, 60 of them after a kill within 0.2 s of the start, and a rename | 2 | The flag was never needed, also with only two of three nodes up |
+
+### Large pages and floods
+
+A temporary program repeated each write of unknown outcome with its idempotency key, so that it knew every version. It compared the keys, timestamps,
+lengths and checksums of each read with them. Reads were gets, and scans, changes, histories and multi-gets over all three protocols. Batches went over HTTP and gRPC.
+Callers of `Scan` also stopped early, canceled, slept, or overwrote the returned buffers. Three nodes were killed, paused, partitioned and stalled, with splits,
+clocks at ±300 ms and the default retention. No answer was wrong. Each key of a multi-get counts as a read.
+
+| Traffic | Seconds | Faults | Acknowledged writes | Reads | Among them |
+| --- | --- | --- | --- | --- | --- |
+| 400 keys of up to 4 MiB | 90 and 180 | 84 | 18,006 | 98,177, of 50 GB | 2,961 calls of `Scan` and 126 exports |
+| A second tenant floods with puts of 1 KiB, then of 16 KiB, then gets of 256 KiB | 63, 63 and 120 | 43 | 1,634,090 | 364,327 | Final scans, without any of the 4.3 million writes refused as `overloaded` |
+
+Both runs of the first row ended with a drain and a decommission under that load. Four imports and six restores, each with a node killed meanwhile, were exact.
+
+The first two floods gave no evidence that the throttle had engaged, because killing all nodes discarded their coverage counters. In the third only one node
+was ever killed, and 202,265 requests passed through the throttle's queue.
+
 ## Not checked
 
+- Any commit after `0df729e`, so no fix for the fourth check's violation.
 - Loss of unsynced writes in a power failure, block-level rollbacks, damaged files and full disks.
-- Drains, decommissions, a frozen monotonic clock, and more than 5 nodes, so nothing that starts at 100 nodes.
-- File copies of a running node, from before a chosen membership change, or from a cluster's time with one node.
-- The Go client's deletion of a snapshot after an unknown outcome. Whether any of the 32 above was created at all was not observed.
-- Batches, multi-gets and scans of changes over HTTP and gRPC; `import`; credentials and TLS; size limits; a restore under faults.
+- A frozen monotonic clock, and more than 5 nodes, so nothing that starts at 100 nodes.
+- File copies made while the node writes, and the three rollbacks that `docs/guarantees.md` counts as block-level snapshots.
+- The Go client's deletion of a snapshot after an unknown outcome. Whether any of the third check's 32 was created at all was not observed.
+- Credentials and TLS; requests above the size limits; the other input encodings of `import`; a request that expires in the throttle's queue.
 - Snapshot expiry, the return of disk space, the cost of ceiling renewal, the accuracy of rate limits, a flood's effect on other tenants, and all latencies.
