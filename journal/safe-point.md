@@ -68,3 +68,15 @@ Three alternating runs with real processes, all changes together:
 | Greatest lag of the safe point | 158, 165, 162 s | 74, 88, 120 s |
 
 About 700 a second would have kept up, so a leader with 4% of a core still falls behind. Snapshots held the safe point for much of the third run, and answers more than 2 s apart still lose running time.
+
+## A paused controller
+
+[The fourth independent check](independent-check.md) found two follower reads that were answered, exactly, below a reported watermark. Their node had run the controller and
+was paused for 6.6 s. On resuming, that controller confirmed its old safe point to its own node. The wrong assumption was that a deposed leader steps down within a second:
+that second does not pass during a pause. The random simulation had not shown it.
+
+| Option | Result |
+| --- | --- |
+| Confirm only under the catalog's lease | It needs the lease in the replica's published status, which would change with each heartbeat |
+| Confirm only within a second of the last commit | A controller that commits once a second would skip confirmations at random |
+| Send the age of the last commit, and shorten the confirmation by it | Chosen. A commit is fenced by the epoch, so no successor existed when it began |

@@ -123,7 +123,7 @@ func (a *Agent) Run(ctx context.Context) {
 		case err == nil:
 			a.applyResponse(response)
 			if response.SafePoint != nil && response.SafePoint.Version == a.safePointVersion {
-				a.config.Store.ConfirmSafePoint(askedAt)
+				a.config.Store.ConfirmSafePoint(askedAt, time.Duration(response.SafePointAgeNs))
 			}
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, minTickInterval), maxReportInterval)
 			warnAt, retryInterval = now.Add(unreachableDelay), 0

@@ -63,7 +63,7 @@ func (n *testNode) GetReplica(id keyspace.ShardID) (store.ReplicaStatus, bool) {
 	return store.ReplicaStatus{}, false
 }
 
-func (n *testNode) ConfirmSafePoint(time.Time) {}
+func (n *testNode) ConfirmSafePoint(time.Time, time.Duration) {}
 
 func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {
 	n.safePoint.Store(uint64(safePoint))

@@ -155,6 +155,7 @@ func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wi
 	response, err := s.cluster.applyReport(report, now)
 	if err == nil {
 		s.limits.answerReport(report, response, now)
+		response.SafePointAgeNs = int64(s.config.Clock.Read().Monotonic) - s.advanceStartedAt.Load()
 		response.TokenEntryCount = s.tokenLog.Load().getRecentCount(now)
 	}
 	return response, err

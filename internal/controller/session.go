@@ -29,6 +29,8 @@ type session struct {
 	monitor monitor
 	// tokenLog is nil until the cluster is large.
 	tokenLog atomic.Pointer[tokenLogSample]
+	// advanceStartedAt is the monotonic time at which the last committed advance of the safe point began. No successor existed then.
+	advanceStartedAt atomic.Int64
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
 	storedSequence uint64
 	// storedSilences is the catalog's record. One task uses it.
@@ -103,8 +105,10 @@ func (s *session) repeatStep(ctx context.Context, name string, interval time.Dur
 func (s *session) advanceSafePoint(ctx context.Context) error {
 	ctx, cancel := s.config.Runtime.WithTimeout(ctx, advanceTimeout)
 	defer cancel()
+	startedAt := s.config.Clock.Read().Monotonic
 	safePoint, err := s.catalog.AdvanceSafePoint(ctx)
 	if err == nil {
+		s.advanceStartedAt.Store(int64(startedAt))
 		s.cluster.setSafePoint(safePoint)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -109,6 +110,25 @@ func TestIsolatedFollowerAnswersNoReadBelowTheWatermark(t *testing.T) {
 		c.Partition(follower)
 		waitUntilSwept(client, tenant, put)
 		require.False(c, client.GetFromNode(follower, tenant, "key", read).IsServed(), "a follower answered below the reported watermark")
+	})
+}
+
+// After the pause, the deposed controller still answers the reports of its own node.
+func TestPausedControllerAnswersNoReadBelowTheWatermark(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		_, controller := c.Locate(keyspace.CatalogTenant, "")
+		put := client.MustPut(tenant, "key")
+		read := Read{At: put.Timestamp, AllowFollower: true}
+		c.WaitUntil("the controller's node answers", func() bool { return client.GetFromNode(controller, tenant, "key", read).IsServed() })
+		resume := controller.Pause()
+		c.Partition(controller)
+		waitUntilSwept(client, tenant, put)
+		resume()
+		for range 100 {
+			require.False(c, client.GetFromNode(controller, tenant, "key", read).IsServed(), "a follower answered below the reported watermark")
+			c.Sleep(20 * time.Millisecond)
+		}
 	})
 }
 

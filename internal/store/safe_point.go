@@ -14,10 +14,12 @@ import (
 // A follower's watermark can trail its leader's by any amount, yet it must not answer a read
 // that the leader would refuse. So leaders act on a safe point only after safePointDelay, and a
 // follower answers only at or above a safe point that it confirmed within safePointLifetime.
-// The difference covers a deposed controller, which can confirm an outdated one for a second.
+// A controller may have been deposed since its last commit, so that commit's age beyond
+// safePointAgeAllowance shortens the lifetime. The rest of the delay covers clock rates.
 const (
-	safePointLifetime = 2 * time.Second
-	safePointDelay    = safePointLifetime + time.Second
+	safePointLifetime     = 2 * time.Second
+	safePointAgeAllowance = 800 * time.Millisecond
+	safePointDelay        = 3 * time.Second
 )
 
 // Hold keeps one tenant's shards, and the catalog, readable at Timestamp.
@@ -93,10 +95,12 @@ func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold) {
 	p.newest.Store(received)
 }
 
-// ConfirmSafePoint records that the catalog had no newer safe point at askedAt, which is on the runtime's clock.
-func (s *Store) ConfirmSafePoint(askedAt time.Time) {
+// ConfirmSafePoint records that a controller had no newer safe point at askedAt, which is on the runtime's clock.
+// age is the time from the start of that controller's last commit to its answer.
+func (s *Store) ConfirmSafePoint(askedAt time.Time, age time.Duration) {
 	now := s.config.Clock.Read().Monotonic
-	s.safePoints.confirmedUntil.Store(int64(now - s.config.Runtime.Now().Sub(askedAt) + safePointLifetime))
+	lifetime := safePointLifetime - max(age-safePointAgeAllowance, 0)
+	s.safePoints.confirmedUntil.Store(int64(now - s.config.Runtime.Now().Sub(askedAt) + lifetime))
 }
 
 func (p *safePoints) advance(now time.Duration) {

@@ -2224,9 +2224,11 @@ type ReportResponse struct {
 	// Unset if the node already has this version or a later one.
 	Settings *Settings `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For the tenants in NodeReport.demands, the sum over the other nodes.
-	OtherDemands  []*TenantRate `protobuf:"bytes,51,rep,name=other_demands,json=otherDemands,proto3" json:"other_demands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OtherDemands []*TenantRate `protobuf:"bytes,51,rep,name=other_demands,json=otherDemands,proto3" json:"other_demands,omitempty"`
+	// The time since the controller last proved that it had no successor, which could have a newer safe point.
+	SafePointAgeNs int64 `protobuf:"varint,52,opt,name=safe_point_age_ns,json=safePointAgeNs,proto3" json:"safe_point_age_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -2348,6 +2350,13 @@ func (x *ReportResponse) GetOtherDemands() []*TenantRate {
 		return x.OtherDemands
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetSafePointAgeNs() int64 {
+	if x != nil {
+		return x.SafePointAgeNs
+	}
+	return 0
 }
 
 // ReportBatch holds the reports that a follower of the catalog has collected.
@@ -3368,7 +3377,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xe1\x05\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\x8c\x06\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3387,7 +3396,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\bR\x0edecommissioned\x12/\n" +
 	"\x11token_entry_count\x18\v \x01(\x04H\x00R\x0ftokenEntryCount\x88\x01\x01\x12<\n" +
 	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\x12G\n" +
-	"\rother_demands\x183 \x03(\v2\".driftproof.internal.v1.TenantRateR\fotherDemandsB\x14\n" +
+	"\rother_demands\x183 \x03(\v2\".driftproof.internal.v1.TenantRateR\fotherDemands\x12)\n" +
+	"\x11safe_point_age_ns\x184 \x01(\x03R\x0esafePointAgeNsB\x14\n" +
 	"\x12_token_entry_count\"K\n" +
 	"\vReportBatch\x12<\n" +
 	"\areports\x18\x01 \x03(\v2\".driftproof.internal.v1.NodeReportR\areports\"\xb5\x02\n" +

@@ -806,6 +806,7 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 	r.SplitRate = m.SplitRate
 	r.Decommissioned = m.Decommissioned
 	r.Settings = m.Settings.CloneVT()
+	r.SafePointAgeNs = m.SafePointAgeNs
 	if rhs := m.Descriptors; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -3189,6 +3190,13 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafePointAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafePointAgeNs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.OtherDemands) > 0 {
 		for iNdEx := len(m.OtherDemands) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OtherDemands[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4988,6 +4996,9 @@ func (m *ReportResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SafePointAgeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafePointAgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10310,6 +10321,25 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafePointAgeNs", wireType)
+			}
+			m.SafePointAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafePointAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17142,6 +17172,25 @@ func (m *ReportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafePointAgeNs", wireType)
+			}
+			m.SafePointAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafePointAgeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

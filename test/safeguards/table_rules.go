@@ -197,7 +197,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{ownDiskCheck},
 	},
 	{
-		name: "S4-sole-voter", guard: inSimulation("TestCopiedSoleVoterWaitsForLaterVoters"), expected: wrongRead,
+		name: "S4-sole-voter", guard: inSimulation("TestCopiedSoleVoterWaitsForLaterVoters"), expected: `both led shard`,
 		edits: []edit{{"internal/shard/restoration.go", "return r.hasOtherVoter(node)", "return true"}},
 	},
 	{
@@ -239,6 +239,10 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "G2-follower-watermark", guard: inSimulation("TestIsolatedFollowerAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
 		edits: []edit{{"internal/shard/read.go", "knowsWatermark := isChecksum", "knowsWatermark := true"}},
+	},
+	{
+		name: "G2-deposed-controller", guard: inSimulation("TestPausedControllerAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
+		edits: []edit{{"internal/store/safe_point.go", " - max(age-safePointAgeAllowance, 0)", ""}},
 	},
 	{
 		name: "G2-follower-bound-by-tenant", guard: inSimulation("TestFollowerWithAnOutdatedSpanAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
