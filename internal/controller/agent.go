@@ -110,7 +110,7 @@ func (a *Agent) Run(ctx context.Context) {
 		// Failed reports slow down with the cluster's size, so that they do not overload the catalog's replicas.
 		limit := time.Duration(a.config.Router.CountNodes()) * retrySpacing
 		retryInterval = max(busyInterval, min(max(2*retryInterval, limit/4), limit))
-		interval, askedAt := retryInterval, runtime.Now()
+		interval, askedAt := retryInterval, a.config.Store.ReadMonotonic()
 		response, err := a.sendReport(ctx)
 		switch now := runtime.Now(); {
 		case response.GetDecommissioned():

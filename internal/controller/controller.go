@@ -37,7 +37,8 @@ type Store interface {
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
 	ListReplicas() []store.ReplicaStatus
 	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
-	ConfirmSafePoint(askedAt time.Time, age time.Duration)
+	ReadMonotonic() time.Duration
+	ConfirmSafePoint(askedAt, age time.Duration)
 	ObserveDescriptor(*wire.Descriptor)
 	SampleKeys(keyspace.ShardID) []keyspace.Key
 	ClockStatus() (offset time.Duration, healthy bool)

@@ -63,7 +63,9 @@ func (n *testNode) GetReplica(id keyspace.ShardID) (store.ReplicaStatus, bool) {
 	return store.ReplicaStatus{}, false
 }
 
-func (n *testNode) ConfirmSafePoint(time.Time, time.Duration) {}
+func (n *testNode) ReadMonotonic() time.Duration { return 0 }
+
+func (n *testNode) ConfirmSafePoint(_, _ time.Duration) {}
 
 func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {
 	n.safePoint.Store(uint64(safePoint))

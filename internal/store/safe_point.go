@@ -95,12 +95,14 @@ func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold) {
 	p.newest.Store(received)
 }
 
-// ConfirmSafePoint records that a controller had no newer safe point at askedAt, which is on the runtime's clock.
+// ReadMonotonic returns the monotonic time. Unlike the runtime's clock, it counts a system suspend.
+func (s *Store) ReadMonotonic() time.Duration { return s.config.Clock.Read().Monotonic }
+
+// ConfirmSafePoint records that a controller had no newer safe point at askedAt, which is from ReadMonotonic.
 // age is the time from the start of that controller's last commit to its answer.
-func (s *Store) ConfirmSafePoint(askedAt time.Time, age time.Duration) {
-	now := s.config.Clock.Read().Monotonic
+func (s *Store) ConfirmSafePoint(askedAt, age time.Duration) {
 	lifetime := safePointLifetime - max(age-safePointAgeAllowance, 0)
-	s.safePoints.confirmedUntil.Store(int64(now - s.config.Runtime.Now().Sub(askedAt) + lifetime))
+	s.safePoints.confirmedUntil.Store(int64(askedAt + lifetime))
 }
 
 func (p *safePoints) advance(now time.Duration) {

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
+)
+
+type suspendableClock struct{ monotonic time.Duration }
+
+func (c *suspendableClock) Read() hlc.Reading { return hlc.Reading{Monotonic: c.monotonic} }
+
+// A system suspend advances hlc.Reading.Monotonic (CLOCK_BOOTTIME), but not the runtime's clock (CLOCK_MONOTONIC).
+func TestSuspendDuringReportExpiresTheConfirmation(t *testing.T) {
+	clock := &suspendableClock{monotonic: time.Hour}
+	s := &Store{config: Config{Clock: clock, Runtime: task.System{}}}
+	askedAt := s.ReadMonotonic()
+	clock.monotonic += time.Minute
+	s.SetSafePoint(100, nil)
+	s.ConfirmSafePoint(askedAt, 0)
+	require.Equal(t, hlc.Max, s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic))
+}
