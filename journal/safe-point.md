@@ -80,3 +80,6 @@ that second does not pass during a pause. The random simulation had not shown it
 | Confirm only under the catalog's lease | It needs the lease in the replica's published status, which would change with each heartbeat |
 | Confirm only within a second of the last commit | A controller that commits once a second would skip confirmations at random |
 | Send the age of the last commit, and shorten the confirmation by it | Chosen. A commit is fenced by the epoch, so no successor existed when it began |
+
+Its review found two related faults. The time since a report was read from Go's clock, which stops in a system suspend; it now comes from the clock of the leases.
+And the same deposed controller reported a drain as complete, because it took every node for stopped. It now checks its epoch first. Status and the shard list can still be outdated for that moment.

@@ -67,12 +67,28 @@ func (c *Catalog) beginOwnedTransaction(ctx context.Context) (*transaction, erro
 	if err != nil {
 		return nil, err
 	}
-	if t.root.Epoch != c.epoch {
-		return nil, fmt.Errorf("%w: its epoch is %d, and the local epoch is %d", ErrDeposed, t.root.Epoch, c.epoch)
+	if err := t.checkEpoch(); err != nil {
+		return nil, err
 	}
 	elapsed := int64(c.runningClock.advance(t.clock))
 	t.root.RunningNs, t.root.MonotonicNs = t.root.RunningNs+elapsed-t.root.MonotonicNs, elapsed
 	return t, nil
+}
+
+// CheckEpoch returns nil if no other controller had acquired the catalog before the call.
+func (c *Catalog) CheckEpoch(ctx context.Context) error {
+	t, err := c.beginTransaction(ctx)
+	if err != nil {
+		return err
+	}
+	return t.checkEpoch()
+}
+
+func (t *transaction) checkEpoch() error {
+	if t.root.Epoch != t.catalog.epoch {
+		return fmt.Errorf("%w: its epoch is %d, and the local epoch is %d", ErrDeposed, t.root.Epoch, t.catalog.epoch)
+	}
+	return nil
 }
 
 // prefetch reads keys in parallel.

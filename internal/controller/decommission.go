@@ -85,7 +85,12 @@ func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequ
 		s.config.Logger.Info("set a node's mode", "target_node_id", id, "mode", stored.Mode.String())
 	}
 	s.awaitFirstReports(ctx)
-	return s.cluster.getProgress(id, s.config.Runtime.Now())
+	progress, err := s.cluster.getProgress(id, s.config.Runtime.Now())
+	// A deposed controller gets no reports, so it takes every node for stopped, and so for drained.
+	if progress.GetComplete() {
+		err = s.catalog.CheckEpoch(ctx)
+	}
+	return progress, err
 }
 
 func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgress, error) {

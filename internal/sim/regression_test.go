@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -253,6 +254,27 @@ func TestSnapshotExpiresAfterAClockStepOfTheController(t *testing.T) {
 			client.CreateSnapshot(kv.TenantInfo{}, time.Second, 0)
 			leader.SetClockOffset(0)
 			c.Sleep(time.Second)
+		}
+	})
+}
+
+func TestPausedControllerReportsNoCompleteDrain(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		_, controller := c.Locate(keyspace.CatalogTenant, "")
+		client, id := c.NewClient(), listOthers(c, controller)[0].id
+		_, err := client.session.SetNodeMode(context.Background(), id, new(wire.NodeMode_NODE_MODE_DRAINED))
+		require.NoError(c, err)
+		resume := controller.Pause()
+		c.Partition(controller)
+		c.Sleep(10 * time.Second)
+		_, err = c.NewClient().session.SetNodeMode(context.Background(), id, new(wire.NodeMode_NODE_MODE_ACTIVE))
+		require.NoError(c, err)
+		resume()
+		progress, err := client.session.SetNodeMode(context.Background(), id, nil)
+		// The partitioned node cannot check its epoch, and may use up the timeout.
+		if wire.CodeOf(err) != wire.Code_CODE_UNAVAILABLE {
+			require.NoError(c, err)
+			require.Equal(c, wire.NodeMode_NODE_MODE_ACTIVE, progress.Mode)
 		}
 	})
 }
