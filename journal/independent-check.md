@@ -202,7 +202,7 @@ had already been reported. Their data was exact. A follower relies on a safe poi
 that a deposed controller confirms for at most 1 s. After a pause it still counted itself the leader, and could confirm its outdated safe point to its own node.
 
 A script paused one node and cut it off, waited until the others refused a read with `below_watermark`, and resumed it. The controller's node
-then answered that read for 2.9 s, in 8 clusters of 8. Another node never did, in 4 clusters. The seed was not repeated.
+then answered that read for 2.9 s, in 8 clusters of 8. Another node never did, in 4 clusters. `cebd794` fixed this, and the seed was repeated only after that.
 
 ### Copied directories
 
@@ -236,9 +236,46 @@ Both runs of the first row ended with a drain and a decommission under that load
 The first two floods gave no evidence that the throttle had engaged, because killing all nodes discarded their coverage counters. In the third only one node
 was ever killed, and 202,265 requests passed through the throttle's queue.
 
+## The fifth check
+
+Two models that wrote none of the product checked the fix. The first ran `cebd794`, and found two related faults by reading it: a confirmation
+ignored a system suspend, and a deposed controller could report a drain as complete. `7c48b09` and `74fec58` fixed them, and the second model checked `74fec58`.
+It compared the checks with the requirements and `docs/guarantees.md` again. They cover all five promises, and all 32 had evidence in each run.
+
+| Commit | `test/blackbox` seed | Nodes | Seconds | Operations | Faults | Result, three runs at once on nine shared cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cebd794` | 503 | 3 | 278 | 1,375,278 | 65, with 68 splits and 21 merges | No violation |
+| `cebd794` | 601 | 3 | 294 | 1,411,148 | 62, with 65 splits and 19 merges | No violation |
+| `cebd794` | 602 | 5 | 295 | 1,359,076 | 85, with 98 splits and 37 merges | No violation |
+| `74fec58` | 503 | 3 | 266 | 1,111,102 | 65, with 58 splits and 18 merges | No violation |
+| `74fec58` | 701 | 3 | 288 | 1,267,654 | 65, with 75 splits and 16 merges | No violation |
+| `74fec58` | 702 | 5 | 276 | 1,121,740 | 62, with 86 splits and 32 merges | No violation |
+
+A seed does not fix the interleaving, so the fourth check's script is the stronger evidence. At both commits the paused controller's node answered below the
+watermark in 0 clusters of 8. At `cebd794`, followers with default settings still answered 418 reads of 418.
+
+At `74fec58` the CLI drained and undrained a node four times under `parcel` at 3,000 operations a second, twice the controller's node. Each drained node then led
+no shard. After a fourth node joined, the controller's node was decommissioned, and exited with status 0. No `parcel` operation failed. `cluster check` passed, and so did the product's own
+`verify --linearizability`, on 230,584 operations. All 5,772 acknowledged writes of a separate HTTP client were readable.
+
+### The tests without their safeguards
+
+`cebd794` changed the expected failure of `S4-sole-voter` from a wrong read to two leaders, because the check of `S4-sole-leader` now prevents that read.
+The test itself is unchanged, and the two rows together are as strict as before.
+
+| Removed | Failure |
+| --- | --- |
+| `S4-sole-voter` | Two nodes led one shard in one term |
+| `S4-sole-leader` | A wrong read |
+| Both | A wrong read in the test of `S4-sole-voter`, as it formerly expected |
+| `G2-deposed-controller` | A read below the watermark |
+| The epoch check of a drain | `TestPausedControllerReportsNoCompleteDrain` gets an outdated mode |
+| The time between a report and its confirmation | `TestSuspendDuringReportExpiresTheConfirmation` fails. It passes if nothing is ever confirmed |
+
 ## Not checked
 
-- Any commit after `0df729e`, so no fix for the fourth check's violation.
+- Any commit after `74fec58`.
+- With real processes: a system suspend, and a drain while the controller is paused. The status and shard list of a deposed controller, which can be outdated.
 - Loss of unsynced writes in a power failure, block-level rollbacks, damaged files and full disks.
 - A frozen monotonic clock, and more than 5 nodes, so nothing that starts at 100 nodes.
 - File copies made while the node writes, and the three rollbacks that `docs/guarantees.md` counts as block-level snapshots.
