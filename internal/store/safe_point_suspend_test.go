@@ -24,4 +24,6 @@ func TestSuspendDuringReportExpiresTheConfirmation(t *testing.T) {
 	s.SetSafePoint(100, nil)
 	s.ConfirmSafePoint(askedAt, 0)
 	require.Equal(t, hlc.Max, s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic))
+	s.ConfirmSafePoint(s.ReadMonotonic(), 0)
+	require.EqualValues(t, 100, s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic))
 }
