@@ -70,6 +70,23 @@ Since 93b21f4 [no clock is involved](merge-and-cleanup-review.md). At dc8a820, t
 The run without restarts also sampled the nodes' memory. By half hours, the mean resident size was 274, 304, 315 and 319 MiB, and at most 346. Go held 243 MiB from the second on, and the engine 32 to 36.
 The executable took 30 MiB, and `malloc`'s heap 34 and 64 MiB on two nodes: about twice the engine's use. So the growth outside Go is probably free blocks that `malloc` keeps.
 
+## Three runs that pass
+
+Each had three cores, beside simulations and benchmarks on the same machine and disk. Every check passed. A cell has the medians of the second and the last half hour, for one node.
+
+| Build and seed | Faults | Calls | Disk MiB | Memory MiB | Garbage backlog | Write p50 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3fe5ca7, the seed that had failed | All, with 131 wipes and 132 rollbacks | 9.9 million | 42, 49 | 101, 105 | 2,650, 3,155 | 2.4, 2.3 |
+| b61e86a, 183150610149939156 | All, with 125 and 126 | 9.9 million | 42, 48 | 102, 106 | 2,609, 3,183 | 2.4, 1.8 |
+| b61e86a, 1298762876317423056 | No restart | 10.4 million | 57, 62 | 255, 262 | 2,829, 3,568 | 2.1, 1.6 |
+
+Five earlier runs were interrupted after 10 to 23 minutes, with no failure, to start again on a newer fix. At 74fec58, 25 minutes with every fault pass too.
+
+The backlog rose in nearly every quarter of an hour, by 39 to 49% in all, which looked like garbage that is never swept. But the live keys grow too, as below, and billing scans
+read at a fixed rate, so they would hold their snapshots longer. Fresh clusters ran for 250 s to test that, three seeds of each size side by side.
+With 10,000 keys the median backlog was 2,230, 2,260, 2,320. With 40,000 it was 2,920, 4,270, 3,620, in a sawtooth that kept falling back to about 2,500.
+The key count alone thus covers the rise. The keys of these three long runs were not counted.
+
 ## What grew
 
 | Figure | Growth | Cause |
