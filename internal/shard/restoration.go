@@ -66,15 +66,15 @@ func (r *Replica) isDiskConfirmed(node keyspace.NodeID) bool {
 			return false
 		}
 	}
-	return r.hasOtherVoter(node)
+	return hasOtherVoter(r.state.Shard, node)
 }
 
-func (r *Replica) hasOtherVoter(node keyspace.NodeID) bool {
-	return slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && member.Node() != node })
+func hasOtherVoter(descriptor *wire.Descriptor, node keyspace.NodeID) bool {
+	return slices.ContainsFunc(descriptor.Replicas, func(member *wire.Replica) bool { return member.IsVoter() && member.Node() != node })
 }
 
 func (r *Replica) isCopiedSoleVoter() bool {
-	return r.findUnloggedRestoration(r.config.Node) != nil && !r.hasOtherVoter(r.config.Node)
+	return r.findUnloggedRestoration(r.config.Node) != nil && !hasOtherVoter(r.state.Shard, r.config.Node)
 }
 
 // DescribeCopiedSoleVoter returns the error for the requests of a shard whose only voter runs on a file copy.

@@ -22,8 +22,6 @@ type Status struct {
 	IsAwake   bool
 	// HasUnloggedRestore is set until the replica has applied an entry that names its node's start on a file copy.
 	HasUnloggedRestore bool
-	// IsCopiedSoleVoter is set if, in addition, the shard has no other voter.
-	IsCopiedSoleVoter bool
 	// HasCommitted is set once the replica has applied any entry of its shard.
 	HasCommitted bool
 	// HasCaughtUp is set once the replica has served, or has applied what its first leader had committed.
@@ -36,6 +34,11 @@ type Status struct {
 // Route returns the hint that clients get.
 func (s *Status) Route() *wire.Route {
 	return &wire.Route{Shard: s.Descriptor, LeaderNodeId: uint64(s.Leader), Term: s.Term}
+}
+
+// IsCopiedSoleVoter reports whether the replica, which is on node, has an unlogged restore, and its shard no other voter.
+func (s *Status) IsCopiedSoleVoter(node keyspace.NodeID) bool {
+	return s.HasUnloggedRestore && !hasOtherVoter(s.Descriptor, node)
 }
 
 // Status returns the state as of the last Finish. Any task may call it.
@@ -60,7 +63,6 @@ func (r *Replica) currentStatus() Status {
 		HasCaughtUp:        r.catchUpIndex != 0 && r.state.AppliedIndex >= r.catchUpIndex,
 		IsAwake:            r.isAwake,
 		HasUnloggedRestore: r.findUnloggedRestoration(r.config.Node) != nil,
-		IsCopiedSoleVoter:  r.isCopiedSoleVoter(),
 		Watermark:          hlc.Timestamp(r.state.Watermark),
 		View:               r.view,
 	}

@@ -119,7 +119,7 @@ func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 
 // CheckCopiedSoleNode returns an error if the node runs on a file copy of a one-node cluster (S4).
 func (s *Store) CheckCopiedSoleNode() error {
-	if replica := s.registry.get(keyspace.CatalogShard); replica != nil && replica.Status().IsCopiedSoleVoter {
+	if replica := s.registry.get(keyspace.CatalogShard); replica != nil && replica.Status().IsCopiedSoleVoter(s.config.Node) {
 		return shard.DescribeCopiedSoleVoter(s.config.Node, keyspace.CatalogShard)
 	}
 	return nil

@@ -198,7 +198,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S4-sole-voter", guard: inSimulation("TestCopiedSoleVoterWaitsForLaterVoters"), expected: `both led shard`,
-		edits: []edit{{"internal/shard/restoration.go", "return r.hasOtherVoter(node)", "return true"}},
+		edits: []edit{{"internal/shard/restoration.go", "return hasOtherVoter(r.state.Shard, node)", "return true"}},
 	},
 	{
 		name: "S4-sole-leader", guard: inSimulation("TestCopyThatLoggedTheLastVoterRemovalDoesNotServe"), expected: `exact-reads violated`,
