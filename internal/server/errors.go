@@ -38,6 +38,8 @@ var protocolStatuses = map[wire.Code]protocolStatus{
 	wire.Code_CODE_UNAVAILABLE:        {http.StatusServiceUnavailable, codes.Unavailable},
 	wire.Code_CODE_CEILING_EXHAUSTED:  {http.StatusServiceUnavailable, codes.Unavailable},
 	wire.Code_CODE_CLOCK_SKEW:         {http.StatusServiceUnavailable, codes.Unavailable},
+	// Not 429 and codes.ResourceExhausted, which clients retry after a backoff.
+	wire.Code_CODE_LIMIT_EXCEEDED: {http.StatusConflict, codes.FailedPrecondition},
 	// Not codes.Unavailable, which retry policies and proxies take as safe to repeat.
 	wire.Code_CODE_OUTCOME_UNKNOWN: {http.StatusGatewayTimeout, codes.DeadlineExceeded},
 }

@@ -229,6 +229,8 @@ const (
 	Code_CODE_REDIRECT Code = 18
 	// Internal: first_attempt is below the watermark, so a duplicate cannot be ruled out. timestamp is a usable first_attempt.
 	Code_CODE_STALE_ATTEMPT Code = 19
+	// The request would exceed a limit on the number of stored objects. A retry fails until some are removed.
+	Code_CODE_LIMIT_EXCEEDED Code = 20
 )
 
 // Enum value maps for Code.
@@ -254,6 +256,7 @@ var (
 		17: "CODE_OUTCOME_UNKNOWN",
 		18: "CODE_REDIRECT",
 		19: "CODE_STALE_ATTEMPT",
+		20: "CODE_LIMIT_EXCEEDED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                 0,
@@ -276,6 +279,7 @@ var (
 		"CODE_OUTCOME_UNKNOWN":    17,
 		"CODE_REDIRECT":           18,
 		"CODE_STALE_ATTEMPT":      19,
+		"CODE_LIMIT_EXCEEDED":     20,
 	}
 )
 
@@ -1296,7 +1300,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +
-	"\x0fCONDITION_MATCH\x10\x02*\xe5\x03\n" +
+	"\x0fCONDITION_MATCH\x10\x02*\xfe\x03\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +
@@ -1318,7 +1322,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fCODE_CLOCK_SKEW\x10\x10\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x11\x12\x11\n" +
 	"\rCODE_REDIRECT\x10\x12\x12\x16\n" +
-	"\x12CODE_STALE_ATTEMPT\x10\x13B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x12CODE_STALE_ATTEMPT\x10\x13\x12\x17\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\x14B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_request_proto_rawDescOnce sync.Once
