@@ -23,7 +23,8 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["!$test", "**/internal/hlc/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go"]
+          files: ["!$test", "**/internal/hlc/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
+            "**/internal/clusterversion/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
@@ -32,6 +33,7 @@ linters:
           files: ["!$test", "**/internal/wire/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task
@@ -41,6 +43,7 @@ linters:
             "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task
@@ -51,6 +54,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/framing
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task
@@ -60,6 +64,7 @@ linters:
           files: ["!$test", "**/internal/shard/*.go", "**/internal/lease/*.go", "**/internal/store/*.go"]
           deny: *module
           allow:
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/lease
@@ -74,6 +79,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/catalog
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/router
@@ -86,6 +92,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/wire
@@ -98,6 +105,7 @@ linters:
             - github.com/driftproof/driftproof/internal/batchconn
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/framing
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/kv
@@ -115,6 +123,7 @@ linters:
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/dashboard
             - github.com/driftproof/driftproof/internal/faults
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/kv
@@ -126,6 +135,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/controller
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/membership
@@ -148,6 +158,7 @@ linters:
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/faults
             - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/router
@@ -162,6 +173,7 @@ linters:
             - github.com/driftproof/driftproof/internal/checker
             - github.com/driftproof/driftproof/internal/faults
             - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/localcluster

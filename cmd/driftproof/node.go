@@ -12,7 +12,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	config := node.Config{Memory: node.DefaultMemory, SplitSize: node.DefaultSplitSize}
+	config := node.Config{BuildName: getBuildName(), Memory: node.DefaultMemory, SplitSize: node.DefaultSplitSize}
 	var logFormat, logLevel string
 	command := &cobra.Command{
 		Use:   "node",

@@ -12,24 +12,25 @@ import (
 
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/catalog"
-	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/node/datadir"
 	"github.com/driftproof/driftproof/internal/raftlog"
-	"github.com/driftproof/driftproof/internal/transport"
 )
 
 // releaseVersion is set by the linker in a release build.
 var releaseVersion string
 
 type versionDocument struct {
-	Version   string         `json:"version"`
-	Commit    string         `json:"commit"`
-	GoVersion string         `json:"go_version"`
-	Platform  string         `json:"platform"`
-	HasCgo    bool           `json:"cgo"`
-	Formats   []namedVersion `json:"data_formats"`
-	Protocols []namedVersion `json:"protocols"`
+	Version               string                 `json:"version"`
+	Commit                string                 `json:"commit"`
+	GoVersion             string                 `json:"go_version"`
+	Platform              string                 `json:"platform"`
+	HasCgo                bool                   `json:"cgo"`
+	Formats               []namedVersion         `json:"data_formats"`
+	Protocols             []namedVersion         `json:"protocols"`
+	MinimumClusterVersion clusterversion.Version `json:"minimum_cluster_version"`
+	MaximumClusterVersion clusterversion.Version `json:"maximum_cluster_version"`
 }
 
 type namedVersion struct {
@@ -37,19 +38,29 @@ type namedVersion struct {
 	Version string `json:"version"`
 }
 
+// getBuildName returns the release's version or else the module's, which includes the commit.
+func getBuildName() string {
+	if build, ok := debug.ReadBuildInfo(); ok && releaseVersion == "" {
+		return build.Main.Version
+	}
+	return releaseVersion
+}
+
 func describeBuild(build *debug.BuildInfo) versionDocument {
 	settings := map[string]string{}
 	for _, setting := range build.Settings {
 		settings[setting.Key] = setting.Value
 	}
+	supported := clusterversion.GetSupported()
 	return versionDocument{
-		Version: cmp.Or(releaseVersion, build.Main.Version), Commit: settings["vcs.revision"], GoVersion: build.GoVersion,
+		Version: getBuildName(), Commit: settings["vcs.revision"], GoVersion: build.GoVersion,
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, HasCgo: settings["CGO_ENABLED"] == "1",
 		Formats: []namedVersion{
 			{"identity", fmt.Sprint(datadir.FormatVersion)}, {"engine", fmt.Sprint(mvcc.FormatVersion)}, {"log", fmt.Sprint(raftlog.FormatVersion)},
 			{"catalog", fmt.Sprint(catalog.FormatVersion)}, {"backup", fmt.Sprint(backup.FormatVersion)},
 		},
-		Protocols: []namedVersion{{"peer", transport.ProtocolVersion}, {"membership", fmt.Sprint(membership.ProtocolVersion)}},
+		Protocols:             []namedVersion{{"peer", fmt.Sprint(supported.Maximum)}, {"membership", fmt.Sprint(supported.Maximum)}},
+		MinimumClusterVersion: supported.Minimum, MaximumClusterVersion: supported.Maximum,
 	}
 }
 
@@ -74,6 +85,7 @@ func newVersionCommand() *cobra.Command {
 			{fmt.Sprintf("driftproof %s %s %s", document.Version, document.GoVersion, document.Platform)},
 			{"Commit:", cmp.Or(document.Commit, "not recorded")},
 			{"Cgo:", fmt.Sprint(document.HasCgo)},
+			{"Cluster versions:", clusterversion.GetSupported().String()},
 			{"Data formats:", formatVersions(document.Formats)},
 			{"Protocols:", formatVersions(document.Protocols)},
 		})

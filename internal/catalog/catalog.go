@@ -56,6 +56,8 @@ type Catalog struct {
 	runningClock runningClock
 	// snapshots is nil until a transaction has listed them.
 	snapshots atomic.Pointer[snapshotCache]
+	// clusterVersion is that of the root after the last successful commit.
+	clusterVersion atomic.Pointer[wire.ClusterVersion]
 }
 
 // Acquire takes over the catalog for the leader of term: once it returns, no earlier controller
@@ -73,7 +75,7 @@ func Acquire(ctx context.Context, config Config, term uint64, plan *wire.Bootstr
 	case !root.Seeded && plan == nil:
 		return nil, errors.New("the catalog is not initialized, and this node has no bootstrap plan")
 	case !root.Seeded:
-		root.FormatVersion, root.ClusterId = formatVersion, plan.ClusterId
+		root.FormatVersion, root.ClusterId, root.ClusterVersion = formatVersion, plan.ClusterId, plan.ClusterVersion
 		for _, shard := range plan.Shards {
 			root.LastInitialShardId = max(root.LastInitialShardId, shard.ShardId)
 		}
@@ -89,6 +91,7 @@ func Acquire(ctx context.Context, config Config, term uint64, plan *wire.Bootstr
 	if _, err := t.commit(); err != nil {
 		return nil, err
 	}
+	c.clusterVersion.Store(root.ClusterVersion)
 	if !root.Seeded {
 		if err := c.storePlan(ctx, plan); err != nil {
 			return nil, err

@@ -20,6 +20,7 @@ func ValidateNode(node *wire.Node) error {
 		{"disk_token", node.GetDiskToken(), 1},
 		{"http_address", node.GetHttpAddress(), 0},
 		{"zone", node.GetZone(), 0},
+		{"build name", node.GetBuild().GetName(), 0},
 	} {
 		if len(field.value) < field.minBytes || len(field.value) > maxNodeFieldBytes {
 			return wire.InvalidArgumentf("the node's %s has %d bytes; it must have %d to %d",
@@ -38,6 +39,9 @@ func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (*wire.Node
 	tokenKey, addressKey := tokenPrefix+node.DiskToken, addressPrefix+node.Address
 	var stored *wire.NodeRecord
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
+		if err := node.Build.GetRange().CheckState(t.root.ClusterVersion.GetState()); err != nil {
+			return wire.InvalidArgumentf("%v", err)
+		}
 		switch stored = t.getIndexedNode(tokenKey); {
 		case stored == nil && node.Id != 0:
 			return wire.InvalidArgumentf("the disk token of node %d is unknown in cluster %q", node.Id, c.clusterID)

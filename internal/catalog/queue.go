@@ -86,6 +86,7 @@ func (c *Catalog) commitBatch(ctx context.Context, batch []*update) (appliedCoun
 	if err != nil {
 		return 0, err
 	}
+	c.clusterVersion.Store(t.root.ClusterVersion)
 	for _, applied := range batch[:appliedCount] {
 		applied.timestamp = timestamp
 	}

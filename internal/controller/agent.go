@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/router"
@@ -49,6 +50,10 @@ type AgentConfig struct {
 	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node refuses puts for lack of space.
 	IsDiskFull func() bool
+	// VersionGate returns the cluster version that the node has stored.
+	VersionGate clusterversion.Gate
+	// OnClusterVersion is called with each wire.ReportResponse.ClusterVersion.
+	OnClusterVersion func(*wire.ClusterVersion)
 	// RetiredNodes returns the earlier IDs of this node whose data it still keeps.
 	RetiredNodes func() []keyspace.NodeID
 	// OnRetiredNodeEmpty is called after each report that shows that no shard needs such an ID's data.
@@ -271,6 +276,9 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	}
 	a.limiter.addDemands(report, a.config.Runtime.Now())
 	a.addServedShards(report, replicas)
+	if a.config.VersionGate != nil {
+		report.ClusterVersion = wire.EncodeClusterVersion(a.config.VersionGate())
+	}
 	if a.config.RetiredNodes != nil {
 		for _, id := range a.config.RetiredNodes() {
 			report.RetiredNodeIds = append(report.RetiredNodeIds, uint64(id))
@@ -294,6 +302,9 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 	}
 	a.meter.setThresholds(response.GetSplitBytes(), response.GetSplitRate())
 	a.directoryVersion = response.GetDirectoryVersion()
+	if a.config.OnClusterVersion != nil {
+		a.config.OnClusterVersion(response.GetClusterVersion())
+	}
 	if directory := response.GetDirectory(); directory != nil {
 		a.config.Router.Learn(directory)
 		// A removed learner never campaigns, so it keeps its leader.

@@ -45,12 +45,16 @@ func PlanBootstrap(clusterID string, nodes []*wire.Node, shardCount int, splitKe
 	if err != nil {
 		return nil, err
 	}
+	version, err := selectInitialVersion(numbered)
+	if err != nil {
+		return nil, err
+	}
 	zones := groupByZone(numbered)
 	catalogNodes := placeCatalog(zones, len(numbered))
 	placements := placeDataShards(removeReservedNodes(zones, len(numbered), catalogNodes), len(numbered), len(starts))
 	assignFirstLeaders(placements, len(numbered))
 
-	plan := &wire.BootstrapPlan{ClusterId: clusterID, Nodes: numbered}
+	plan := &wire.BootstrapPlan{ClusterId: clusterID, Nodes: numbered, ClusterVersion: version}
 	catalogSpan := keyspace.TenantSpan(keyspace.CatalogTenant)
 	plan.Shards = append(plan.Shards, makeDescriptor(keyspace.CatalogShard, catalogSpan, catalogNodes))
 	for index, start := range starts {

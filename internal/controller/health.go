@@ -193,7 +193,7 @@ func (s *session) getStatus(includesHistory bool) *wire.ClusterStatus {
 	current.UnavailableShards, current.HotShards, current.HandoverShardCount = s.cluster.listNotableShards(now)
 	current.RetentionMs = time.Duration(s.limits.getSettings().GetRetentionNs()).Milliseconds()
 	s.monitor.completeHealth(current, includesHistory, now)
-	status.Health = current.ClusterHealth
+	status.Health, status.ClusterVersion = current.ClusterHealth, s.encodeClusterVersion()
 	return status
 }
 

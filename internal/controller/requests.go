@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/catalog"
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -51,6 +52,10 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		return &wire.ControlResponse{Report: report}, err
 	case *wire.ControlRequest_ReportBatch:
 		return &wire.ControlResponse{ReportBatch: s.applyReportBatch(ctx, operation.ReportBatch)}, nil
+	case *wire.ControlRequest_LegacyJoin, *wire.ControlRequest_LegacyReport, *wire.ControlRequest_LegacyReportBatch:
+		return nil, wire.InvalidArgumentf("%v", clusterversion.ErrLegacyPeer)
+	case *wire.ControlRequest_Upgrade:
+		return &wire.ControlResponse{}, s.startUpgrade(ctx, clusterversion.Version(operation.Upgrade.GetVersion()))
 	case *wire.ControlRequest_GetCatalogInfo:
 		info, err := s.catalog.ReadInfo(ctx, hlc.Timestamp(operation.GetCatalogInfo.At))
 		return &wire.ControlResponse{CatalogInfo: info}, err
@@ -127,7 +132,7 @@ func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlR
 	}
 	s.config.Logger.Info("a node joined", "node_id", stored.Node.Id, "address", node.Address, "replaced_node_id", stored.ReplacedNodeId)
 	directory, _ := s.cluster.getDirectory(false)
-	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: directory}, nil
+	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: directory, ClusterVersion: s.encodeClusterVersion()}, nil
 }
 
 func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
@@ -154,6 +159,7 @@ func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wi
 	now := s.config.Runtime.Now()
 	response, err := s.cluster.applyReport(report, now)
 	if err == nil {
+		response.ClusterVersion = s.encodeClusterVersion()
 		s.limits.answerReport(report, response, now)
 		response.SafePointAgeNs = int64(s.config.Clock.Read().Monotonic) - s.advanceStartedAt.Load()
 		response.TokenEntryCount = s.tokenLog.Load().getRecentCount(now)

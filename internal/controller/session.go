@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -81,7 +82,7 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "store shard descriptors", tick, s.storeDescriptors) })
 	group.Go(func() { s.repeatStep(ctx, "expire request results", resultExpiryInterval, s.catalog.ExpireResults) })
 	group.Go(func() { s.repeatStep(ctx, "store node silences", steadyReportInterval/2, s.storeSilences) })
-	group.Go(func() { s.repeatStep(ctx, "retire decommissioned nodes", steadyReportInterval/2, s.retireEmptyNodes) })
+	group.Go(func() { s.repeatStep(ctx, "finish decommissions and upgrades", steadyReportInterval/2, s.finishCommands) })
 	group.Go(func() { s.repeatStep(ctx, "sample the cluster's health", sampleInterval, s.sampleHealth) })
 	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", sampleInterval, s.refreshRecords) })
 	group.Go(func() { s.repeatStep(ctx, "read the token log", tokenLogInterval, s.sampleTokenLog) })
@@ -100,6 +101,11 @@ func (s *session) repeatStep(ctx context.Context, name string, interval time.Dur
 			return
 		}
 	}
+}
+
+// finishCommands commits the last step of the operator's commands that wait for the nodes' reports.
+func (s *session) finishCommands(ctx context.Context) error {
+	return errors.Join(s.retireEmptyNodes(ctx), s.finishUpgrade(ctx))
 }
 
 func (s *session) advanceSafePoint(ctx context.Context) error {

@@ -46,7 +46,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 		if c.isListed(entry) {
 			status.Nodes = append(status.Nodes, &wire.NodeStatus{
 				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode, Health: describeNodeHealth(entry, now),
-				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(),
+				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(), ClusterVersion: entry.report.GetClusterVersion(),
 				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
 			})
 		}

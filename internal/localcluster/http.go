@@ -18,6 +18,7 @@ const httpTimeout = 10 * time.Second
 
 // Status is the part of GET /v1/status that tells whether a cluster serves.
 type Status struct {
+	ClusterID                 string       `json:"cluster_id"`
 	Nodes                     []NodeStatus `json:"nodes"`
 	ShardCount                int          `json:"shard_count"`
 	UnavailableShardCount     int          `json:"unavailable_shard_count"`

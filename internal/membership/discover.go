@@ -145,6 +145,9 @@ func (m *Member) Join(ctx context.Context) error {
 	for interval := minPollInterval; storage.Identity().NodeId == 0; interval = min(2*interval, maxPollInterval) {
 		response, err := m.requestJoin(ctx)
 		if err == nil {
+			if err := storage.SaveClusterVersion(response.ClusterVersion.GetState()); err != nil {
+				return fmt.Errorf("save the cluster version: %w", err)
+			}
 			if err := storage.SaveMembership(storage.Identity().ClusterId, response.NodeId, nil); err != nil {
 				return fmt.Errorf("save node ID %d: %w", response.NodeId, err)
 			}

@@ -26,7 +26,7 @@ type answer struct {
 
 // HandleExchange answers another node's announcement. It does not block.
 func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement, error) {
-	if err := validateAnnouncement(request); err != nil {
+	if err := m.validateAnnouncement(request); err != nil {
 		return nil, wire.InvalidArgumentf("%v", err)
 	}
 	response := m.makeAnnouncement()
@@ -51,7 +51,7 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 	m.mutex.Unlock()
 	identity := m.config.Storage.Identity()
 	announcement := &wire.Announcement{
-		Version:        protocolVersion,
+		MinimumVersion: uint32(m.getUsableVersions().Minimum),
 		Sender:         m.describeIdentity(identity),
 		ClusterId:      identity.ClusterId,
 		IsInitializing: isInitializing && identity.ClusterId == "",
@@ -89,7 +89,10 @@ func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire
 	defer cancel()
 	response, err := m.config.Exchanger.Exchange(ctx, address, request)
 	if err == nil {
-		err = validateAnnouncement(response)
+		err = m.validateAnnouncement(response)
+	} else if wire.CodeOf(err) == wire.Code_CODE_INVALID_ARGUMENT {
+		err = wire.InvalidArgumentf("the node at %s refused this node (%s): %s", address, wire.ErrorResponse(err).Message, incompatibilityAdvice)
+		m.warn("another node refused this node", "error", err)
 	}
 	if err != nil {
 		m.config.Logger.Debug("exchange failed", "address", address, "error", err)
@@ -119,18 +122,14 @@ func (m *Member) selectTargets(known addressSet, isConnected bool) []string {
 	return slices.DeleteFunc(targets, m.ownAddresses.contains)
 }
 
-func validateAnnouncement(announcement *wire.Announcement) error {
-	if announcement.GetVersion() != protocolVersion {
-		return fmt.Errorf("membership protocol version is %d, but this binary supports only version %d",
-			announcement.GetVersion(), protocolVersion)
-	}
-	for _, node := range slices.Concat([]*wire.Node{announcement.Sender}, announcement.Nodes) {
+func (m *Member) validateAnnouncement(announcement *wire.Announcement) error {
+	for _, node := range slices.Concat([]*wire.Node{announcement.GetSender()}, announcement.GetNodes()) {
 		if node.GetAddress() == "" || node.GetDiskToken() == "" {
 			return errors.New("a node in the announcement has no address or no disk_token")
 		}
-		if length := max(len(node.Address), len(node.HttpAddress), len(node.Zone), len(node.DiskToken)); length > maxFieldBytes {
+		if length := max(len(node.Address), len(node.HttpAddress), len(node.Zone), len(node.DiskToken), len(node.Build.GetName())); length > maxFieldBytes {
 			return fmt.Errorf("a node in the announcement has a field of %d bytes, above the limit of %d", length, maxFieldBytes)
 		}
 	}
-	return nil
+	return m.checkVersions(announcement)
 }

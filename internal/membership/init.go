@@ -25,6 +25,8 @@ type survey struct {
 	nodes []*wire.Node
 	// silentSeeds are the seeds that did not answer.
 	silentSeeds []string
+	// refusal is the error of the last node that refused the exchange, or nil.
+	refusal error
 	// competitor is the other initializing node with the lowest disk token, or nil.
 	competitor *wire.Node
 }
@@ -168,6 +170,9 @@ func (m *Member) runSurvey(ctx context.Context) (survey, error) {
 			peer := answer.announcement
 			switch {
 			case answer.err != nil:
+				if wire.CodeOf(answer.err) == wire.Code_CODE_INVALID_ARGUMENT {
+					result.refusal = answer.err
+				}
 				if slices.Contains(m.config.Seeds, answer.address) {
 					result.silentSeeds = append(result.silentSeeds, answer.address)
 				}
@@ -208,6 +213,9 @@ func (s *survey) describeTimeout(nodeCount int) error {
 	}
 	if len(s.silentSeeds) > 0 {
 		message += "; no answer from the --join addresses " + formatAddresses(s.silentSeeds)
+	}
+	if s.refusal != nil {
+		message += "; " + wire.ErrorResponse(s.refusal).Message
 	}
 	if s.competitor != nil {
 		message += "; another init is in progress on the node at " + s.competitor.Address

@@ -16,13 +16,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	protocolVersion = 1
 	exchangeTimeout = time.Second
 	// maxConcurrentExchanges bounds the exchanges of one round that are in flight.
 	maxConcurrentExchanges = 32
@@ -41,6 +41,8 @@ type Exchanger interface {
 type Storage interface {
 	Identity() *wire.Identity
 	SaveMembership(clusterID string, nodeID uint64, plan *wire.BootstrapPlan) error
+	GetClusterVersion() clusterversion.State
+	SaveClusterVersion(clusterversion.State) error
 	SaveAddresses([]*wire.Node) error
 	LoadAddresses() ([]*wire.Node, error)
 }
@@ -57,6 +59,8 @@ type Router interface {
 type Config struct {
 	// Address and HTTPAddress are advertised to other nodes.
 	Address, HTTPAddress, Zone string
+	// BuildName is wire.Build.Name.
+	BuildName string
 	// Seeds are the --join addresses. They may include this node.
 	Seeds     []string
 	Storage   Storage
@@ -128,6 +132,7 @@ func (m *Member) describeIdentity(identity *wire.Identity) *wire.Node {
 		Zone:        m.config.Zone,
 		DiskToken:   identity.DiskToken,
 		StartCount:  identity.StartCount,
+		Build:       wire.DescribeBuild(m.config.BuildName),
 	}
 }
 

@@ -276,9 +276,10 @@ func TestInvalidAnnouncementIsRefused(t *testing.T) {
 		node := network.startCluster("a:1")[0]
 		sender := &wire.Node{Address: "b:1", DiskToken: "token"}
 		for expected, request := range map[string]*wire.Announcement{
-			"version is 2":           {Version: 2, Sender: sender},
-			"no address":             {Version: 1},
-			"above the limit of 512": {Version: 1, Sender: sender, Nodes: []*wire.Node{{Address: strings.Repeat("x", 513), DiskToken: "token"}}},
+			"stop all nodes":         {MinimumVersion: 1, Sender: sender},
+			"supports version 99":    {MinimumVersion: 99, Sender: sender},
+			"no address":             {MinimumVersion: 2},
+			"above the limit of 512": {MinimumVersion: 2, Sender: sender, Nodes: []*wire.Node{{Address: strings.Repeat("x", 513), DiskToken: "token"}}},
 		} {
 			_, err := node.HandleExchange(request)
 			require.ErrorContains(t, err, expected)

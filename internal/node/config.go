@@ -48,6 +48,9 @@ var (
 
 // Config holds the node command's flags, which docs/operations.md describes. Errors name the flags.
 type Config struct {
+	// BuildName identifies the binary in the cluster status. It is not a flag.
+	BuildName string
+
 	ListenAddress string
 	// AdvertiseAddress defaults to ListenAddress.
 	AdvertiseAddress string

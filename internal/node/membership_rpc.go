@@ -61,7 +61,11 @@ func (e exchanger) Exchange(ctx context.Context, address string, request *wire.A
 		return nil, err
 	}
 	defer connection.Close()
-	return wire.NewMembershipClient(connection).Exchange(ctx, request)
+	response, err := wire.NewMembershipClient(connection).Exchange(ctx, request)
+	if status.Code(err) == codes.InvalidArgument {
+		return nil, wire.InvalidArgumentf("%s", status.Convert(err).Message())
+	}
+	return response, err
 }
 
 func createConnection(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {

@@ -113,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
 		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection,
-		"secure", p.certificates != nil)
+		"secure", p.certificates != nil, "build", config.BuildName)
 	if err := p.serve(ctx, grpcListener, httpListener); err != nil {
 		config.Logger.Error("the node failed", "error", err)
 		return err
@@ -140,6 +140,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		HTTPAddress:       p.endpoints.httpAdvertised,
 		Zone:              p.config.Zone,
 		Seeds:             p.config.Seeds,
+		BuildName:         p.config.BuildName,
 		Retention:         p.config.Retention,
 		GCInterval:        p.config.GCInterval,
 		MaxClockSkew:      p.config.MaxClockSkew,
@@ -185,6 +186,7 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 	opened := transport.New(transport.Config{
 		Self:           config.Self,
 		ClusterID:      config.ClusterID,
+		VersionGate:    p.node.GetVersionGate(),
 		ResolveAddress: config.ResolveAddress,
 		Dialer:         p.dialer,
 		DialOptions:    p.dialOptions,

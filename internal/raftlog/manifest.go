@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	manifestName  = "MANIFEST"
-	formatVersion = 1
+	manifestName = "MANIFEST"
+	// formatVersion 2 only adds kinds of records, so a log may hold frames of both versions.
+	formatVersion = 2
 )
 
 // manifest says which segments must exist, so that the loss of the first or
@@ -48,8 +49,8 @@ func readManifest(file vfs.File) (contents manifest, err error) {
 	if _, err := binary.Decode(sector[4:], binary.LittleEndian, &contents); err != nil {
 		return contents, err
 	}
-	if contents.Version != formatVersion {
-		return contents, fmt.Errorf("format version %d is not supported; this build reads version %d", contents.Version, formatVersion)
+	if contents.Version < 1 || contents.Version > formatVersion {
+		return contents, fmt.Errorf("format version %d is not supported; this build reads versions 1 to %d", contents.Version, formatVersion)
 	}
 	return contents, nil
 }

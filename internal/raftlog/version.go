@@ -1,4 +1,4 @@
 package raftlog
 
-// FormatVersion is the only version of the log that this build reads.
+// FormatVersion is the version of the log that this build writes. It also reads the earlier ones.
 const FormatVersion = formatVersion

@@ -9,14 +9,19 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// ProtocolVersion is the only version that this build accepts. It covers the Peer service, and the encoding of frames and payloads.
-const ProtocolVersion = "1"
+// Only a build of clusterversion.Legacy reads legacyHeader. Its refusal quotes 64 characters of the value, which therefore names the remedy.
+const (
+	legacyHeader      = "driftproof-protocol-version"
+	legacyHeaderValue = "2 or later: stop all nodes, then start all with the later build"
+)
 
 const (
-	versionHeader  = "driftproof-protocol-version"
+	// versionsHeader has the clusterversion.Range that the sender can still use.
+	versionsHeader = "driftproof-cluster-versions"
 	clusterHeader  = "driftproof-cluster-id"
 	senderHeader   = "driftproof-sender"
 	receiverHeader = "driftproof-receiver"
@@ -29,7 +34,8 @@ func formatNodeID(node keyspace.NodeID) string { return strconv.FormatUint(uint6
 // attachIdentity returns a context whose RPCs and streams only node `to` of this cluster accepts.
 func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) context.Context {
 	return metadata.AppendToOutgoingContext(ctx,
-		versionHeader, ProtocolVersion,
+		legacyHeader, legacyHeaderValue,
+		versionsHeader, t.getUsableVersions().String(),
 		clusterHeader, t.config.ClusterID,
 		senderHeader, formatNodeID(t.config.Self),
 		receiverHeader, formatNodeID(to))
@@ -40,7 +46,6 @@ func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) cont
 func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) {
 	getHeader := func(name string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",") }
 	for _, expected := range []struct{ description, header, value string }{
-		{"protocol version", versionHeader, ProtocolVersion},
 		{"cluster ID", clusterHeader, t.config.ClusterID},
 		{"node ID", receiverHeader, formatNodeID(t.config.Self)},
 	} {
@@ -49,9 +54,30 @@ func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) 
 				"the sender expects %s %.64q, but this node has %q", expected.description, actual, expected.value)
 		}
 	}
+	if err := t.checkVersions(getHeader(versionsHeader)); err != nil {
+		return 0, status.Error(codes.FailedPrecondition, err.Error())
+	}
 	from, err := strconv.ParseUint(getHeader(senderHeader), 10, 64)
 	if err != nil || from == 0 {
 		return 0, status.Errorf(codes.FailedPrecondition, "sender %.64q is not a positive node ID", getHeader(senderHeader))
 	}
 	return keyspace.NodeID(from), nil
+}
+
+func (t *Transport) getUsableVersions() clusterversion.Range {
+	if t.config.VersionGate == nil {
+		return clusterversion.GetSupported()
+	}
+	return clusterversion.GetSupported().Restrict(t.config.VersionGate())
+}
+
+func (t *Transport) checkVersions(header string) error {
+	if header == "" {
+		return clusterversion.ErrLegacyPeer
+	}
+	sender, err := clusterversion.ParseRange(header)
+	if err != nil {
+		return err
+	}
+	return clusterversion.CheckPeers(sender, t.getUsableVersions())
 }

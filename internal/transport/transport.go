@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -36,6 +37,8 @@ type Handler interface {
 type Config struct {
 	Self      keyspace.NodeID
 	ClusterID string
+	// VersionGate, if not nil, restricts the peers to the builds that support the required cluster version.
+	VersionGate clusterversion.Gate
 	// ResolveAddress returns a node's current address. It is called for each new stream and each call.
 	ResolveAddress func(keyspace.NodeID) (string, bool)
 	// Dialer opens the streams. The transport replaces its Connect.

@@ -268,8 +268,10 @@ func TestMismatchedIdentityIsRefused(t *testing.T) {
 func TestMalformedIdentityIsRefused(t *testing.T) {
 	node := startNode(t, Config{Self: 2, ClusterID: "x"})
 	for expectedMessage, headers := range map[string][]string{
-		`protocol version "2", but this node has "1"`: {versionHeader, "2", senderHeader, "1"},
-		`sender "one" is not a positive node ID`:      {versionHeader, ProtocolVersion, senderHeader, "one"},
+		`stop all nodes`: {legacyHeader, "1", senderHeader, "1"},
+		`the sender can use cluster versions 98-99`:    {versionsHeader, "98-99", senderHeader, "1"},
+		`cluster versions "2-3x" do not have the form`: {versionsHeader, "2-3x", senderHeader, "1"},
+		`sender "one" is not a positive node ID`:       {versionsHeader, "2-99", senderHeader, "one"},
 	} {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(append(headers, clusterHeader, "x", receiverHeader, "2")...))
 		_, err := node.service.Call(ctx, &wire.CallRequest{})

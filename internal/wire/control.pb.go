@@ -99,6 +99,10 @@ type ControlRequest struct {
 	//	*ControlRequest_SetNodeMode
 	//	*ControlRequest_SplitShard
 	//	*ControlRequest_ReportBatch
+	//	*ControlRequest_Upgrade
+	//	*ControlRequest_LegacyJoin
+	//	*ControlRequest_LegacyReport
+	//	*ControlRequest_LegacyReportBatch
 	//	*ControlRequest_GetCatalogInfo
 	//	*ControlRequest_Restore
 	//	*ControlRequest_GetSettings
@@ -294,6 +298,42 @@ func (x *ControlRequest) GetReportBatch() *ReportBatch {
 	return nil
 }
 
+func (x *ControlRequest) GetUpgrade() *UpgradeRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetLegacyJoin() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_LegacyJoin); ok {
+			return x.LegacyJoin
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetLegacyReport() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_LegacyReport); ok {
+			return x.LegacyReport
+		}
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetLegacyReportBatch() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_LegacyReportBatch); ok {
+			return x.LegacyReportBatch
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetGetCatalogInfo() *GetCatalogInfoRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetCatalogInfo); ok {
@@ -385,13 +425,13 @@ type ControlRequest_ListShards struct {
 }
 
 type ControlRequest_Join struct {
-	// -> node_id, directory: the cluster ID, every node and the catalog's route.
-	Join *JoinRequest `protobuf:"bytes,13,opt,name=join,proto3,oneof"`
+	// -> node_id, directory: the cluster ID, every node and the catalog's route; cluster_version.
+	Join *JoinRequest `protobuf:"bytes,70,opt,name=join,proto3,oneof"`
 }
 
 type ControlRequest_Report struct {
 	// -> report.
-	Report *NodeReport `protobuf:"bytes,14,opt,name=report,proto3,oneof"`
+	Report *NodeReport `protobuf:"bytes,71,opt,name=report,proto3,oneof"`
 }
 
 type ControlRequest_SetNodeMode struct {
@@ -406,7 +446,25 @@ type ControlRequest_SplitShard struct {
 
 type ControlRequest_ReportBatch struct {
 	// -> report_batch.
-	ReportBatch *ReportBatch `protobuf:"bytes,17,opt,name=report_batch,json=reportBatch,proto3,oneof"`
+	ReportBatch *ReportBatch `protobuf:"bytes,72,opt,name=report_batch,json=reportBatch,proto3,oneof"`
+}
+
+type ControlRequest_Upgrade struct {
+	// -> nothing; or CODE_CONDITION_FAILED.
+	Upgrade *UpgradeRequest `protobuf:"bytes,73,opt,name=upgrade,proto3,oneof"`
+}
+
+type ControlRequest_LegacyJoin struct {
+	// The join, report and report_batch of cluster version 1, which are refused. Its controller refuses the present numbers.
+	LegacyJoin []byte `protobuf:"bytes,13,opt,name=legacy_join,json=legacyJoin,proto3,oneof"`
+}
+
+type ControlRequest_LegacyReport struct {
+	LegacyReport []byte `protobuf:"bytes,14,opt,name=legacy_report,json=legacyReport,proto3,oneof"`
+}
+
+type ControlRequest_LegacyReportBatch struct {
+	LegacyReportBatch []byte `protobuf:"bytes,17,opt,name=legacy_report_batch,json=legacyReportBatch,proto3,oneof"`
 }
 
 type ControlRequest_GetCatalogInfo struct {
@@ -459,6 +517,14 @@ func (*ControlRequest_SplitShard) isControlRequest_Operation() {}
 
 func (*ControlRequest_ReportBatch) isControlRequest_Operation() {}
 
+func (*ControlRequest_Upgrade) isControlRequest_Operation() {}
+
+func (*ControlRequest_LegacyJoin) isControlRequest_Operation() {}
+
+func (*ControlRequest_LegacyReport) isControlRequest_Operation() {}
+
+func (*ControlRequest_LegacyReportBatch) isControlRequest_Operation() {}
+
 func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
 
 func (*ControlRequest_Restore) isControlRequest_Operation() {}
@@ -473,15 +539,16 @@ type ControlResponse struct {
 	Tenant    *Tenant                `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Tenants   []*Tenant              `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// The start_name of the next page, or empty after the last.
-	ResumeName  string          `protobuf:"bytes,4,opt,name=resume_name,json=resumeName,proto3" json:"resume_name,omitempty"`
-	Snapshot    *Snapshot       `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Snapshots   []*Snapshot     `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	SafePoint   uint64          `protobuf:"fixed64,7,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	Status      *ClusterStatus  `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Directory   *Directory      `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
-	NodeId      uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Report      *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
-	CatalogInfo *CatalogInfo    `protobuf:"bytes,40,opt,name=catalog_info,json=catalogInfo,proto3" json:"catalog_info,omitempty"`
+	ResumeName     string          `protobuf:"bytes,4,opt,name=resume_name,json=resumeName,proto3" json:"resume_name,omitempty"`
+	Snapshot       *Snapshot       `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshots      []*Snapshot     `protobuf:"bytes,6,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	SafePoint      uint64          `protobuf:"fixed64,7,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	Status         *ClusterStatus  `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Directory      *Directory      `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
+	NodeId         uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Report         *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
+	CatalogInfo    *CatalogInfo    `protobuf:"bytes,40,opt,name=catalog_info,json=catalogInfo,proto3" json:"catalog_info,omitempty"`
 	// tenant is unset although a tenant has the name, because the caller's token is for another ID.
 	TenantHidden bool          `protobuf:"varint,41,opt,name=tenant_hidden,json=tenantHidden,proto3" json:"tenant_hidden,omitempty"`
 	NodeProgress *NodeProgress `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
@@ -591,6 +658,13 @@ func (x *ControlResponse) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *ControlResponse) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
 }
 
 func (x *ControlResponse) GetReport() *ReportResponse {
@@ -1473,6 +1547,8 @@ type NodeStatus struct {
 	// Another data directory has taken over the address. The node is listed until it holds no replica.
 	Retired bool     `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
 	Mode    NodeMode `protobuf:"varint,8,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
+	// What the node has stored. Unset until it has reported to this controller.
+	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset unless the node is live.
 	Health        *NodeHealth `protobuf:"bytes,9,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1565,6 +1641,13 @@ func (x *NodeStatus) GetMode() NodeMode {
 	return NodeMode_NODE_MODE_ACTIVE
 }
 
+func (x *NodeStatus) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetHealth() *NodeHealth {
 	if x != nil {
 		return x.Health
@@ -1580,10 +1663,11 @@ type ClusterStatus struct {
 	// Excludes the catalog.
 	ShardCount uint64 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The next two include the catalog.
-	UnavailableShardCount     uint64         `protobuf:"varint,4,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
-	UnderReplicatedShardCount uint64         `protobuf:"varint,5,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
-	SafePoint                 uint64         `protobuf:"fixed64,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	Health                    *ClusterHealth `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
+	UnavailableShardCount     uint64          `protobuf:"varint,4,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
+	UnderReplicatedShardCount uint64          `protobuf:"varint,5,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
+	SafePoint                 uint64          `protobuf:"fixed64,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	ClusterVersion            *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Health                    *ClusterHealth  `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -1658,6 +1742,13 @@ func (x *ClusterStatus) GetSafePoint() uint64 {
 		return x.SafePoint
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetHealth() *ClusterHealth {
@@ -1934,6 +2025,8 @@ type NodeReport struct {
 	Sequence uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version of the SafePoint that the node has.
 	SafePointVersion uint64 `protobuf:"varint,9,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
+	// What the node has stored.
+	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The sequence of the report that this one amends, or 0 if it is complete.
 	BaseSequence uint64 `protobuf:"varint,10,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
 	// The shards that the node served at base_sequence, and no longer does.
@@ -2039,6 +2132,13 @@ func (x *NodeReport) GetSafePointVersion() uint64 {
 		return x.SafePointVersion
 	}
 	return 0
+}
+
+func (x *NodeReport) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
 }
 
 func (x *NodeReport) GetBaseSequence() uint64 {
@@ -2211,7 +2311,8 @@ type ReportResponse struct {
 	// The NodeReport.retired_node_ids that hold no replica.
 	EmptyNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=empty_node_ids,json=emptyNodeIds,proto3" json:"empty_node_ids,omitempty"`
 	// When to report again.
-	IntervalMs uint32 `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	IntervalMs     uint32          `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The controller does not have NodeReport.base_sequence, and ignored the report.
 	NeedsCompleteReport bool `protobuf:"varint,7,opt,name=needs_complete_report,json=needsCompleteReport,proto3" json:"needs_complete_report,omitempty"`
 	// The size and the request rate above which a leader looks for a split key.
@@ -2301,6 +2402,13 @@ func (x *ReportResponse) GetIntervalMs() uint32 {
 		return x.IntervalMs
 	}
 	return 0
+}
+
+func (x *ReportResponse) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
 }
 
 func (x *ReportResponse) GetNeedsCompleteReport() bool {
@@ -2464,9 +2572,10 @@ type BootstrapPlan struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Nodes     []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// In key order, the catalog first.
-	Shards        []*Descriptor `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards         []*Descriptor   `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BootstrapPlan) Reset() {
@@ -2520,11 +2629,19 @@ func (x *BootstrapPlan) GetShards() []*Descriptor {
 	return nil
 }
 
+func (x *BootstrapPlan) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 // CatalogRoot is rewritten by every catalog transaction, on condition that it has not changed since the transaction read it.
 type CatalogRoot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterVersion *ClusterVersion        `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterId      string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The whole BootstrapPlan has been stored.
 	Seeded bool `protobuf:"varint,3,opt,name=seeded,proto3" json:"seeded,omitempty"`
 	// Rises when a controller takes over. Only the controller with this epoch commits.
@@ -2585,6 +2702,13 @@ func (x *CatalogRoot) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *CatalogRoot) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
 }
 
 func (x *CatalogRoot) GetClusterId() string {
@@ -3210,7 +3334,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\"\xc8\f\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x88\x0e\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3228,17 +3352,22 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"get_status\x18\v \x01(\v2(.driftproof.internal.v1.GetStatusRequestH\x00R\tgetStatus\x12L\n" +
 	"\vlist_shards\x18\f \x01(\v2).driftproof.internal.v1.ListShardsRequestH\x00R\n" +
 	"listShards\x129\n" +
-	"\x04join\x18\r \x01(\v2#.driftproof.internal.v1.JoinRequestH\x00R\x04join\x12<\n" +
-	"\x06report\x18\x0e \x01(\v2\".driftproof.internal.v1.NodeReportH\x00R\x06report\x12P\n" +
+	"\x04join\x18F \x01(\v2#.driftproof.internal.v1.JoinRequestH\x00R\x04join\x12<\n" +
+	"\x06report\x18G \x01(\v2\".driftproof.internal.v1.NodeReportH\x00R\x06report\x12P\n" +
 	"\rset_node_mode\x18\x0f \x01(\v2*.driftproof.internal.v1.SetNodeModeRequestH\x00R\vsetNodeMode\x12L\n" +
 	"\vsplit_shard\x18\x10 \x01(\v2).driftproof.internal.v1.SplitShardRequestH\x00R\n" +
 	"splitShard\x12H\n" +
-	"\freport_batch\x18\x11 \x01(\v2#.driftproof.internal.v1.ReportBatchH\x00R\vreportBatch\x12Y\n" +
+	"\freport_batch\x18H \x01(\v2#.driftproof.internal.v1.ReportBatchH\x00R\vreportBatch\x12B\n" +
+	"\aupgrade\x18I \x01(\v2&.driftproof.internal.v1.UpgradeRequestH\x00R\aupgrade\x12!\n" +
+	"\vlegacy_join\x18\r \x01(\fH\x00R\n" +
+	"legacyJoin\x12%\n" +
+	"\rlegacy_report\x18\x0e \x01(\fH\x00R\flegacyReport\x120\n" +
+	"\x13legacy_report_batch\x18\x11 \x01(\fH\x00R\x11legacyReportBatch\x12Y\n" +
 	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
 	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12O\n" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettingsB\v\n" +
-	"\toperation\"\xc2\a\n" +
+	"\toperation\"\x93\b\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -3252,7 +3381,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2%.driftproof.internal.v1.ClusterStatusR\x06status\x12?\n" +
 	"\tdirectory\x18\t \x01(\v2!.driftproof.internal.v1.DirectoryR\tdirectory\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\x04R\x06nodeId\x12>\n" +
+	" \x01(\x04R\x06nodeId\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12>\n" +
 	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12F\n" +
 	"\fcatalog_info\x18( \x01(\v2#.driftproof.internal.v1.CatalogInfoR\vcatalogInfo\x12#\n" +
 	"\rtenant_hidden\x18) \x01(\bR\ftenantHidden\x12I\n" +
@@ -3312,7 +3442,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ablocker\x18\x05 \x01(\tR\ablocker\"B\n" +
 	"\x11SplitShardRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xf3\x02\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xc4\x03\n" +
 	"\n" +
 	"NodeStatus\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x12\n" +
@@ -3322,8 +3452,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\x04R\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\x04R\vleaderCount\x12\x18\n" +
 	"\aretired\x18\a \x01(\bR\aretired\x124\n" +
-	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12:\n" +
-	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\"\xe0\x02\n" +
+	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12:\n" +
+	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\"\xb1\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -3333,7 +3464,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18\x04 \x01(\x04R\x15unavailableShardCount\x12?\n" +
 	"\x1cunder_replicated_shard_count\x18\x05 \x01(\x04R\x19underReplicatedShardCount\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x06 \x01(\x06R\tsafePoint\x12=\n" +
+	"safe_point\x18\x06 \x01(\x06R\tsafePoint\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12=\n" +
 	"\x06health\x18\a \x01(\v2%.driftproof.internal.v1.ClusterHealthR\x06health\"?\n" +
 	"\vJoinRequest\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"\x91\x01\n" +
@@ -3352,7 +3484,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xf1\x05\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xc2\x06\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3363,7 +3495,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x11directory_version\x18\x06 \x01(\v2(.driftproof.internal.v1.DirectoryVersionR\x10directoryVersion\x12(\n" +
 	"\x10retired_node_ids\x18\a \x03(\x04R\x0eretiredNodeIds\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12,\n" +
-	"\x12safe_point_version\x18\t \x01(\x04R\x10safePointVersion\x12#\n" +
+	"\x12safe_point_version\x18\t \x01(\x04R\x10safePointVersion\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12#\n" +
 	"\rbase_sequence\x18\n" +
 	" \x01(\x04R\fbaseSequence\x12*\n" +
 	"\x11stopped_shard_ids\x18\v \x03(\x04R\x0fstoppedShardIds\x12\x1b\n" +
@@ -3377,7 +3510,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\x8c\x06\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xdd\x06\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3386,7 +3519,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vdescriptors\x18\x04 \x03(\v2\".driftproof.internal.v1.DescriptorR\vdescriptors\x12$\n" +
 	"\x0eempty_node_ids\x18\x05 \x03(\x04R\femptyNodeIds\x12\x1f\n" +
 	"\vinterval_ms\x18\x06 \x01(\rR\n" +
-	"intervalMs\x122\n" +
+	"intervalMs\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x122\n" +
 	"\x15needs_complete_report\x18\a \x01(\bR\x13needsCompleteReport\x12\x1f\n" +
 	"\vsplit_bytes\x18\b \x01(\x04R\n" +
 	"splitBytes\x12\x1d\n" +
@@ -3407,14 +3541,16 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06Result\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12B\n" +
-	"\bresponse\x18\x03 \x01(\v2&.driftproof.internal.v1.ReportResponseR\bresponse\"\x9e\x01\n" +
+	"\bresponse\x18\x03 \x01(\v2&.driftproof.internal.v1.ReportResponseR\bresponse\"\xef\x01\n" +
 	"\rBootstrapPlan\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12:\n" +
-	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\"\xad\x04\n" +
+	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xfe\x04\n" +
 	"\vCatalogRoot\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06seeded\x18\x03 \x01(\bR\x06seeded\x12\x14\n" +
@@ -3526,22 +3662,24 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*ReportBatchResponse_Result)(nil), // 38: driftproof.internal.v1.ReportBatchResponse.Result
 	(*RetentionSamples_Sample)(nil),    // 39: driftproof.internal.v1.RetentionSamples.Sample
 	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
-	(*GetCatalogInfoRequest)(nil),      // 41: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),             // 42: driftproof.internal.v1.RestoreRequest
-	(*GetSettingsRequest)(nil),         // 43: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 44: driftproof.internal.v1.ChangeSettingsRequest
-	(*Directory)(nil),                  // 45: driftproof.internal.v1.Directory
-	(*CatalogInfo)(nil),                // 46: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 47: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 48: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 49: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 50: driftproof.internal.v1.ClusterHealth
-	(*Route)(nil),                      // 51: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 52: driftproof.internal.v1.Descriptor
-	(*NodeMetrics)(nil),                // 53: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 54: driftproof.internal.v1.TenantRate
-	(*RestoreState)(nil),               // 55: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 56: driftproof.internal.v1.Code
+	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
+	(*GetCatalogInfoRequest)(nil),      // 42: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 43: driftproof.internal.v1.RestoreRequest
+	(*GetSettingsRequest)(nil),         // 44: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 45: driftproof.internal.v1.ChangeSettingsRequest
+	(*Directory)(nil),                  // 46: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 47: driftproof.internal.v1.ClusterVersion
+	(*CatalogInfo)(nil),                // 48: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 49: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 50: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 51: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 52: driftproof.internal.v1.ClusterHealth
+	(*Route)(nil),                      // 53: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 54: driftproof.internal.v1.Descriptor
+	(*NodeMetrics)(nil),                // 55: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 56: driftproof.internal.v1.TenantRate
+	(*RestoreState)(nil),               // 57: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 58: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3559,65 +3697,73 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	15, // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
 	28, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
-	41, // 15: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	42, // 16: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	43, // 17: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	44, // 18: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	3,  // 19: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 20: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 21: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 22: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 23: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	45, // 24: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	27, // 25: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	46, // 26: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	16, // 27: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 28: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29, // 29: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	47, // 30: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
-	0,  // 31: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 32: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	48, // 33: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 34: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	49, // 35: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
-	18, // 36: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	50, // 37: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	48, // 38: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	51, // 39: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 40: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	48, // 41: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 42: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	52, // 43: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 44: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	53, // 45: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	54, // 46: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 47: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 48: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	45, // 49: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 50: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	52, // 51: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	47, // 52: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	54, // 53: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 54: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 55: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	51, // 56: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	48, // 57: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	52, // 58: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	55, // 59: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 60: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 61: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 62: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 63: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	48, // 64: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 65: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 66: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	56, // 67: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 68: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	41, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
+	42, // 16: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	43, // 17: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	44, // 18: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	45, // 19: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	3,  // 20: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 21: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 22: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 23: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 24: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	46, // 25: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	47, // 26: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	27, // 27: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	48, // 28: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	16, // 29: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 30: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	29, // 31: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	49, // 32: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 33: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 34: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	50, // 35: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 36: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	47, // 37: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	51, // 38: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 39: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	47, // 40: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	52, // 41: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	50, // 42: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	53, // 43: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 44: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	50, // 45: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 46: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	54, // 47: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 48: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	47, // 49: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	55, // 50: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	56, // 51: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 52: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 53: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	46, // 54: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 55: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	54, // 56: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	47, // 57: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	49, // 58: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	56, // 59: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 60: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 61: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	53, // 62: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	50, // 63: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	54, // 64: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	47, // 65: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	47, // 66: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	57, // 67: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 68: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 69: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 70: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 71: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	50, // 72: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 73: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 74: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	58, // 75: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 76: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3629,6 +3775,7 @@ func file_internal_wire_control_proto_init() {
 	file_internal_wire_monitor_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_shard_proto_init()
+	file_internal_wire_version_proto_init()
 	file_internal_wire_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*ControlRequest_CreateTenant)(nil),
 		(*ControlRequest_DeleteTenant)(nil),
@@ -3645,6 +3792,10 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_SetNodeMode)(nil),
 		(*ControlRequest_SplitShard)(nil),
 		(*ControlRequest_ReportBatch)(nil),
+		(*ControlRequest_Upgrade)(nil),
+		(*ControlRequest_LegacyJoin)(nil),
+		(*ControlRequest_LegacyReport)(nil),
+		(*ControlRequest_LegacyReportBatch)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),
 		(*ControlRequest_Restore)(nil),
 		(*ControlRequest_GetSettings)(nil),

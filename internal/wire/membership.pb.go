@@ -44,9 +44,11 @@ type Identity struct {
 	// Empty from when the node finds a copy until the store has recorded that.
 	Fingerprint string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Names the marker file that the fingerprint covers. 0 before the first.
-	MarkerNumber  uint64 `protobuf:"varint,10,opt,name=marker_number,json=markerNumber,proto3" json:"marker_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarkerNumber uint64 `protobuf:"varint,10,opt,name=marker_number,json=markerNumber,proto3" json:"marker_number,omitempty"`
+	// Stored no later than node_id, except by a build of cluster version 1.
+	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -149,12 +151,19 @@ func (x *Identity) GetMarkerNumber() uint64 {
 	return 0
 }
 
+func (x *Identity) GetClusterVersion() *ClusterVersion {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return nil
+}
+
 // Announcement is what each side of an exchange tells the other.
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of this protocol.
-	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Sender  *Node  `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	// The lowest cluster version that the sender can still use.
+	MinimumVersion uint32 `protobuf:"varint,1,opt,name=minimum_version,json=minimumVersion,proto3" json:"minimum_version,omitempty"`
+	Sender         *Node  `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Empty if the sender is uninitialized.
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The sender's address book. Every node in it has an ID.
@@ -201,9 +210,9 @@ func (*Announcement) Descriptor() ([]byte, []int) {
 	return file_internal_wire_membership_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Announcement) GetVersion() uint32 {
+func (x *Announcement) GetMinimumVersion() uint32 {
 	if x != nil {
-		return x.Version
+		return x.MinimumVersion
 	}
 	return 0
 }
@@ -401,7 +410,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\"\x8b\x03\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/version.proto\"\xdc\x03\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -417,9 +426,10 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12 \n" +
 	"\vfingerprint\x18\t \x01(\tR\vfingerprint\x12#\n" +
 	"\rmarker_number\x18\n" +
-	" \x01(\x04R\fmarkerNumber\"\xd0\x02\n" +
-	"\fAnnouncement\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
+	" \x01(\x04R\fmarkerNumber\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xdf\x02\n" +
+	"\fAnnouncement\x12'\n" +
+	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x122\n" +
@@ -463,30 +473,32 @@ func file_internal_wire_membership_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_membership_proto_goTypes = []any{
-	(*Identity)(nil),      // 0: driftproof.internal.v1.Identity
-	(*Announcement)(nil),  // 1: driftproof.internal.v1.Announcement
-	(*InitRequest)(nil),   // 2: driftproof.internal.v1.InitRequest
-	(*InitResponse)(nil),  // 3: driftproof.internal.v1.InitResponse
-	(*BootstrapPlan)(nil), // 4: driftproof.internal.v1.BootstrapPlan
-	(*Node)(nil),          // 5: driftproof.internal.v1.Node
-	(Code)(0),             // 6: driftproof.internal.v1.Code
+	(*Identity)(nil),       // 0: driftproof.internal.v1.Identity
+	(*Announcement)(nil),   // 1: driftproof.internal.v1.Announcement
+	(*InitRequest)(nil),    // 2: driftproof.internal.v1.InitRequest
+	(*InitResponse)(nil),   // 3: driftproof.internal.v1.InitResponse
+	(*BootstrapPlan)(nil),  // 4: driftproof.internal.v1.BootstrapPlan
+	(*ClusterVersion)(nil), // 5: driftproof.internal.v1.ClusterVersion
+	(*Node)(nil),           // 6: driftproof.internal.v1.Node
+	(Code)(0),              // 7: driftproof.internal.v1.Code
 }
 var file_internal_wire_membership_proto_depIdxs = []int32{
 	4, // 0: driftproof.internal.v1.Identity.plan:type_name -> driftproof.internal.v1.BootstrapPlan
-	5, // 1: driftproof.internal.v1.Announcement.sender:type_name -> driftproof.internal.v1.Node
-	5, // 2: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
-	4, // 3: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
-	6, // 4: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
-	5, // 5: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
-	1, // 6: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
-	2, // 7: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
-	1, // 8: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
-	3, // 9: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 1: driftproof.internal.v1.Identity.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	6, // 2: driftproof.internal.v1.Announcement.sender:type_name -> driftproof.internal.v1.Node
+	6, // 3: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
+	4, // 4: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
+	7, // 5: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
+	6, // 6: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
+	1, // 7: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
+	2, // 8: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
+	1, // 9: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
+	3, // 10: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_membership_proto_init() }
@@ -496,6 +508,7 @@ func file_internal_wire_membership_proto_init() {
 	}
 	file_internal_wire_control_proto_init()
 	file_internal_wire_request_proto_init()
+	file_internal_wire_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1038,7 +1038,9 @@ type Node struct {
 	// Random, made once per data directory. It makes joining idempotent.
 	DiskToken string `protobuf:"bytes,5,opt,name=disk_token,json=diskToken,proto3" json:"disk_token,omitempty"`
 	// Rises with each start, so that the newest address wins.
-	StartCount    uint64 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	StartCount uint64 `protobuf:"varint,6,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	// Unset in a record that a build of cluster version 1 stored.
+	Build         *Build `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1117,13 @@ func (x *Node) GetStartCount() uint64 {
 	return 0
 }
 
+func (x *Node) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // Directory is a node's knowledge of the cluster. It may be stale or incomplete.
 type Directory struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1189,7 +1198,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\xc3\a\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc3\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1260,7 +1269,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"O\n" +
 	"\rResponseBatch\x12>\n" +
-	"\tresponses\x18\x01 \x03(\v2 .driftproof.internal.v1.ResponseR\tresponses\"\xa7\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2 .driftproof.internal.v1.ResponseR\tresponses\"\xdc\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -1269,7 +1278,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"disk_token\x18\x05 \x01(\tR\tdiskToken\x12\x1f\n" +
 	"\vstart_count\x18\x06 \x01(\x04R\n" +
-	"startCount\"\xbf\x01\n" +
+	"startCount\x123\n" +
+	"\x05build\x18\a \x01(\v2\x1d.driftproof.internal.v1.BuildR\x05build\"\xbf\x01\n" +
 	"\tDirectory\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
@@ -1353,6 +1363,7 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*Node)(nil),            // 10: driftproof.internal.v1.Node
 	(*Directory)(nil),       // 11: driftproof.internal.v1.Directory
 	(*Descriptor)(nil),      // 12: driftproof.internal.v1.Descriptor
+	(*Build)(nil),           // 13: driftproof.internal.v1.Build
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Request.operation:type_name -> driftproof.internal.v1.Operation
@@ -1366,13 +1377,14 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	6,  // 8: driftproof.internal.v1.Response.route:type_name -> driftproof.internal.v1.Route
 	3,  // 9: driftproof.internal.v1.RequestBatch.requests:type_name -> driftproof.internal.v1.Request
 	7,  // 10: driftproof.internal.v1.ResponseBatch.responses:type_name -> driftproof.internal.v1.Response
-	6,  // 11: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
-	10, // 12: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 11: driftproof.internal.v1.Node.build:type_name -> driftproof.internal.v1.Build
+	6,  // 12: driftproof.internal.v1.Directory.routes:type_name -> driftproof.internal.v1.Route
+	10, // 13: driftproof.internal.v1.Directory.nodes:type_name -> driftproof.internal.v1.Node
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1381,6 +1393,7 @@ func file_internal_wire_request_proto_init() {
 		return
 	}
 	file_internal_wire_shard_proto_init()
+	file_internal_wire_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -26,10 +26,14 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = wire.NewMembershipClient(connection).Exchange(t.Context(), &wire.Announcement{Version: 99})
-	require.ErrorContains(t, err, "membership protocol version is 99, but this binary supports only version")
-	_, err = wire.NewPeerClient(connection).Call(metadata.AppendToOutgoingContext(t.Context(), "driftproof-protocol-version", "99"), &wire.CallRequest{})
-	require.ErrorContains(t, err, `the sender expects protocol version "99", but this node has`)
+	sender := &wire.Node{Address: node.Address, DiskToken: "token", Build: &wire.Build{MinimumVersion: 99, MaximumVersion: 99}}
+	_, err = wire.NewMembershipClient(connection).Exchange(t.Context(), &wire.Announcement{MinimumVersion: 99, Sender: sender})
+	require.ErrorContains(t, err, "the sender can use cluster versions 99-99 and the receiver")
+	status, err := node.GetStatus(t.Context())
+	require.NoError(t, err)
+	_, err = wire.NewPeerClient(connection).Call(metadata.AppendToOutgoingContext(t.Context(), "driftproof-cluster-versions", "99-99",
+		"driftproof-cluster-id", status.ClusterID, "driftproof-receiver", "1"), &wire.CallRequest{})
+	require.ErrorContains(t, err, "the sender can use cluster versions 99-99 and the receiver")
 	requireCLI(t, cluster, "tenant create still-serving")
 
 	require.NoError(t, node.Stop())
@@ -42,5 +46,5 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, binary.BigEndian.AppendUint32(content, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))), 0o600))
 	output, err := exec.CommandContext(t.Context(), node.Command[0], node.Command[1:]...).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "identity has format version 99, but this binary supports only version")
+	require.Contains(t, string(output), "identity has format version 99, but this binary supports versions 1 to")
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -45,6 +46,8 @@ type incarnation struct {
 	// emptyNodeID is a quarantined ID that holds no replica any more, or 0.
 	emptyNodeID    atomic.Uint64
 	directoryCache directoryCache
+	// learnedVersion is the controller's cluster version until it is saved, or nil.
+	learnedVersion atomic.Pointer[wire.ClusterVersion]
 }
 
 // runIncarnation serves under the identity's node ID, and returns why it stopped: nil after ctx is done.
@@ -165,6 +168,8 @@ func (c *incarnation) startControl() {
 	})
 	agent := controller.NewAgent(controller.AgentConfig{
 		Node:               c.node.member.DescribeSelf(),
+		VersionGate:        c.node.GetVersionGate(),
+		OnClusterVersion:   c.learnedVersion.Store,
 		Router:             c.node.router,
 		Store:              c.store,
 		Engine:             c.engine,
@@ -197,6 +202,9 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	directory, runtime := c.node.directory, c.node.config.Runtime
 	for markedAt := runtime.Now(); runtime.Sleep(ctx, maintenanceInterval) == nil; {
+		if err := c.saveClusterVersion(); err != nil {
+			return err
+		}
 		if now := runtime.Now(); now.Sub(markedAt) >= markerInterval {
 			markedAt = now
 			if err := c.replaceMarker(); err != nil {

@@ -57,6 +57,8 @@ type Config struct {
 	// Address and HTTPAddress are advertised to other nodes and to clients.
 	Address, HTTPAddress, Zone string
 	Seeds                      []string
+	// BuildName is wire.Build.Name.
+	BuildName string
 
 	Retention, GCInterval, MaxClockSkew time.Duration
 	WorkerCount                         int
@@ -132,6 +134,7 @@ func Open(config Config) (*Node, error) {
 		HTTPAddress: config.HTTPAddress,
 		Zone:        config.Zone,
 		Seeds:       config.Seeds,
+		BuildName:   config.BuildName,
 		Storage:     directory,
 		Router:      n.router,
 		Exchanger:   config.Exchanger,

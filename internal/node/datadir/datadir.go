@@ -1,7 +1,7 @@
 // Package datadir owns a node's data directory: its lock, its identity, and the lifecycle of its storage.
 //
 //	LOCK             held by the running process
-//	identity         disk token, start count, cluster ID, node ID, bootstrap plan
+//	identity         disk token, start count, cluster ID, node ID, bootstrap plan, cluster version
 //	MARKER-N         an empty file that tells the directory from its copies
 //	addresses        the address book, which is only a hint
 //	engine/, log/    storage; each has an OWNER file with the disk token
@@ -78,6 +78,9 @@ func (d *Directory) recover(wallTime time.Duration) error {
 		return fmt.Errorf("decode %s: %w", identityName, err)
 	}
 	d.identity.Store(identity)
+	if err := d.checkClusterVersion(); err != nil {
+		return err
+	}
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.
 	if err := syncDirectory(d.fileSystem, d.path); err != nil {
 		return err
@@ -109,6 +112,9 @@ func (d *Directory) SaveMembership(clusterID string, nodeID uint64, plan *wire.B
 	}
 	return d.update(func(identity *wire.Identity) {
 		identity.ClusterId, identity.NodeId, identity.Plan = clusterID, nodeID, plan
+		if plan != nil {
+			identity.ClusterVersion = plan.ClusterVersion
+		}
 	})
 }
 

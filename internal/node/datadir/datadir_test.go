@@ -168,7 +168,7 @@ func TestDamagedIdentityIsRefused(t *testing.T) {
 	}
 	future := binary.BigEndian.AppendUint32([]byte(fileMagic), formatVersion+1)
 	future = binary.BigEndian.AppendUint32(future, crc32.Checksum(future, checksumTable))
-	require.ErrorContains(t, openWith(future), "format version 2")
+	require.ErrorContains(t, openWith(future), "format version 3")
 }
 
 func TestCrashDuringCreation(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // A record file is: magic, format version, payload, and a CRC-32C of all that precedes it.
 const (
 	fileMagic     = "DRIFTPRF"
-	formatVersion = 1
+	formatVersion = 2
 	headerBytes   = len(fileMagic) + 4
 	checksumBytes = 4
 )
@@ -62,8 +62,8 @@ func readRecord(fileSystem vfs.FS, path string) ([]byte, error) {
 	if stored != computed {
 		return nil, fmt.Errorf("%s is corrupt: stored checksum %08x, computed checksum %08x", path, stored, computed)
 	}
-	if version := binary.BigEndian.Uint32(body[len(fileMagic):]); version != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this binary supports only version %d", path, version, formatVersion)
+	if version := binary.BigEndian.Uint32(body[len(fileMagic):]); version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this binary supports versions 1 to %d", path, version, formatVersion)
 	}
 	return body[headerBytes:], nil
 }
