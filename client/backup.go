@@ -13,6 +13,11 @@ func (t *Tenant) SplitScan() []ScanQuery {
 	return convertSlice(t.handle.SplitScan(), func(query kv.ScanQuery) ScanQuery { return ScanQuery(query) })
 }
 
+// WithChecksums makes [Tenant.ScanPage] return checksums of the writes whose values the page's key range shows at the
+// read timestamp and at Since. Their sums over all pages do not depend on page or shard boundaries. If one scan's sum
+// of SinceChecksum is not an earlier scan's sum of Checksum at that timestamp, the cluster was rolled back in between.
+func WithChecksums() ReadOption { return ReadOption{withChecksums: true} }
+
 // CatalogInfo is what a backup records about a cluster, and what a restore checks.
 type CatalogInfo struct {
 	ClusterID string
@@ -20,13 +25,16 @@ type CatalogInfo struct {
 	LastTenantID TenantID
 	// IsRestoring is set from the first step of a restore until its last.
 	IsRestoring bool
+	// Checksum identifies the last change of the catalog at or below the read timestamp.
+	Checksum uint64
 }
 
 // GetCatalogInfo reads the catalog's current state, or with [At] an earlier one.
 func (c *Client) GetCatalogInfo(ctx context.Context, options ...ReadOption) (CatalogInfo, error) {
 	info, err := c.session.GetCatalogInfo(ctx, mergeReadOptions(options).At)
-	return CatalogInfo{ClusterID: info.GetClusterId(), LastTenantID: TenantID(info.GetLastTenantId()), IsRestoring: info.GetRestoring()},
-		wrapError(ctx, err)
+	return CatalogInfo{
+		ClusterID: info.GetClusterId(), LastTenantID: TenantID(info.GetLastTenantId()), IsRestoring: info.GetRestoring(), Checksum: info.GetChecksum(),
+	}, wrapError(ctx, err)
 }
 
 // CommitRestoreStep serves the restore command. Its argument is internal and may change.

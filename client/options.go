@@ -7,6 +7,7 @@ type ReadOption struct {
 	at            kv.OptionalTimestamp
 	requireQuorum bool
 	allowFollower bool
+	withChecksums bool
 }
 
 // At reads exactly the writes at or below timestamp. Below the watermark it fails with [ErrBelowWatermark].
@@ -27,6 +28,7 @@ func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
 		}
 		merged.RequireQuorum = merged.RequireQuorum || option.requireQuorum
 		merged.AllowFollower = merged.AllowFollower || option.allowFollower
+		merged.WithChecksums = merged.WithChecksums || option.withChecksums
 	}
 	return merged
 }

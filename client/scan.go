@@ -46,6 +46,8 @@ type Page struct {
 	Items     []Item
 	// NextPageToken is opaque and URL-safe. It is empty on the last page.
 	NextPageToken string
+	// Checksum and SinceChecksum are 0 without [WithChecksums].
+	Checksum, SinceChecksum uint64
 }
 
 // copyItem lets the caller keep a key or a value without pinning the buffer of its page.
@@ -55,7 +57,10 @@ func copyItem(item kv.Item) Item {
 }
 
 func convertPage(page kv.Page) Page {
-	return Page{Timestamp: page.Timestamp, Items: convertSlice(page.Items, copyItem), NextPageToken: page.NextPageToken}
+	return Page{
+		Timestamp: page.Timestamp, Items: convertSlice(page.Items, copyItem), NextPageToken: page.NextPageToken,
+		Checksum: page.Checksum, SinceChecksum: page.SinceChecksum,
+	}
 }
 
 // ScanPage returns one page of keys in bytewise order. Without [At], the first page takes a timestamp that

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +39,7 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 		return Summary{}, err
 	}
 	defer hold.Release()
-	info, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.CatalogInfo, error) {
-		return job.Cluster.GetCatalogInfo(ctx, client.At(hold.Timestamp))
-	})
+	info, err := fetchCatalogInfo(ctx, job, client.At(hold.Timestamp))
 	if err != nil {
 		return Summary{}, err
 	}
@@ -55,51 +54,45 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 		Summary:      Summary{Number: len(output.entries) + 1, ClusterID: info.ClusterID, Timestamp: hold.Timestamp},
 		LastTenantID: info.LastTenantID, Retention: settings.Retention, TenantLimits: settings.TenantLimits,
 	}
+	if info.Checksum != 0 { // A node that predates the checksums returns none.
+		backup.ChecksumVersion, backup.CatalogChecksum = checksumVersion, info.Checksum
+	}
 	var previous entry
 	if len(output.entries) > 0 {
 		previous = output.entries[len(output.entries)-1]
 	}
-	if previous.Number != 0 && !options.IsFull {
-		base, err := holdBase(ctx, job, output, info.ClusterID)
-		if err != nil {
+	var base *incrementalBase
+	switch {
+	case previous.Number == 0 || options.IsFull:
+	case previous.ClusterID != info.ClusterID:
+		return Summary{}, fmt.Errorf("backup %d in %s is of cluster %s, but this is cluster %s; use --full or another directory",
+			previous.Number, directory, previous.ClusterID, info.ClusterID)
+	case previous.ChecksumVersion != checksumVersion || backup.ChecksumVersion != checksumVersion:
+		job.Progress.Printf("Taking a full backup: backup %d or the cluster has no checksums of version %d, which an incremental backup must compare",
+			previous.Number, checksumVersion)
+	default:
+		if base, err = openBase(ctx, job, output); err != nil {
 			return Summary{}, err
 		}
-		defer base.Release()
+		defer base.hold.Release()
 		backup.Since = base.Timestamp
 	}
-	if err := copyCluster(ctx, job, output, &backup); err != nil {
+	if err := copyCluster(ctx, job, output, base, &backup); err != nil {
 		return Summary{}, fmt.Errorf("%w\nNo backup was added to %s", err, directory)
 	}
 	if err := commitBackup(ctx, job, output, &backup, options.KeepBase); err != nil {
 		return Summary{}, err
 	}
 	if previous.BaseSnapshotID != 0 && previous.ClusterID == info.ClusterID {
-		job.ReleaseSnapshot(ctx, job.Cluster, previous.BaseSnapshotID)
+		releaseBaseSnapshot(ctx, job, previous.Summary)
 	}
 	return backup.Summary, nil
 }
 
-// holdBase checks that an incremental backup can follow the newest one, and holds that one's timestamp.
-func holdBase(ctx context.Context, job bulk.Job, output *destination, clusterID string) (*bulk.Hold, error) {
-	chain, err := selectChain(output.entries, 0)
-	if err != nil {
-		return nil, err
-	}
-	base := chain[len(chain)-1]
-	if base.ClusterID != clusterID {
-		return nil, fmt.Errorf("backup %d in %s is of cluster %s, but this is cluster %s; use --full or another directory", base.Number, output.path, base.ClusterID, clusterID)
-	}
-	for _, file := range listFiles(chain) {
-		if err := checkSize(output.path, file); err != nil {
-			return nil, fmt.Errorf("%w\nAn incremental backup onto it could not be restored; use --full", err)
-		}
-	}
-	hold, err := job.StartHold(ctx, job.Cluster, base.Timestamp, bulk.HoldTTL)
-	if errors.Is(err, client.ErrBelowWatermark) {
-		return nil, fmt.Errorf("%w\nGarbage collection has passed backup %d (%s), so the deletes since then are unknown. "+
-			"Use --full, with --keep-base set above the time between backups", err, base.Number, base.Timestamp.Time().Format(time.RFC3339))
-	}
-	return hold, err
+func fetchCatalogInfo(ctx context.Context, job bulk.Job, options ...client.ReadOption) (client.CatalogInfo, error) {
+	return bulk.Fetch(ctx, job, func(ctx context.Context) (client.CatalogInfo, error) {
+		return job.Cluster.GetCatalogInfo(ctx, options...)
+	})
 }
 
 func commitBackup(ctx context.Context, job bulk.Job, output *destination, backup *entry, keepBase time.Duration) error {
@@ -117,29 +110,51 @@ func commitBackup(ctx context.Context, job bulk.Job, output *destination, backup
 	return err
 }
 
+// tenantCopy is one tenant of the backup in progress. The checksums are sums over its completed scans.
+type tenantCopy struct {
+	*client.Tenant
+	checksum, sinceChecksum atomic.Uint64
+}
+
 // scanTask is the part of one tenant that is in one shard.
 type scanTask struct {
-	tenant *client.Tenant
+	tenant *tenantCopy
 	query  client.ScanQuery
 }
 
-// copyCluster writes the files of backup, and fills in the fields that describe them.
-func copyCluster(ctx context.Context, job bulk.Job, output *destination, backup *entry) error {
-	tenants, err := bulk.Fetch(ctx, job, func(ctx context.Context) ([]client.TenantInfo, error) {
+// copyCluster writes the files of backup, and fills in the fields that describe them. base is nil for a full backup.
+func copyCluster(ctx context.Context, job bulk.Job, output *destination, base *incrementalBase, backup *entry) error {
+	infos, err := bulk.Fetch(ctx, job, func(ctx context.Context) ([]client.TenantInfo, error) {
 		return job.Cluster.ListTenants(ctx, client.At(backup.Timestamp))
 	})
 	if err != nil {
 		return err
 	}
-	if backup.TenantsFile, err = writeTenants(output, tenants); err != nil {
+	// A deletion that has begun always completes (N2), so a restore must not undo it.
+	infos = slices.DeleteFunc(infos, func(info client.TenantInfo) bool { return info.IsDeleting })
+	tenants := make([]*tenantCopy, len(infos))
+	for index, info := range infos {
+		tenants[index] = &tenantCopy{Tenant: job.Cluster.OpenTenant(info)}
+	}
+	if err := writeDataFiles(ctx, job, output, tenants, backup); err != nil {
 		return err
 	}
+	if base != nil {
+		if err := base.checkTenants(tenants); err != nil {
+			return err
+		}
+	}
+	backup.TenantCount, backup.Totals = len(tenants), job.Progress.GetTotals()
+	backup.TenantsFile, err = writeTenants(output, tenants)
+	return err
+}
+
+func writeDataFiles(ctx context.Context, job bulk.Job, output *destination, tenants []*tenantCopy, backup *entry) error {
 	var tasks []scanTask
-	for _, info := range tenants {
-		tenant := job.Cluster.OpenTenant(info)
+	for _, tenant := range tenants {
 		for _, query := range tenant.SplitScan() {
 			// A tenant that is newer than the base is copied in full, whichever tenant had its name before.
-			if info.CreatedAt <= backup.Since {
+			if tenant.Info().CreatedAt <= backup.Since {
 				query.Since = backup.Since
 			}
 			tasks = append(tasks, scanTask{tenant, query})
@@ -159,25 +174,13 @@ func copyCluster(ctx context.Context, job bulk.Job, output *destination, backup 
 			return err
 		})
 	}
-	err = group.Wait()
-	backup.TenantCount, backup.Totals = len(tenants), job.Progress.GetTotals()
-	return err
-}
-
-func writeTenants(output *destination, tenants []client.TenantInfo) (fileEntry, error) {
-	return writeFile(output.path, path.Join(output.subdirectory, "tenants"), func(file *fileWriter) error {
-		for _, info := range tenants {
-			if err := file.writePage(&wire.BackupPage{TenantId: uint64(info.ID), Items: []*wire.Item{{Key: []byte(info.Name)}}}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return group.Wait()
 }
 
 func copyRange(ctx context.Context, job bulk.Job, task scanTask, at client.Timestamp, file *fileWriter) error {
 	info := task.tenant.Info()
-	_, err := job.ReadPages(ctx, task.tenant, task.query, []client.ReadOption{client.At(at), client.AllowFollower()}, func(items []client.Item) error {
+	options := []client.ReadOption{client.At(at), client.AllowFollower(), client.WithChecksums()}
+	scanned, err := job.ReadPages(ctx, task.tenant.Tenant, task.query, options, func(items []client.Item) error {
 		page := &wire.BackupPage{TenantId: uint64(info.ID), Items: make([]*wire.Item, len(items))}
 		for index, item := range items {
 			page.Items[index] = &wire.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted}
@@ -187,5 +190,7 @@ func copyRange(ctx context.Context, job bulk.Job, task scanTask, at client.Times
 	if err != nil {
 		return fmt.Errorf("tenant %s: %w", info.Name, err)
 	}
+	task.tenant.checksum.Add(scanned.Checksum)
+	task.tenant.sinceChecksum.Add(scanned.SinceChecksum)
 	return nil
 }

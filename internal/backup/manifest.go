@@ -48,7 +48,10 @@ type entry struct {
 	// Retention and TenantLimits are read when the backup starts. Only a build that predates them leaves Retention 0.
 	Retention    time.Duration               `json:"retention_ns"`
 	TenantLimits map[client.TenantID]float64 `json:"tenant_limits"`
-	// TenantsFile lists all tenants at Timestamp. No key is in two of DataFiles.
+	// ChecksumVersion identifies the meaning of CatalogChecksum and of the checksums in TenantsFile. With 0 there are none.
+	ChecksumVersion int    `json:"checksum_version"`
+	CatalogChecksum uint64 `json:"catalog_checksum,string"`
+	// TenantsFile lists the tenants at Timestamp whose deletion had not begun. No key is in two of DataFiles.
 	TenantsFile fileEntry   `json:"tenants_file"`
 	DataFiles   []fileEntry `json:"data_files"`
 }

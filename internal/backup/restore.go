@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -88,7 +89,12 @@ func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
 	if err != nil {
 		return err
 	}
-	if err = s.loadData(ctx, job, names); err == nil {
+	targets := make(map[client.TenantID]*client.Tenant, len(names))
+	for _, tenant := range names {
+		id := client.TenantID(tenant.TenantId)
+		targets[id] = job.Cluster.OpenTenant(client.TenantInfo{ID: id, Name: tenant.Name})
+	}
+	if err = s.loadData(ctx, job, targets); err == nil {
 		err = run.publishNames(ctx, names)
 	}
 	if err != nil {
@@ -122,7 +128,7 @@ func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.
 
 // prepareRestore makes every check that writes nothing, and returns the tenants.
 func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wire.RestoreRequest_Name, err error) {
-	switch info, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.CatalogInfo, error) { return job.Cluster.GetCatalogInfo(ctx) }); {
+	switch info, err := fetchCatalogInfo(ctx, job); {
 	case err != nil:
 		return nil, err
 	case info.IsRestoring:
@@ -134,27 +140,53 @@ func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wir
 	if err := s.Verify(ctx); err != nil {
 		return nil, err
 	}
-	err = readFile(ctx, s.directory, s.chain[len(s.chain)-1].TenantsFile, func(page *wire.BackupPage) error {
-		for _, item := range page.Items {
-			names = append(names, &wire.RestoreRequest_Name{TenantId: page.TenantId, Name: string(item.Key)})
-		}
-		return nil
-	})
+	tenants, err := readTenants(ctx, s.directory, s.chain[len(s.chain)-1])
+	for _, id := range slices.Sorted(maps.Keys(tenants)) {
+		names = append(names, &wire.RestoreRequest_Name{TenantId: uint64(id), Name: tenants[id].name})
+	}
 	return names, err
 }
 
-// loadData applies each backup of the chain after the one before it. It skips the tenants that were deleted meanwhile.
-func (s *Source) loadData(ctx context.Context, job bulk.Job, names []*wire.RestoreRequest_Name) error {
-	tenants := make(map[uint64]*client.Tenant, len(names))
-	for _, tenant := range names {
-		tenants[tenant.TenantId] = job.Cluster.OpenTenant(client.TenantInfo{ID: client.TenantID(tenant.TenantId), Name: tenant.Name})
+// findReusedIDs returns, for each tenant of the newest backup whose ID has another name in an earlier one, the number of
+// the last such backup. Only a chain without checksums can have any.
+func (s *Source) findReusedIDs(ctx context.Context, progress *bulk.Progress) (map[client.TenantID]int, error) {
+	selected, lastNumbers := s.chain[len(s.chain)-1], map[client.TenantID]int{}
+	if selected.ChecksumVersion != 0 {
+		return lastNumbers, nil
+	}
+	newest, err := readTenants(ctx, s.directory, selected)
+	if err != nil {
+		return nil, err
+	}
+	for _, backup := range slices.Backward(s.chain[:len(s.chain)-1]) {
+		earlier, err := readTenants(ctx, s.directory, backup)
+		if err != nil {
+			return nil, err
+		}
+		for id, tenant := range earlier {
+			if current, exists := newest[id]; exists && current.name != tenant.name && lastNumbers[id] == 0 {
+				lastNumbers[id] = backup.Number
+				progress.Printf("warning: tenant ID %d is %s in backup %d and %s later, so the cluster was rolled back in between. "+
+					"The data of %[2]s is skipped, but other tenants may get writes that the rollback had undone", id, tenant.name, backup.Number, current.name)
+			}
+		}
+	}
+	return lastNumbers, nil
+}
+
+// loadData applies each backup of the chain after the one before it. It writes the tenants whose ID in the backup is a key of targets.
+func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.TenantID]*client.Tenant) error {
+	reusedIDs, err := s.findReusedIDs(ctx, job.Progress)
+	if err != nil {
+		return err
 	}
 	for _, backup := range s.chain {
 		job.Progress.Printf("Writing backup %d: %s", backup.Number, backup.Totals)
 		writer := job.StartWriter(ctx)
 		err := s.readFiles(ctx, backup.DataFiles, func(page *wire.BackupPage) error {
-			tenant := tenants[page.TenantId]
-			if tenant == nil {
+			id := client.TenantID(page.TenantId)
+			tenant := targets[id]
+			if tenant == nil || backup.Number <= reusedIDs[id] {
 				return nil
 			}
 			for _, item := range page.Items {

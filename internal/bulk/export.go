@@ -32,7 +32,7 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 		return 0, err
 	}
 	var buffer []byte
-	timestamp, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, []client.ReadOption{selectTimestamp(at), replicas},
+	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, []client.ReadOption{selectTimestamp(at), replicas},
 		func(items []client.Item) error {
 			buffer = buffer[:0]
 			for _, item := range items {
@@ -43,7 +43,7 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
 	}
-	return timestamp, nil
+	return scanned.Timestamp, nil
 }
 
 // writeUntilDone abandons a write to a blocked pipe when ctx ends.

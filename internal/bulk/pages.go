@@ -12,10 +12,16 @@ import (
 // pageItems is the most that a shard returns. It also ends a page at about 1 MiB.
 const pageItems = 10_000
 
-// ReadPages passes each page of query to visit, in order, while it reads the next. It returns the timestamp read at.
+// ScanSummary is the read timestamp of a scan, and the sums of its pages' checksums.
+type ScanSummary struct {
+	Timestamp               client.Timestamp
+	Checksum, SinceChecksum uint64
+}
+
+// ReadPages passes each page of query that has items to visit, in order, while it reads the next.
 func (j Job) ReadPages(ctx context.Context, tenant *client.Tenant, query client.ScanQuery, options []client.ReadOption,
 	visit func([]client.Item) error,
-) (client.Timestamp, error) {
+) (summary ScanSummary, err error) {
 	query.Limit = pageItems
 	deliver := func(items []client.Item) error {
 		if len(items) == 0 {
@@ -33,10 +39,11 @@ func (j Job) ReadPages(ctx context.Context, tenant *client.Tenant, query client.
 	for {
 		page, err := Fetch(ctx, j, func(ctx context.Context) (client.Page, error) { return tenant.ScanPage(ctx, query, options...) })
 		if err := errors.Join(delivery.Wait(), err); err != nil {
-			return 0, err
+			return ScanSummary{}, err
 		}
+		summary = ScanSummary{page.Timestamp, summary.Checksum + page.Checksum, summary.SinceChecksum + page.SinceChecksum}
 		if query.PageToken = page.NextPageToken; query.PageToken == "" {
-			return page.Timestamp, deliver(page.Items)
+			return summary, deliver(page.Items)
 		}
 		delivery.Go(func() error { return deliver(page.Items) })
 	}

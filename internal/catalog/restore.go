@@ -12,6 +12,8 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -24,7 +26,9 @@ func (c *Catalog) ReadInfo(ctx context.Context, at hlc.Timestamp) (*wire.Catalog
 		return nil, err
 	}
 	root, err := decodeItem[wire.CatalogRoot](item)
-	return &wire.CatalogInfo{ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root)}, err
+	// Every transaction rewrites the root, with its running time in nanoseconds.
+	checksum := xxhash.Sum64(item.GetValue()) + item.GetTimestamp()
+	return &wire.CatalogInfo{ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root), Checksum: checksum}, err
 }
 
 // Restore commits one step of phase 1 or 3 above after, and returns the transaction's timestamp.

@@ -16,6 +16,8 @@ type ReadOptions struct {
 	RequireQuorum bool
 	// AllowFollower lets any replica answer a read at a given timestamp (T10), even one below the leader's watermark.
 	AllowFollower bool
+	// WithChecksums makes a scan set Page.Checksum and Page.SinceChecksum.
+	WithChecksums bool
 }
 
 // Result is one key as a read saw it.
@@ -40,6 +42,7 @@ type readView struct {
 	isResolved    bool
 	requireQuorum bool
 	allowFollower bool
+	withChecksums bool
 }
 
 func (v readView) newRequest(operation wire.Operation, key []byte) *wire.Request {

@@ -54,6 +54,8 @@ type Page struct {
 	Items     []Item
 	// NextPageToken is empty on the last page.
 	NextPageToken string
+	// Checksum and SinceChecksum are the mvcc.ScanChecksums of the page's key range, if requested.
+	Checksum, SinceChecksum uint64
 }
 
 func decodePage(response *wire.Response) Page {
@@ -132,12 +134,14 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 		if err != nil {
 			return wire.ErrorResponse(err)
 		}
+		view.withChecksums = options.WithChecksums
 		return t.scanRange(ctx, view, keys, limit)
 	})
 	if err := response.Err(); err != nil {
 		return Page{}, err
 	}
 	page := decodePage(response)
+	page.Checksum, page.SinceChecksum = response.Checksum, response.SinceChecksum
 	if len(response.ResumeKey) > 0 {
 		page.NextPageToken = pageToken{timestamp: page.Timestamp, tenant: tenant, position: response.ResumeKey}.encode(digest)
 	}
@@ -151,7 +155,7 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, keys keyRange, li
 	db := t.session.db
 	scanShard := func(ctx context.Context, view readView, start []byte) *wire.Response {
 		request := view.newRequest(wire.Operation_OPERATION_SCAN, start)
-		request.EndKey, request.Limit = keys.end, limit
+		request.EndKey, request.Limit, request.WithChecksums = keys.end, limit, view.withChecksums
 		return db.sendRequest(ctx, request)
 	}
 	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
@@ -165,7 +169,10 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, keys keyRange, li
 	return t.readAtFreshTimestamp(ctx, view, []keyspace.Span{span}, func(ctx context.Context, view readView) *wire.Response {
 		response := scanShard(ctx, view, keys.start)
 		for count := 1; count < maxRequestsPerPage && len(response.Items) == 0 && len(response.ResumeKey) > 0; count++ {
-			response = scanShard(ctx, view, response.ResumeKey)
+			skipped := response
+			response = scanShard(ctx, view, skipped.ResumeKey)
+			response.Checksum += skipped.Checksum
+			response.SinceChecksum += skipped.SinceChecksum
 		}
 		return response
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -11,10 +12,22 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// ScanChecksums identify the values that a page's key range shows at a scan's two timestamps, changed or not. Each is
+// a sum over those values of the hash of the stored key: tenant, user key, timestamp and request ID. It therefore
+// needs no value, and does not depend on page or shard boundaries. Backups store it, so a change of the hash needs
+// a new checksumVersion in package backup.
+type ScanChecksums struct{ Since, At uint64 }
+
 // ScanChanges returns one page of the difference between what span shows at since and at at: each value
 // written in (since, at], and a tombstone for each key that had a value at since and has none at at.
 // The result is exact only if the watermark is at or below since. Pages are bounded as in Scan.
 func (r *Reader) ScanChanges(span keyspace.Span, since, at hlc.Timestamp, limit int) (items []*wire.Item, resumeUserKey []byte, err error) {
+	return r.ScanChangesWithChecksums(span, since, at, limit, nil)
+}
+
+// ScanChangesWithChecksums is ScanChanges that adds the page's checksums to checksums, unless that is nil.
+func (r *Reader) ScanChangesWithChecksums(span keyspace.Span, since, at hlc.Timestamp, limit int, checksums *ScanChecksums,
+) (items []*wire.Item, resumeUserKey []byte, err error) {
 	if r.err != nil || span.IsEmpty() {
 		return nil, nil, r.err
 	}
@@ -39,7 +52,11 @@ func (r *Reader) ScanChanges(span keyspace.Span, since, at hlc.Timestamp, limit 
 		if cursor.stepCount > maxScanSteps || result.isFull() {
 			return result.items, appendUserKey(nil, prefix), nil
 		}
-		switch newest := findVersion(at); {
+		newest := findVersion(at)
+		if checksums != nil && newest.kind == kindValue {
+			checksums.At += xxhash.Sum64(cursor.key)
+		}
+		switch {
 		case newest.timestamp <= since:
 		case newest.kind == kindValue:
 			value, err := cursor.iterator.ValueAndErr()
@@ -49,6 +66,9 @@ func (r *Reader) ScanChanges(span keyspace.Span, since, at hlc.Timestamp, limit 
 			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Value: bytes.Clone(value), Timestamp: uint64(newest.timestamp)})
 		case findVersion(since).kind == kindValue:
 			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Deleted: true, Timestamp: uint64(newest.timestamp)})
+		}
+		if checksums != nil && since != 0 && findVersion(since).kind == kindValue {
+			checksums.Since += xxhash.Sum64(cursor.key)
 		}
 		target = appendPrefixEnd(target[:0], prefix)
 		cursor.advanceTo(target)

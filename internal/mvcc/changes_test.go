@@ -13,15 +13,20 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
+// drawChanges writes random versions, and returns the parameters of a scan of their changes.
+func drawChanges(t *rapid.T, f *fixture) (since, at hlc.Timestamp, limit int) {
+	const lastTimestamp = 40
+	for timestamp := hlc.Timestamp(1); timestamp <= lastTimestamp; timestamp++ {
+		f.put(rapid.SampledFrom([]string{"a", "a\x00", "ab", "b", "c"}).Draw(t, "key"), timestamp, rapid.SampledFrom([][]byte{nil, {}, {1}}).Draw(t, "value"))
+	}
+	since = hlc.Timestamp(rapid.IntRange(1, lastTimestamp).Draw(t, "since"))
+	return since, hlc.Timestamp(rapid.IntRange(int(since), lastTimestamp).Draw(t, "at")), rapid.IntRange(0, 3).Draw(t, "limit")
+}
+
 func TestChangesAreTheDifferenceOfTwoScans(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f, span := newFixture(t, Options{}), keyspace.TenantSpan(testTenant)
-		const lastTimestamp = 40
-		for timestamp := hlc.Timestamp(1); timestamp <= lastTimestamp; timestamp++ {
-			f.put(rapid.SampledFrom([]string{"a", "a\x00", "ab", "b", "c"}).Draw(t, "key"), timestamp, rapid.SampledFrom([][]byte{nil, {}, {1}}).Draw(t, "value"))
-		}
-		since := hlc.Timestamp(rapid.IntRange(1, lastTimestamp).Draw(t, "since"))
-		at, limit := hlc.Timestamp(rapid.IntRange(int(since), lastTimestamp).Draw(t, "at")), rapid.IntRange(0, 3).Draw(t, "limit")
+		since, at, limit := drawChanges(t, f)
 		expected := map[string]string{}
 		f.read(func(reader *Reader) {
 			before, _ := scanAll(t, reader, span, since, 0)
@@ -69,4 +74,37 @@ func TestPageOfChangesEndsAmongUnchangedKeys(t *testing.T) {
 		require.Empty(t, items)
 		require.NotNil(t, resumeKey)
 	})
+}
+
+func (f *fixture) sumScanChecksums(since, at hlc.Timestamp, limit int) (checksums ScanChecksums) {
+	f.read(func(reader *Reader) {
+		for start := []byte{}; start != nil; {
+			var err error
+			_, start, err = reader.ScanChangesWithChecksums(keyspace.UserSpan(testTenant, start, nil), since, at, limit, &checksums)
+			require.NoError(f.t, err)
+		}
+	})
+	return checksums
+}
+
+func TestScanChecksumsDependOnlyOnVisibleVersions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f, span := newFixture(t, Options{}), keyspace.TenantSpan(testTenant)
+		since, at, limit := drawChanges(t, f)
+		expected := ScanChecksums{Since: f.sumScanChecksums(0, since, 0).At, At: f.sumScanChecksums(0, at, 0).At}
+		f.read(func(reader *Reader) {
+			changes, _, err := reader.ScanChanges(span, since, at, 0)
+			require.NoError(t, err)
+			require.Equal(t, len(changes) == 0, expected.Since == expected.At)
+		})
+		f.sweepAll(testShard, span, hlc.Timestamp(rapid.IntRange(0, int(since)).Draw(t, "watermark")))
+		require.Equal(t, expected, f.sumScanChecksums(since, at, limit))
+	})
+}
+
+// Backups store the checksum, so another value needs another checksumVersion in package backup.
+func TestScanChecksumIsStable(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.put("key", 1, []byte("value"))
+	require.Equal(t, ScanChecksums{At: 0x720f530998c606f}, f.sumScanChecksums(0, 1, 0))
 }

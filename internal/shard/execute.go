@@ -60,7 +60,11 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 		if span.IsEmpty() {
 			return response, nil
 		}
-		if since := hlc.Timestamp(request.Since); since != 0 {
+		if since := hlc.Timestamp(request.Since); request.WithChecksums {
+			var checksums mvcc.ScanChecksums
+			response.Items, response.ResumeKey, err = reader.ScanChangesWithChecksums(span, since, read.Timestamp, int(request.Limit), &checksums)
+			response.SinceChecksum, response.Checksum = checksums.Since, checksums.At
+		} else if since != 0 {
 			response.Items, response.ResumeKey, err = reader.ScanChanges(span, since, read.Timestamp, int(request.Limit))
 		} else {
 			response.Items, response.ResumeKey, err = reader.Scan(span, read.Timestamp, int(request.Limit))

@@ -28,7 +28,9 @@ type BackupPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// In a tenants file, one item whose key is the name.
-	Items         []*Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*Item `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// In a tenants file, the sum of the scan checksums of the tenant at the backup's timestamp.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *BackupPage) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *BackupPage) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type GetCatalogInfoRequest struct {
@@ -127,7 +136,9 @@ type CatalogInfo struct {
 	ClusterId    string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	LastTenantId uint64                 `protobuf:"varint,2,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
 	// A restore has begun and has not completed.
-	Restoring     bool `protobuf:"varint,3,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring bool `protobuf:"varint,3,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Identifies the last catalog transaction at or below the read timestamp.
+	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +192,13 @@ func (x *CatalogInfo) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
+}
+
+func (x *CatalogInfo) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // RestoreRequest is one idempotent step of a restore. The first reserves the cluster for run_id, and later ones name the tenants.
@@ -388,18 +406,20 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\"]\n" +
+	"\x1ainternal/wire/backup.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\"y\n" +
 	"\n" +
 	"BackupPage\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x122\n" +
-	"\x05items\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\x05items\"'\n" +
+	"\x05items\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\x05items\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"'\n" +
 	"\x15GetCatalogInfoRequest\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x06R\x02at\"p\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\"\x8c\x01\n" +
 	"\vCatalogInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
 	"\x0elast_tenant_id\x18\x02 \x01(\x04R\flastTenantId\x12\x1c\n" +
-	"\trestoring\x18\x03 \x01(\bR\trestoring\"\xa1\x02\n" +
+	"\trestoring\x18\x03 \x01(\bR\trestoring\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa1\x02\n" +
 	"\x0eRestoreRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12)\n" +

@@ -355,7 +355,9 @@ type Request struct {
 	// If not 0, a scan returns the net changes above this timestamp, tombstones included. The watermark must not be above it.
 	Since uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
 	// A hint: the sender has a fixed number of calls in flight, so a delayed response delays its next request.
-	IsClosedLoop  bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
+	IsClosedLoop bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
+	// A scan also returns checksum and since_checksum.
+	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *Request) GetIsClosedLoop() bool {
 	return false
 }
 
+func (x *Request) GetWithChecksums() bool {
+	if x != nil {
+		return x.WithChecksums
+	}
+	return false
+}
+
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
 type TransactionStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -812,6 +821,7 @@ type Response struct {
 	Watermark     uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	Checksum      uint64 `protobuf:"fixed64,12,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	ItemCount     uint64 `protobuf:"varint,13,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	SinceChecksum uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +943,13 @@ func (x *Response) GetChecksum() uint64 {
 func (x *Response) GetItemCount() uint64 {
 	if x != nil {
 		return x.ItemCount
+	}
+	return 0
+}
+
+func (x *Response) GetSinceChecksum() uint64 {
+	if x != nil {
+		return x.SinceChecksum
 	}
 	return 0
 }
@@ -1198,7 +1215,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc3\a\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xea\a\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1233,7 +1250,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12%\n" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
 	"\x05since\x18\x1a \x01(\x06R\x05since\x12$\n" +
-	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\"\xea\x01\n" +
+	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12%\n" +
+	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1248,7 +1266,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc3\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xea\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1265,7 +1283,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\twatermark\x18\v \x01(\x06R\twatermark\x12\x1a\n" +
 	"\bchecksum\x18\f \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\r \x01(\x04R\titemCount\"K\n" +
+	"item_count\x18\r \x01(\x04R\titemCount\x12%\n" +
+	"\x0esince_checksum\x18( \x01(\x06R\rsinceChecksum\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"O\n" +
 	"\rResponseBatch\x12>\n" +
