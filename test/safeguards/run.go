@@ -57,6 +57,10 @@ func writeOverlay(directory string, edits []edit) (string, error) {
 	}
 	replacements := map[string]string{}
 	for path, content := range contents {
+		path, err := filepath.Abs(path)
+		if err != nil {
+			return "", err
+		}
 		replacements[path] = filepath.Join(directory, strconv.Itoa(len(replacements))+".go")
 		if err := os.WriteFile(replacements[path], []byte(content), 0o600); err != nil {
 			return "", err
@@ -85,9 +89,10 @@ func runTest(t test, edits []edit, testFlags ...string) (testRun, error) {
 		return testRun{}, err
 	}
 	pattern := "^" + strings.ReplaceAll(t.name, "/", "$/^") + "$"
-	arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-v", "-run", pattern, "./" + t.directory}
+	arguments := []string{"test", "-vet=off", "-count=1", "-v", "-run", pattern, "./" + t.directory}
 	command := exec.Command("go", append(arguments, testFlags...)...)
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerTest))
+	// In GOFLAGS the overlay also applies to a binary that the test builds.
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerTest), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath)
 	output, err := command.CombinedOutput()
 	if _, isExit := errors.AsType[*exec.ExitError](err); isExit {
 		err = nil
