@@ -41,3 +41,13 @@ cluster had meanwhile given to another snapshot.
 
 The backup listed it like any other, and the restore brought it back for good. At the backup's timestamp its deletion was already
 irrevocable, so it is now omitted.
+
+## Timestamps from before a restore
+
+A restored tenant's `created_at` is the end of the restore. A scan of changes from before that treated it as a new tenant, and so returned
+every key and no delete. Reads said that no tenant had the name, and the list of tenants was empty.
+
+Raising the safe point at the restore (reasoned) takes effect seconds later, and does nothing for a cluster that is already restored.
+A check in the client misses old clients. All of these reads ask the catalog about the timestamp, so the catalog refuses if its root record
+at that timestamp shows no completed restore and the current one shows a restore. That needs no new field, and costs one more read only
+when a name is not found.

@@ -21,11 +21,7 @@ import (
 
 // ReadInfo returns the cluster's ID and its highest tenant ID, at timestamp at or, if that is 0, by a current read.
 func (c *Catalog) ReadInfo(ctx context.Context, at hlc.Timestamp) (*wire.CatalogInfo, error) {
-	item, _, err := c.readItem(ctx, rootKey, at, 0)
-	if err != nil {
-		return nil, err
-	}
-	root, err := decodeItem[wire.CatalogRoot](item)
+	root, item, err := c.readRoot(ctx, at)
 	// Every transaction rewrites the root, with its running time in nanoseconds.
 	checksum := xxhash.Sum64(item.GetValue()) + item.GetTimestamp()
 	return &wire.CatalogInfo{ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root), Checksum: checksum}, err
@@ -70,6 +66,34 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 	}
 	t.root.Restore, t.isDirty = &wire.RestoreState{RunId: request.RunId, NextStep: request.Step + 1, IsComplete: request.IsLast}, true
 	return nil
+}
+
+// checkAfterRestore refuses a timestamp from before the end of a restore. The old cluster may have had tenants and
+// keys at it, which this one would report as absent. Every read below a tenant's created_at passes through here (N3).
+func (c *Catalog) checkAfterRestore(ctx context.Context, at hlc.Timestamp) error {
+	if at == 0 {
+		return nil
+	}
+	root, _, err := c.readRoot(ctx, at)
+	// No restore begins once the cluster has had a tenant or a restore.
+	if err != nil || (!isRestoring(root) && (root.GetLastTenantId() != 0 || root.GetRestore() != nil)) {
+		return err
+	}
+	if root, _, err = c.readRoot(ctx, 0); root.GetRestore() == nil {
+		return err
+	}
+	return wire.Errorf(wire.Code_CODE_BELOW_WATERMARK,
+		"timestamp %d precedes the end of this cluster's restore, which kept no earlier versions or deletes; read in full at a later timestamp", at)
+}
+
+// readRoot treats at as readItem does. Both results are nil if there is no root at that timestamp.
+func (c *Catalog) readRoot(ctx context.Context, at hlc.Timestamp) (*wire.CatalogRoot, *wire.Item, error) {
+	item, _, err := c.readItem(ctx, rootKey, at, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	root, err := decodeItem[wire.CatalogRoot](item)
+	return root, item, err
 }
 
 func isRestoring(root *wire.CatalogRoot) bool {

@@ -68,7 +68,7 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, requ
 		if at == 0 && !request.AfterIsFresh {
 			after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), after)
 		}
-		return max(after, at), 0, err
+		return max(after, at), 0, cmp.Or(err, c.checkAfterRestore(ctx, at))
 	}
 	item, readAt, err := c.readItem(ctx, makeIDKey(tenantPrefix, request.TenantId), 0, after)
 	if item == nil {

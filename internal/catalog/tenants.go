@@ -57,8 +57,11 @@ func (c *Catalog) ResolveTenant(ctx context.Context, name string, at, after hlc.
 		return nil, 0, err
 	}
 	item, readAt, err := c.readItem(ctx, namePrefix+name, at, after)
+	if err != nil {
+		return nil, 0, err
+	}
 	if item == nil {
-		return nil, readAt, err
+		return nil, readAt, c.checkAfterRestore(ctx, at)
 	}
 	tenant, err := decodeTenant(item)
 	return tenant, readAt, err
@@ -88,6 +91,9 @@ type TenantPage struct {
 // ListTenants returns one page from startName. It treats at and after as ResolveTenant does.
 func (c *Catalog) ListTenants(ctx context.Context, startName string, at, after hlc.Timestamp) (TenantPage, error) {
 	response, err := c.scanPage(ctx, namePrefix, namePrefix+startName, at, after)
+	if err == nil && startName == "" {
+		err = c.checkAfterRestore(ctx, at)
+	}
 	if err != nil {
 		return TenantPage{}, err
 	}

@@ -15,4 +15,8 @@ var backupSafeguards = []safeguard{
 		name: "S7-base-keys", guard: inTransfer("TestBackupRefusesBaseWithOtherKeys/overwrite"), expected: missingFailure,
 		edits: []edit{{"internal/backup/create.go", "base != nil", "false"}},
 	},
+	{
+		name: "S7-earlier-timestamps", guard: inTransfer("TestTimestampsFromBeforeARestoreAreRefused"), expected: missingFailure,
+		edits: []edit{{"internal/catalog/restore.go", "root.GetRestore() == nil", "true"}},
+	},
 }
