@@ -24,7 +24,7 @@ linters:
         foundation:
           list-mode: lax
           files: ["!$test", "**/internal/hlc/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
-            "**/internal/clusterversion/*.go"]
+            "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
@@ -121,6 +121,7 @@ linters:
             - github.com/driftproof/driftproof/internal/apijson
             - github.com/driftproof/driftproof/internal/auth
             - github.com/driftproof/driftproof/internal/certs
+            - github.com/driftproof/driftproof/internal/connlimit
             - github.com/driftproof/driftproof/internal/dashboard
             - github.com/driftproof/driftproof/internal/faults
             - github.com/driftproof/driftproof/internal/clusterversion

@@ -67,6 +67,9 @@ func (p *Principal) GetTenant() kv.TenantInfo {
 	return kv.TenantInfo{ID: keyspace.TenantID(tenant.GetId()), Name: tenant.GetName(), CreatedAt: hlc.Timestamp(tenant.GetCreatedAt())}
 }
 
+// IsNode reports whether the caller has proved a node certificate. p may be nil.
+func (p *Principal) IsNode() bool { return p == nodePrincipal }
+
 // CheckRevocation fails once the principal's token is revoked.
 func (p *Principal) CheckRevocation() error {
 	if p.isRevoked.Load() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -20,9 +21,11 @@ type streamLimits struct {
 	pauseBytes int
 	// Beyond dropBytes, which active reads can still reach, responses lose their data and the client retries.
 	dropBytes int
+	// A stream is closed if no batch has arrived between two checks, idleCheckInterval apart. 0 means never.
+	idleCheckInterval time.Duration
 }
 
-var defaultLimits = streamLimits{activeCount: 1 << 16, activeBytes: 256 << 20, pauseBytes: 16 << 20, dropBytes: 128 << 20}
+var defaultLimits = streamLimits{activeCount: 1 << 16, activeBytes: 256 << 20, pauseBytes: 16 << 20, dropBytes: 128 << 20, idleCheckInterval: wire.IdleTimeout / 2}
 
 // responseOverheadBytes approximates the memory of a wire.Response beyond its encoded size.
 const responseOverheadBytes = 256
@@ -34,6 +37,7 @@ func newHandler(submit SubmitFunction, limits streamLimits) framing.Handler {
 	return func(stream *framing.Stream) error {
 		state := &serverStream{writer: stream, limits: limits, receiverWake: make(chan struct{}, 1)}
 		stream.StartWriter(state.takeResponses)
+		go state.closeWhenIdle(stream)
 		for state.awaitCapacity(stream.Context()) {
 			frame, err := stream.ReadFrame(nil)
 			if err != nil {
@@ -67,6 +71,8 @@ type serverStream struct {
 	queue                    []queuedResponse
 	// unsentBytes is the cost of queue.
 	unsentBytes int
+	// hasReceived is set by each batch, and cleared by closeWhenIdle.
+	hasReceived bool
 
 	// batch belongs to takeResponses.
 	batch wire.ResponseBatch
@@ -75,6 +81,21 @@ type serverStream struct {
 type queuedResponse struct {
 	response *wire.Response
 	cost     int
+}
+
+// closeWhenIdle returns when stream has ended. A client pings while it waits for a response, and dials again for its next call.
+func (s *serverStream) closeWhenIdle(stream *framing.Stream) {
+	defer stream.Close()
+	for ticks, isActive := time.Tick(s.limits.idleCheckInterval), true; isActive; {
+		select {
+		case <-ticks:
+		case <-stream.Context().Done():
+			return
+		}
+		s.mutex.Lock()
+		isActive, s.hasReceived = s.hasReceived || s.activeCount > 0, false
+		s.mutex.Unlock()
+	}
 }
 
 // awaitCapacity blocks while the client does not read its responses. It returns false once ctx is done.
@@ -98,6 +119,7 @@ func (s *serverStream) awaitCapacity(ctx context.Context) bool {
 func (s *serverStream) submitBatch(requests []*wire.Request, size int, submit SubmitFunction) {
 	admitted := requests[:0]
 	s.mutex.Lock()
+	s.hasReceived = true
 	for _, request := range requests {
 		switch {
 		case request.Operation == wire.Operation_OPERATION_PING:

@@ -102,6 +102,7 @@ func (c *cluster) runCluster(ctx, running context.Context, result *Result) error
 	c.Cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: c.config.Binary, Directory: c.directory, NodeCount: c.config.NodeCount, ShardCount: c.config.ShardCount, BasePort: basePort,
 		Retention: retention, GCInterval: gcInterval, FaultInjection: true, Memory: "512MiB", OnExit: c.recorder.fail,
+		DescriptorLimit: c.config.getDescriptorLimit(),
 	})
 	if err != nil {
 		return err

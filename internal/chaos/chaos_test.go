@@ -29,7 +29,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Empty(t, result.Directory)
-	for _, name := range []string{"kill", "pause", "transfer", "split", "merge"} {
+	for _, name := range []string{"kill", "pause", "transfer", "split", "merge", "idle-connections"} {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
 	}
 	require.Len(t, result.Intervals, 6)

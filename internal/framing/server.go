@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// serverUserTimeout releases the stream of a dialer that has disappeared. TCP's keepalive probes an idle one.
+// serverUserTimeout releases the connection of a dialer that has disappeared. TCP's keepalive probes an idle one.
 const serverUserTimeout = 20 * time.Second
 
 // Service accepts or refuses a hello. As in a gRPC handler, ctx has the incoming metadata and the peer, and ends with the stream.
@@ -64,6 +64,9 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := socket.setUserTimeout(serverUserTimeout); err != nil {
+		return nil, nil, err
+	}
 	secured, info, err := d.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
 		return nil, nil, err
@@ -75,7 +78,7 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 	if string(prefix) != preface {
 		return &prefixedConnection{secured, prefix}, info, nil
 	}
-	stream := newStream(peer.NewContext(d.server.ctx, &peer.Peer{Addr: connection.RemoteAddr(), AuthInfo: info}), secured, socket)
+	stream := newStream(peer.NewContext(d.server.ctx, &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr(), AuthInfo: info}), secured, socket)
 	encoded, err := stream.readFrame(nil, maxHelloBytes)
 	d.server.running.Go(func() {
 		defer stream.Close()
@@ -90,9 +93,6 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 }
 
 func (s *Server) serveStream(stream *Stream, encodedHello []byte) error {
-	if err := stream.SetUserTimeout(serverUserTimeout); err != nil {
-		return err
-	}
 	var received hello
 	if err := json.Unmarshal(encodedHello, &received); err != nil {
 		return status.Error(codes.InvalidArgument, "the first frame is not a JSON object with a service and headers")

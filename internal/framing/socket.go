@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -24,16 +25,26 @@ type blockingSocket struct{ net.Conn }
 
 func (blockingSocket) TryWrite([]byte) (int, error) { return 0, nil }
 
+// observedConnection is a TCP connection whose descriptor may be read directly, if RecordUse follows.
+type observedConnection interface {
+	syscall.Conn
+	RecordUse()
+}
+
 func newSocket(connection net.Conn) (*bufferedSocket, error) {
-	tcp, isTCP := connection.(*net.TCPConn)
-	if !isTCP {
+	var onReceive func()
+	switch connection := connection.(type) {
+	case *net.TCPConn:
+	case observedConnection:
+		onReceive = connection.RecordUse
+	default:
 		return &bufferedSocket{Socket: blockingSocket{connection}}, nil
 	}
-	descriptor, err := tcp.SyscallConn()
+	descriptor, err := connection.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedSocket{Socket: newTCPSocket(tcp, descriptor), descriptor: descriptor}, nil
+	return &bufferedSocket{Socket: newTCPSocket(connection, descriptor), descriptor: descriptor, onReceive: onReceive}, nil
 }
 
 // bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its Write
@@ -76,6 +87,13 @@ func (s *bufferedSocket) Write(data []byte) (count int, err error) {
 	}
 	s.backlog = append(s.backlog, data[count:]...)
 	return len(data), nil
+}
+
+func (s *bufferedSocket) setUserTimeout(timeout time.Duration) error {
+	if s.descriptor == nil {
+		return nil
+	}
+	return setUserTimeout(s.descriptor, timeout)
 }
 
 func (s *bufferedSocket) hasBacklog() bool {

@@ -61,12 +61,7 @@ func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket)
 func (s *Stream) Context() context.Context { return s.ctx }
 
 // SetUserTimeout makes Linux end the stream when its data stays unacknowledged for timeout (TCP_USER_TIMEOUT).
-func (s *Stream) SetUserTimeout(timeout time.Duration) error {
-	if s.socket.descriptor == nil {
-		return nil
-	}
-	return setUserTimeout(s.socket.descriptor, timeout)
-}
+func (s *Stream) SetUserTimeout(timeout time.Duration) error { return s.socket.setUserTimeout(timeout) }
 
 // Close ends the stream. Once it returns, the Source is no longer called.
 func (s *Stream) Close() {

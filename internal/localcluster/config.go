@@ -40,6 +40,8 @@ type Config struct {
 	IsSecure bool
 	// Memory is each node's --memory, such as "256MiB".
 	Memory string
+	// DescriptorLimit, unless it is 0, is each node's limit of open files.
+	DescriptorLimit int
 	// ExtraFlags are appended to every node's command.
 	ExtraFlags []string
 	// CPULists pins the node at each index to a taskset list such as "0-3". Further nodes are not pinned.
@@ -101,6 +103,9 @@ func (c *Config) describeNode(index int) *Node {
 	var command []string
 	if index < len(c.CPULists) {
 		command = []string{"taskset", "--cpu-list", c.CPULists[index]}
+	}
+	if c.DescriptorLimit != 0 {
+		command = append(command, "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, c.DescriptorLimit), "sh")
 	}
 	command = append(command, c.Binary, "node", "--listen", node.Address, "--advertise", node.Address,
 		"--http", node.HTTPAddress, "--zone", node.Zone, "--data-dir", node.DataDirectory, "--join", strings.Join(seeds, ","))

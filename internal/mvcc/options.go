@@ -21,6 +21,8 @@ type Options struct {
 	FS vfs.FS
 	// MemoryBytes is shared by the memtables, the block cache and the predecessor table.
 	MemoryBytes int64
+	// MaxOpenFiles bounds the cache of open files. The default and the maximum are 10,000.
+	MaxOpenFiles int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
@@ -78,7 +80,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               8 * memtableBytes,
 		L0StopWritesThreshold:       100,
-		MaxOpenFiles:                10_000,
+		MaxOpenFiles:                min(cmp.Or(e.options.MaxOpenFiles, math.MaxInt), 10_000),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{

@@ -24,6 +24,7 @@ import (
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/framing"
@@ -62,6 +63,8 @@ type process struct {
 	certificates  *certs.Reloader
 	authenticator *auth.Authenticator
 
+	descriptors descriptorPlan
+	connections *connlimit.Limiter
 	pacer       *pacing.Pacer
 	node        *core.Node
 	peerService transport.Service
@@ -76,6 +79,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	endpoints, err := config.resolveEndpoints()
+	if err != nil {
+		return err
+	}
+	descriptorLimit, err := readDescriptorLimit()
 	if err != nil {
 		return err
 	}
@@ -97,7 +104,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer pacer.Close()
 	p := newProcess(config, endpoints, pacing.NewFS())
-	p.pacer = pacer
+	p.pacer, p.descriptors = pacer, planDescriptors(descriptorLimit, config.Memory)
+	p.connections = connlimit.New(p.descriptors.connectionLimits)
 	if err := p.loadCertificates(); err != nil {
 		return err
 	}
@@ -113,8 +121,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
 		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection,
-		"secure", p.certificates != nil, "build", config.BuildName)
-	if err := p.serve(ctx, grpcListener, httpListener); err != nil {
+		"secure", p.certificates != nil, "build", config.BuildName,
+		"descriptor_limit", descriptorLimit, "client_connection_limit", p.descriptors.connectionLimits[connlimit.Client])
+	if err := p.serve(ctx, p.connections.WrapListener(grpcListener), p.connections.WrapListener(httpListener)); err != nil {
 		config.Logger.Error("the node failed", "error", err)
 		return err
 	}
@@ -149,6 +158,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
 		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
+		EngineFileLimit:   p.descriptors.engineFileLimit,
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
@@ -215,6 +225,7 @@ func (p *process) listAppliedTenants(ctx context.Context, name string) []*wire.T
 func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) {
 	db := kv.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
 	registry := newRegistry(p.readSample)
+	registerConnectionMetrics(registry, p.connections)
 	api := server.Config{
 		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
 		CheckReady: p.node.CheckReady,
@@ -225,7 +236,8 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 	}
 	authOptions := p.configureAccess(&api, db, registry)
 	streamServer := framing.NewServer(map[string]framing.Service{batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream}, p.wrapAccepted)
-	grpcServer := grpc.NewServer(slices.Concat(authOptions, transport.ServerOptions(), p.serverOptions, []grpc.ServerOption{streamServer.ShareListener(p.credentials)})...)
+	grpcServer := grpc.NewServer(slices.Concat(authOptions, server.NewConnectionOptions(), transport.ServerOptions(), p.serverOptions,
+		[]grpc.ServerOption{streamServer.ShareListener(p.credentials)})...)
 	p.peerService.Register(grpcServer)
 	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
 	server.RegisterGRPC(grpcServer, api)

@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/server"
@@ -88,22 +89,32 @@ func (p *process) startSecurity(ctx context.Context, group *errgroup.Group, http
 
 // acceptClientStream limits the stream to what its caller may do.
 func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, error) {
+	principal, connection, err := p.admitStream(ctx, auth.AccessAuthenticated)
+	if err != nil {
+		return nil, err
+	}
+	connection.EndRequest() // The stream may be evicted, because its client repeats the calls in progress.
 	submit := p.submitRequests
 	if p.authenticator != nil {
-		principal, err := server.AuthorizeStream(ctx, p.authenticator, auth.AccessAuthenticated)
-		if err != nil {
-			return nil, err
-		}
 		submit = p.authenticator.GuardStream(ctx, principal, submit)
 	}
 	return batchconn.NewHandler(submit), batchconn.CheckClusterID(ctx, p.getClusterID())
 }
 
 func (p *process) acceptPeerStream(ctx context.Context) (framing.Handler, error) {
-	if p.authenticator != nil {
-		if _, err := server.AuthorizeStream(ctx, p.authenticator, auth.AccessNode); err != nil {
-			return nil, err
-		}
+	if _, _, err := p.admitStream(ctx, auth.AccessNode); err != nil { // The stream counts as one request until it is closed.
+		return nil, err
 	}
 	return p.peerService.AcceptStream(ctx)
+}
+
+// admitStream authorizes a stream and begins a request on its connection. principal is nil on an unsecured node.
+func (p *process) admitStream(ctx context.Context, access auth.Access) (principal *auth.Principal, connection *connlimit.Connection, err error) {
+	if p.authenticator != nil {
+		if principal, err = server.AuthorizeStream(ctx, p.authenticator, access); err != nil {
+			return nil, nil, err
+		}
+	}
+	connection, err = server.BeginCall(ctx, access, principal)
+	return principal, connection, err
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net/http"
 	"strconv"
@@ -13,17 +14,19 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	headerTimeout = 10 * time.Second
 	// transferTimeout bounds reading one request, and writing one response.
 	transferTimeout = time.Minute
-	idleTimeout     = 2 * time.Minute
 	// maxHeaderBytes admits three scan bounds of the longest key, percent-encoded, with a page token.
 	maxHeaderBytes = 128 << 10
 )
@@ -35,10 +38,21 @@ func NewHTTPServer(config Config) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      transferTimeout,
-		IdleTimeout:       idleTimeout,
+		IdleTimeout:       wire.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(&connectionErrorLog{logger: config.Logger, limit: rate.Sometimes{Interval: time.Second}}, "", 0),
 	}
+}
+
+// connectionErrorLog drops messages beyond its limit, because anyone who can connect can cause one.
+type connectionErrorLog struct {
+	logger *slog.Logger
+	limit  rate.Sometimes
+}
+
+func (l *connectionErrorLog) Write(message []byte) (int, error) {
+	l.limit.Do(func() { l.logger.Warn(string(bytes.TrimSpace(message))) })
+	return len(message), nil
 }
 
 // NewHTTPHandler returns the HTTP API, the probes, the metrics and the debug endpoints.
@@ -75,6 +89,13 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	path := cmp.Or(request.URL.RawPath, request.URL.EscapedPath())
 	route, variables, allowedMethods := findRoute(h.routes, request.Method, path)
 	request, err := h.authorize(request, route, variables)
+	if err == nil && route != nil {
+		var connection *connlimit.Connection
+		if connection, err = beginHTTPRequest(request, route); err != nil {
+			header.Set("Connection", "close")
+		}
+		defer connection.EndRequest()
+	}
 	var result response
 	switch {
 	case err != nil:

@@ -35,7 +35,7 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),
 		// Releases the calls of a peer or client that disappeared without closing them.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingInterval}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingInterval, Timeout: 2 * pingInterval, MaxConnectionIdle: wire.IdleTimeout}),
 	}
 }
 

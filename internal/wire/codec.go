@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,6 +13,9 @@ import (
 
 // MaxMessageBytes is the largest gRPC message or frame that a node or a client sends or accepts.
 const MaxMessageBytes = 64 << 20
+
+// IdleTimeout is the longest that a node keeps a client's connection without a request.
+const IdleTimeout = 2 * time.Minute
 
 // Codec is a gRPC CodecV2 for the protobuf wire format. It uses the generated VT methods where a
 // message has them, and reflection otherwise (the health and reflection services). Install it with

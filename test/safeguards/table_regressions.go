@@ -14,6 +14,10 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/merge.go", "return p.command.Watermark != 0", "return true"}},
 	},
 	{
+		name: "fix-connection-limit", guard: test{"internal/connlimit", "TestSilentConnectionsDisplaceOnlyEachOther"}, expected: `Not equal`,
+		edits: []edit{{"internal/connlimit/limiter.go", "&l.classes[Unauthenticated]; state.OpenCount == state.Limit", "&l.classes[Unauthenticated]; false"}},
+	},
+	{
 		name: "fix-lost-release", guard: inSimulation("TestLostReleaseDoesNotLeaveAShardWithoutALeader"), expected: `expected within .* a successor takes a put`,
 		edits: []edit{
 			{"internal/shard/election.go", "r.promise.ledTerm != 0 && r.promise.ledTerm >= e.leaderTerm", "false"},

@@ -68,6 +68,7 @@ type Config struct {
 	// Pace is mvcc.Options.Pace.
 	Pace                                          func(urgency float64)
 	EngineMemoryBytes, CacheBytes, AdmissionBytes int64
+	EngineFileLimit                               int
 	ManualFlush                                   bool
 	SegmentBytes, LogKeepBytes                    int64
 	RepairDelay                                   time.Duration

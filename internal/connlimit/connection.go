@@ -1,0 +1,114 @@
+package connlimit
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// silentHost owns a host's connections until their first byte, so that a flood of silent ones displaces no handshake from the same address.
+type silentHost netip.Addr
+
+// Connection is an accepted connection.
+type Connection struct {
+	*net.TCPConn
+	limiter *Limiter
+
+	// owner is nil after the connection's removal. limiter.mutex guards it, acceptedAt and the writes of class.
+	owner      any
+	acceptedAt time.Duration
+	// class never decreases.
+	class atomic.Int32
+	// usedAt is when bytes last arrived or a request ended, or 0 before the first byte.
+	usedAt atomic.Int64
+	// requestCount is the number of requests in progress.
+	requestCount atomic.Int32
+}
+
+// localAddress leads back to its connection. TLS, gRPC and net/http all pass it on to a handler.
+type localAddress struct {
+	net.Addr
+	connection *Connection
+}
+
+// LocalAddr returns an address for FindConnection.
+func (c *Connection) LocalAddr() net.Addr { return localAddress{c.TCPConn.LocalAddr(), c} }
+
+// FindConnection returns the connection whose LocalAddr is address, or nil if no Limiter has accepted it.
+func FindConnection(address net.Addr) *Connection {
+	local, _ := address.(localAddress)
+	return local.connection
+}
+
+// BeginRequest marks the connection as busy until EndRequest, and moves it up to class. owner is a comparable
+// identity of the caller, or nil for its host. After an error, which means that class is full, the request has not begun.
+// Both methods do nothing on a nil connection.
+func (c *Connection) BeginRequest(class Class, owner any) error {
+	if c == nil {
+		return nil
+	}
+	c.requestCount.Add(1)
+	if c.getClass() >= class {
+		return nil
+	}
+	if owner == nil {
+		owner = c.getHost()
+	}
+	err := c.limiter.promoteConnection(c, class, owner)
+	if err != nil {
+		c.EndRequest()
+	}
+	return err
+}
+
+// EndRequest ends what BeginRequest began.
+func (c *Connection) EndRequest() {
+	if c != nil {
+		c.RecordUse()
+		c.requestCount.Add(-1)
+	}
+}
+
+// RecordUse must be called by a reader that bypasses Read, whenever bytes arrive.
+func (c *Connection) RecordUse() {
+	if c.usedAt.Swap(int64(c.limiter.readClock())) != 0 {
+		return
+	}
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	if _, isSilent := c.owner.(silentHost); isSilent {
+		c.limiter.removeConnection(c)
+		c.limiter.addConnection(c, Unauthenticated, c.getHost())
+	}
+}
+
+func (c *Connection) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	if count > 0 {
+		c.RecordUse()
+	}
+	return count, err
+}
+
+// Close also releases the connection's part of the limit.
+func (c *Connection) Close() error {
+	err := c.TCPConn.Close()
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	c.limiter.removeConnection(c)
+	return err
+}
+
+// closeSocket returns once the descriptor is free. It does nothing on a nil connection.
+func (c *Connection) closeSocket() {
+	if c != nil {
+		_ = c.TCPConn.Close() // It fails only if the server has closed it too.
+	}
+}
+
+func (c *Connection) getClass() Class { return Class(c.class.Load()) }
+
+func (c *Connection) getUseTime() time.Duration { return time.Duration(c.usedAt.Load()) }
+
+func (c *Connection) getHost() netip.Addr { return c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() }

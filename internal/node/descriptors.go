@@ -1,0 +1,63 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/driftproof/driftproof/internal/connlimit"
+)
+
+const (
+	// minReservedDescriptors covers the Raft log, which has two for each segment and spare, and the outgoing connections of a small cluster.
+	minReservedDescriptors = 128
+	minDescriptorLimit     = 2 * minReservedDescriptors
+	// memoryPerClientConnection keeps idle connections, of up to about 64 KiB each, within the Go heap's half of --memory.
+	memoryPerClientConnection = 256 << 10
+)
+
+// descriptorPlan divides the process's file descriptors. A quarter stays unassigned, for the Raft log and outgoing connections.
+type descriptorPlan struct {
+	engineFileLimit  int
+	connectionLimits [connlimit.ClassCount]int
+}
+
+// readDescriptorLimit returns the soft limit, which the Go runtime has raised to the hard one.
+func readDescriptorLimit() (int, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	if limit.Cur < minDescriptorLimit {
+		return 0, fmt.Errorf("the limit of open files (ulimit -n) is %d, below the minimum of %d", limit.Cur, minDescriptorLimit)
+	}
+	return int(min(limit.Cur, math.MaxInt32)), nil
+}
+
+func planDescriptors(descriptorLimit int, memory ByteSize) descriptorPlan {
+	share := (descriptorLimit - max(descriptorLimit/4, minReservedDescriptors)) / 3
+	clientLimit := min(share, int(memory/memoryPerClientConnection))
+	return descriptorPlan{
+		engineFileLimit:  share,
+		connectionLimits: [...]int{connlimit.Unauthenticated: clientLimit / 2, connlimit.Client: clientLimit, connlimit.Peer: share / 2},
+	}
+}
+
+func registerConnectionMetrics(registry prometheus.Registerer, limiter *connlimit.Limiter) {
+	for class := range connlimit.ClassCount {
+		makeOptions := func(name, help string) prometheus.Opts {
+			return prometheus.Opts{Name: "driftproof_" + name, Help: help, ConstLabels: prometheus.Labels{"class": class.String()}}
+		}
+		registry.MustRegister(
+			prometheus.NewGaugeFunc(prometheus.GaugeOpts(makeOptions("connections", "Accepted connections that are open.")),
+				func() float64 { return float64(limiter.GetStats(class).OpenCount) }),
+			prometheus.NewGaugeFunc(prometheus.GaugeOpts(makeOptions("connections_limit", "The most connections that stay open.")),
+				func() float64 { return float64(limiter.GetStats(class).Limit) }),
+			prometheus.NewCounterFunc(prometheus.CounterOpts(makeOptions("connections_evicted_total", "Connections closed at the limit, to admit new ones.")),
+				func() float64 { return float64(limiter.GetStats(class).EvictedCount) }),
+			prometheus.NewCounterFunc(prometheus.CounterOpts(makeOptions("connections_refused_total", "Requests refused because their connection was beyond the limit.")),
+				func() float64 { return float64(limiter.GetStats(class).RefusedCount) }))
+	}
+}

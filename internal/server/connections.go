@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/connlimit"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// beginRequest attributes the connection with localAddress to the caller of an authorized request. principal is nil
+// on an unsecured node. Unless it fails, the caller calls EndRequest on the result.
+func beginRequest(localAddress net.Addr, access auth.Access, principal *auth.Principal) (*connlimit.Connection, error) {
+	class := connlimit.Client
+	var owner any
+	switch {
+	case access == auth.AccessPublic:
+		class = connlimit.Unauthenticated
+	case access == auth.AccessNode || principal.IsNode():
+		class = connlimit.Peer
+	case principal == nil:
+	case principal.GetTenant().ID != 0:
+		owner = principal.GetTenant().ID
+	default:
+		owner = principal
+	}
+	connection := connlimit.FindConnection(localAddress)
+	if err := connection.BeginRequest(class, owner); err != nil {
+		return nil, wire.Errorf(wire.Code_CODE_OVERLOADED, "%v", err)
+	}
+	return connection, nil
+}
+
+func beginHTTPRequest(request *http.Request, route *route) (*connlimit.Connection, error) {
+	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	return beginRequest(localAddress, route.access, auth.GetPrincipal(request.Context()))
+}
+
+// BeginCall counts the connection of an authorized gRPC call or framing stream toward its caller's limit.
+// principal is nil on an unsecured node. Unless it fails, the caller calls EndRequest on the result.
+func BeginCall(ctx context.Context, access auth.Access, principal *auth.Principal) (*connlimit.Connection, error) {
+	caller, _ := peer.FromContext(ctx)
+	connection, err := beginRequest(caller.LocalAddr, access, principal)
+	if err != nil {
+		return nil, convertToGRPCError(err)
+	}
+	return connection, nil
+}
+
+// NewConnectionOptions returns the options that apply BeginCall to every service of a gRPC server. They must follow NewAuthOptions.
+func NewConnectionOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			connection, err := BeginCall(ctx, findMethodAccess(info.FullMethod), auth.GetPrincipal(ctx))
+			if err != nil {
+				return nil, err
+			}
+			defer connection.EndRequest()
+			return handle(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			connection, err := BeginCall(stream.Context(), findMethodAccess(info.FullMethod), auth.GetPrincipal(stream.Context()))
+			if err != nil {
+				return err
+			}
+			defer connection.EndRequest()
+			return handle(service, stream)
+		}),
+	}
+}

@@ -1,0 +1,35 @@
+# Connection limits
+
+**Problem.** Both listeners accepted without bound, and Pebble's file cache assumed 10,000 descriptors. Idle connections, which need no token, took every
+descriptor. The next new table or log segment then failed with `too many open files`, which stops a node (S6), and peers could not reconnect before that.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Stop accepting at a limit, as `netutil.LimitListener` does | Not built. It saves the storage, but peers and operators wait behind the idle connections |
+| Shorter timeouts alone | Not built. Handshakes already had 5 and 10 s, and a client that reconnects defeats any timeout |
+| A port of its own for peers | Not built. It changes every deployment, and does nothing for clients and operators |
+| One limit for each of three classes, and eviction from the largest owner | Chosen |
+
+A caller's identity is known only after its handshake, so a node must accept first and decide later. That needs a class for unknown callers in which new
+connections displace old ones. Two rules protect a real handshake there, also from a flood at its own address. Connections that have sent nothing are an owner of their own.
+And no connection is evicted within a grace period, during which the node does not accept. The period is the longest that still empties a full backlog
+of 4,096 in a second: 31 ms with 1,024 descriptors, and 1 s with the defaults of the systemd unit.
+
+The victim is the least recently used in a sample of 32. A list in order of use would need a lock on each read. A second-chance flag was
+rejected on paper: every new connection has it set, so one pass clears all flags and evicts the oldest connection, which is the healthy one.
+
+Each protocol closes idle connections in its own way, because only gRPC's `GOAWAY` ends one without a race. The Go client needed no change: it forgets a stream that
+ends without calls, and repeats a call that races with the closure under the same request ID.
+
+## What failed
+
+The first version did not pass a framed stream's connection to the limiter, so peers stayed `unauthenticated`. Two of the three scenarios of
+`TestIdleConnectionsBeyondTheDescriptorLimitStopNoService` still passed. The one with a token showed peers being evicted until it timed out.
+
+## Left as it is
+
+- The CPU time of TLS handshakes has no limit.
+- Outgoing connections and log segments have a reserve, not a limit.
+- Callers behind one address of an unsecured cluster are one owner.

@@ -1,0 +1,91 @@
+package limits_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+const descriptorLimit = 384
+
+func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.Credentials, name string) auth.Credentials {
+	_, err := admin.CreateTenant(makeContext(t), name)
+	require.NoError(t, err)
+	if anonymous.IsSecure() {
+		anonymous.Token, _, err = admin.CreateToken(makeContext(t), client.TokenSpec{Role: client.RoleReadWrite, Tenant: name})
+		require.NoError(t, err)
+	}
+	return anonymous
+}
+
+// requireService writes enough for new log segments and tables, and reads from every running node, all on new connections.
+func requireService(t *testing.T, cluster *localcluster.Cluster, credentials auth.Credentials, nodes []*localcluster.Node) {
+	ctx, value := makeContext(t), make([]byte, 1<<20)
+	tenant, err := connectClient(t, cluster, credentials).Tenant(ctx, "healthy")
+	require.NoError(t, err)
+	for index := range 40 {
+		_, err := tenant.Put(ctx, fmt.Append(nil, index), value)
+		require.NoError(t, err, "a put failed beside the idle connections")
+	}
+	for _, node := range nodes {
+		// On a starved machine, a handshake can be evicted with the idle ones from the same address.
+		require.NoError(t, localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
+			status, byteCount, err := sendHTTP(ctx, credentials, node, http.MethodGet, "/v1/tenants/healthy/keys/0", nil)
+			if err == nil && (status != http.StatusOK || byteCount != int64(len(value))) {
+				err = fmt.Errorf("%s answered with status %d and %d bytes", node.Name, status, byteCount)
+			}
+			return err
+		}))
+	}
+}
+
+func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
+	for _, scenario := range []struct {
+		name, evictedClass string
+		isSecure, hasToken bool
+	}{
+		{"unsecured", "client", false, false},
+		{"without_token", "unauthenticated", true, false},
+		{"with_token", "client", true, true},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			cluster := clustertest.Start(t, localcluster.Config{IsSecure: scenario.isSecure, DescriptorLimit: descriptorLimit})
+			anonymous, err := auth.CredentialSource{CAFile: cluster.Security.CAFile}.Load()
+			require.NoError(t, err)
+			admin := connectClient(t, cluster, cluster.GetNodeCredentials())
+			healthy, leaking := createTenantCredentials(t, admin, anonymous, "healthy"), anonymous
+			if scenario.hasToken {
+				leaking = createTenantCredentials(t, admin, anonymous, "leaking")
+			}
+			for _, node := range cluster.Nodes {
+				t.Cleanup(node.HoldIdleConnections(makeContext(t), leaking, 2*descriptorLimit))
+			}
+			requireService(t, cluster, healthy, cluster.Nodes)
+
+			// The only majority now needs new connections between two nodes that are at their limits.
+			harness.RestartNodes(t, cluster, cluster.Nodes[1])
+			require.NoError(t, cluster.Nodes[2].Stop())
+			requireService(t, cluster, healthy, cluster.Nodes[:2])
+
+			harness.WaitUntil(t, "the metrics show the evictions", func() bool {
+				evictedCount, err := cluster.Nodes[0].ReadMetric(t.Context(), fmt.Sprintf("driftproof_connections_evicted_total{class=%q}", scenario.evictedClass))
+				return err == nil && evictedCount > 0
+			})
+			for _, node := range cluster.Nodes {
+				log, err := os.ReadFile(node.LogPath)
+				require.NoError(t, err)
+				require.NotContains(t, string(log), "too many open files")
+			}
+		})
+	}
+}
