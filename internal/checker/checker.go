@@ -75,6 +75,7 @@ func Check(h *history.History, options Options) *Report {
 	var found results
 	tenants, snapshots := groupByTenant(h.Records, &options, &report.Defects)
 	linkIncarnations(tenants, &found)
+	checkCallsByName(tenants, &found)
 	snapshots.resolveHeldTenants(tenants)
 	runInParallel(tenants, (*tenant).indexWatermarks)
 	runInParallel(tenants, func(t *tenant) { t.checkAll(snapshots) })

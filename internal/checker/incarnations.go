@@ -29,7 +29,7 @@ func (t *tenant) addDeletion(r *history.Record) {
 	}
 }
 
-// linkIncarnations sets each predecessor, and checks that two tenants never have one name at once (N2).
+// linkIncarnations sets each predecessor and successor, and checks that two tenants never have one name at once (N2).
 func linkIncarnations(tenants []*tenant, found *results) {
 	named := slices.DeleteFunc(slices.Clone(tenants), func(t *tenant) bool { return t.creation == nil })
 	slices.SortStableFunc(named, func(a, b *tenant) int {
@@ -40,7 +40,7 @@ func linkIncarnations(tenants []*tenant, found *results) {
 		if previous.creation.Name != t.creation.Name {
 			continue
 		}
-		t.predecessor = previous
+		t.predecessor, previous.successor = previous, t
 		isDeleted := previous.firstDeletion != nil && !t.options.precedes(t.creation.Returned, previous.firstDeletion.Invoked)
 		if !isDeleted || (previous.deletion != nil && previous.deletion.Timestamp >= t.creation.Timestamp) {
 			found.violate(Cleanup, fmt.Sprintf("name %q was given to a new tenant before the old one was deleted", t.creation.Name),

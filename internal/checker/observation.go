@@ -66,10 +66,10 @@ func (t *tenant) listKeys(start, end string) []*key {
 
 // visitScanPage reports each item, and each written key in the page's range that has no item.
 func (t *tenant) visitScanPage(r *history.Record, visit func(*key, observation)) {
-	keys, absent := t.listKeys(r.Key, r.End), observeItem(r, r.Timestamp, history.Item{})
+	keys := t.listKeys(r.Key, r.End)
 	for _, item := range r.Items {
 		for ; len(keys) > 0 && keys[0].name < item.Key; keys = keys[1:] {
-			visit(keys[0], absent)
+			visitOmittedKey(r, keys[0], visit)
 		}
 		if len(keys) > 0 && keys[0].name == item.Key {
 			visit(keys[0], observeItem(r, r.Timestamp, item))
@@ -80,9 +80,20 @@ func (t *tenant) visitScanPage(r *history.Record, visit func(*key, observation))
 	}
 	if !r.HasMore {
 		for _, k := range keys {
-			visit(k, absent)
+			visitOmittedKey(r, k, visit)
 		}
 	}
+}
+
+// visitOmittedKey reports that k has no value. A scan of changes omits a key that is unchanged, or has no value at both timestamps.
+func visitOmittedKey(r *history.Record, k *key, visit func(*key, observation)) {
+	if r.Since != 0 {
+		if newest := k.findVisible(r.Timestamp); newest == nil || newest.appliedAt <= r.Since {
+			return
+		}
+		visit(k, observeItem(r, r.Since, history.Item{}))
+	}
+	visit(k, observeItem(r, r.Timestamp, history.Item{}))
 }
 
 // visitHistoryPage reports each item as the newest version below the previous item.
@@ -123,8 +134,10 @@ func findMalformation(r *history.Record) string {
 				return fmt.Sprintf("scan item %d has key %q, outside the requested range", i, item.Key)
 			case i > 0 && item.Key <= r.Items[i-1].Key:
 				return fmt.Sprintf("scan item %d has key %q, which does not follow %q", i, item.Key, r.Items[i-1].Key)
-			case item.IsDeleted || item.Timestamp == 0:
+			case (item.IsDeleted && r.Since == 0) || item.Timestamp == 0:
 				return fmt.Sprintf("scan item %d with key %q is a tombstone or has no version", i, item.Key)
+			case item.Timestamp <= r.Since:
+				return fmt.Sprintf("scan item %d has version %d, which is not above since", i, item.Timestamp)
 			}
 		}
 	default:

@@ -15,8 +15,8 @@ type tenant struct {
 	creation *history.Record
 	// firstDeletion is the earliest delete that may have started, and deletion the first one acknowledged.
 	firstDeletion, deletion *history.Record
-	// predecessor had the same name before.
-	predecessor *tenant
+	// predecessor had the same name before, and successor afterwards.
+	predecessor, successor *tenant
 
 	// reads holds the served reads that are well formed.
 	reads      []*history.Record

@@ -69,6 +69,9 @@ func (t *tenant) checkRefusalBelowWatermark(r *history.Record, snapshots *snapsh
 	if r.Kind == history.KindHistory && r.Before != 0 {
 		at = min(at, r.Before-1)
 	}
+	if r.Kind == history.KindScan && r.Since != 0 {
+		at = min(r.Since, cmp.Or(r.At, r.Since))
+	}
 	if highest := t.computeHighestWatermark(r.Returned); t.results.check(ExactReads, at < highest) {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused, but retention %s and the safe point keep the watermark at or below %d",
 			at, t.options.Retention, highest), r, t.findSafePointAfter(r.Returned))

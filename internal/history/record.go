@@ -23,7 +23,7 @@ const (
 	KindDelete
 	// KindGet is Tenant, Key, At, After -> Timestamp, Version, Digest; or CODE_KEY_NOT_FOUND with Timestamp.
 	KindGet
-	// KindScan is one page: Tenant, Key (the page's first possible key), End, At, After -> Timestamp, Items, HasMore.
+	// KindScan is one page: Tenant, Key (the page's first possible key), End, Since, At, After -> Timestamp, Items, HasMore.
 	// A later page has the first page's Timestamp as At.
 	KindScan
 	// KindHistory is one page: Tenant, Key, Before, At, After -> Timestamp, Items, HasMore.
@@ -87,7 +87,9 @@ type Record struct {
 	Process   uint16
 	Code      wire.Code
 	Condition wire.Condition
-	Tenant    keyspace.TenantID
+	// IsByName says that the call gave only Tenant's name. Tenant is the last ID that it tried. Files do not store the flag.
+	IsByName bool
+	Tenant   keyspace.TenantID
 	// Shard stamped the write, if any shard did. Zero means unknown.
 	Shard keyspace.ShardID
 	Key   string
@@ -117,6 +119,8 @@ type Detail struct {
 	Name string
 	// End is a scan's exclusive end. Empty is the end of the tenant.
 	End string
+	// Since, if not zero, limits a scan to the net changes above it. Files do not store it.
+	Since hlc.Timestamp
 	// Before is the oldest timestamp on the previous history page, or zero on the first.
 	Before hlc.Timestamp
 	Items  []Item
@@ -162,6 +166,7 @@ func (r *Record) String() string {
 	}
 	writeField(&text, "final=%t", r.IsFinal)
 	writeField(&text, "tenant=%d", r.Tenant)
+	writeField(&text, "by_name=%t", r.IsByName)
 	writeField(&text, "name=%q", detail.Name)
 	writeField(&text, "shard=%d", r.Shard)
 	writeField(&text, "key=%.80q", r.Key)
@@ -171,6 +176,7 @@ func (r *Record) String() string {
 	writeField(&text, "idempotency_id=%d", r.IdempotencyID)
 	writeField(&text, "after=%d", r.After)
 	writeField(&text, "at=%d", r.At)
+	writeField(&text, "since=%d", detail.Since)
 	writeField(&text, "before=%d", detail.Before)
 	writeField(&text, "ttl=%s", detail.TTL)
 	fmt.Fprintf(&text, " -> %s", r.Outcome().Name())

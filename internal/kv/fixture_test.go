@@ -167,11 +167,11 @@ func (c *fakeCluster) executeRead(shard *fakeShard, request *wire.Request) *wire
 		at = shard.issueTimestamp(request.After)
 	}
 	shard.clock = max(shard.clock, at)
-	if at < shard.watermark {
-		return &wire.Response{Code: wire.Code_CODE_BELOW_WATERMARK}
-	}
 	if fence := shard.fences[request.TenantId]; fence != 0 && fence <= at && !request.Resolved {
 		return &wire.Response{Code: wire.Code_CODE_TENANT_NOT_FOUND, Timestamp: fence}
+	}
+	if at < shard.watermark {
+		return &wire.Response{Code: wire.Code_CODE_BELOW_WATERMARK}
 	}
 	tenant, limit := keyspace.TenantID(request.TenantId), int(cmp.Or(request.Limit, 100))
 	key, response := string(keyspace.MakeKey(tenant, request.Key)), &wire.Response{Timestamp: at}

@@ -28,6 +28,8 @@ type DB struct {
 	listPastTenants PastTenantsFunction
 	// releaseCount counts the tasks of startRelease.
 	releaseCount atomic.Int64
+	// isRevalidating is set while a task of revalidateName runs.
+	isRevalidating atomic.Bool
 }
 
 // New returns a DB that sends its requests through router.

@@ -1,19 +1,22 @@
 package kv
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // maxCachedNames bounds the name cache, which starts again from empty when it is full.
 const maxCachedNames = 1 << 17
 
-// nameCache maps a name to its newest known tenant. An entry needs no expiry,
-// because a deleted tenant's fences are permanent (N2). Absence is never cached.
+// nameCache maps a name to its newest known tenant. Absence is never cached. An entry needs no expiry: a deleted
+// tenant's fences are permanent (N2), and a request by a cached name meets them before any other state of the tenant (N3).
 type nameCache struct {
 	mutex   sync.RWMutex
 	tenants map[string]TenantInfo
@@ -83,4 +86,23 @@ func (t *resolutionTable) finish(name string) {
 	delete(t.signals, name)
 	t.mutex.Unlock()
 	finished.Set()
+}
+
+// revalidateName refreshes the cached name in the background, unless a shard checked for a fence before it sent response.
+// Otherwise the name would stay unusable for as long as a deleted tenant's shard is unavailable.
+// Refreshes are at least maxResolutionWait apart, so that an outage does not flood the catalog.
+func (t *Tenant) revalidateName(response *wire.Response) {
+	db := t.session.db
+	isConfirmed := isReadComplete(response) || response.Code == wire.Code_CODE_CONDITION_FAILED || response.Code == wire.Code_CODE_BELOW_WATERMARK
+	if isConfirmed || t.pinnedID != 0 || !db.isRevalidating.CompareAndSwap(false, true) {
+		return
+	}
+	name := strings.Clone(t.name) // The original may alias the request's buffer.
+	db.runtime.Go(func() {
+		defer db.isRevalidating.Store(false)
+		ctx, cancel := db.runtime.WithTimeout(context.Background(), router.DefaultTimeout)
+		defer cancel()
+		_, _ = db.NewSession(0).GetTenant(ctx, name) // After a failure, the next refusal starts another refresh.
+		_ = db.runtime.Sleep(ctx, maxResolutionWait)
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -68,5 +69,56 @@ func TestFallbackResolvesANameWithoutTheCatalog(t *testing.T) {
 		require.NoError(t, writeWithEmptyCache())
 		cluster.fenceTenant(decodeTenant(tenant).ID)
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(writeWithEmptyCache()), "a stale binding reaches no deleted tenant")
+	})
+}
+
+func TestUnavailablePredecessorDoesNotBlockItsName(t *testing.T) {
+	ctx, key := context.Background(), []byte("key")
+	for name, call := range map[string]func(*Tenant, hlc.Timestamp) (any, error){
+		"write": func(tenant *Tenant, _ hlc.Timestamp) (any, error) { return tenant.Write(ctx, Write{Key: key}) },
+		"get":   func(tenant *Tenant, _ hlc.Timestamp) (any, error) { return tenant.Get(ctx, key, ReadOptions{}) },
+		"scan at a timestamp": func(tenant *Tenant, at hlc.Timestamp) (any, error) {
+			return tenant.ScanPage(ctx, ScanQuery{}, readAt(at))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCluster()
+			admin, stale := cluster.newSession(), cluster.newSession()
+			predecessor := createTenant(t, stale, "acme")
+			_, err := admin.DeleteTenant(ctx, "acme", predecessor.ID)
+			require.NoError(t, err)
+			written := putValue(t, admin.PinTenant(createTenant(t, admin, "acme")), "key", "new")
+			cluster.intercept = func(request *wire.Request) *wire.Response {
+				if request.TenantId == uint64(predecessor.ID) {
+					return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the shard has no majority")
+				}
+				return nil
+			}
+			for _, expected := range []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK} {
+				_, err = call(stale.Tenant("acme", 0), written)
+				require.Equal(t, expected, wire.CodeOf(err), name)
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestRefusalsDoNotFloodTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &slowCatalog{fakeCluster: newFakeCluster()}
+		session := New(router.New(router.Config{Caller: cluster, Runtime: task.System{}, Seeds: []string{"node"}}), task.System{}).NewSession(0)
+		createTenant(t, session, "acme")
+		cluster.intercept = func(request *wire.Request) *wire.Response {
+			if request.Operation == wire.Operation_OPERATION_GET {
+				return wire.Refusef(wire.Code_CODE_OVERLOADED, "the queue is full")
+			}
+			return nil
+		}
+		for range 1000 {
+			require.Equal(t, "overloaded", getOutcome(t, session.Tenant("acme", 0), "key", ReadOptions{}))
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, cluster.requestCount.Load(), int64(3))
 	})
 }

@@ -83,15 +83,12 @@ func (t *Tenant) readAt(ctx context.Context, key []byte, options ReadOptions, ex
 	known, at := t.awaitKnown(ctx), options.At.Encode()
 	if known.ID != 0 && at >= known.CreatedAt {
 		response := execute(ctx, readView{tenant: known.ID, createdAt: known.CreatedAt, at: at, allowFollower: options.AllowFollower})
-		if response.Code == wire.Code_CODE_BELOW_WATERMARK && t.pinnedID == 0 {
-			// The watermark is final only if the cached tenant still has the name. A successor
-			// may be on other shards, which a snapshot holds back. A current read shows a fence.
-			if probe := t.probeKey(ctx, readView{tenant: known.ID}, key); probe.Code != wire.Code_CODE_OK {
-				response = probe
-			}
-		}
 		if !isFenced(response) {
+			t.revalidateName(response)
 			return response, known.ID
+		}
+		if t.pinnedID == 0 {
+			known = TenantInfo{} // A deleted tenant's watermark does not apply to its name.
 		}
 	}
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
@@ -125,6 +122,7 @@ func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute re
 	}
 	if known := t.awaitKnown(ctx); known.ID != 0 {
 		if response := executeUnlessFenced(ctx, known); response != nil {
+			t.revalidateName(response)
 			return response, known.ID
 		}
 	}

@@ -59,9 +59,16 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 	db, after := t.session.db, t.session.Timestamp()
 	info := t.awaitKnown(ctx)
 	if info.ID != 0 {
-		response := db.sendRequest(ctx, write.newRequest(info, after))
+		// An earlier call's result in a fenced tenant says nothing about the tenant that has the name now.
+		request, checksFenceFirst := write.newRequest(info, after), t.pinnedID == 0 && write.IdempotencyKey != ""
+		request.ChecksFenceFirst = checksFenceFirst
+		response := db.sendRequest(ctx, request)
 		if !isFenced(response) || t.pinnedID != 0 {
+			t.revalidateName(response)
 			return t.finishWrite(write.IfMatch.correctMessage(response))
+		}
+		if checksFenceFirst {
+			info = TenantInfo{} // If the tenant still has the name, it may hold that result.
 		}
 	}
 	ctx, cancel := db.router.WithDefaultTimeout(ctx)

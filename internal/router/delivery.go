@@ -253,8 +253,10 @@ func (d *delivery) conclude(response *wire.Response) *wire.Response {
 // coversAllAttempts reports whether code states the outcome of the request rather than of one attempt.
 func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	switch code {
-	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_TENANT_NOT_FOUND, wire.Code_CODE_OUTCOME_UNKNOWN:
+	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_OUTCOME_UNKNOWN:
 		return true
+	case wire.Code_CODE_TENANT_NOT_FOUND:
+		return !d.request.ChecksFenceFirst
 	case wire.Code_CODE_TENANT_EXISTS, wire.Code_CODE_SNAPSHOT_NOT_FOUND:
 		return d.class == classIdempotent
 	default:

@@ -184,13 +184,14 @@ func (r *Replica) startRead(read Read) {
 		r.host.Redirect(call)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
 		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.currentRoute()})
+	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
+	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
+		call.Finish(describeFence(fence))
 	case read.getOldestTimestamp() < r.state.Watermark:
 		call.Finish(read.describeWatermark())
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route, read.fences = r.currentRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)
-	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved:
-		call.Finish(describeFence(fence))
 	case operation == wire.Operation_OPERATION_GET && r.leader != nil && r.leader.phase == phaseServing:
 		r.startCachedGet(read)
 	default:

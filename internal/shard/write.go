@@ -100,6 +100,9 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	switch {
 	case err != nil:
 		return err
+	case fence != nil && request.ChecksFenceFirst:
+		p.addResult(call, describeFence(fence))
+		return nil
 	case isDuplicate && record.ConditionFailed:
 		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
 			"the condition failed at timestamp %s, in an earlier attempt of this request", record.Timestamp)

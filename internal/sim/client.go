@@ -131,7 +131,7 @@ func (c *Cluster) NewIdempotencyID() uint64 {
 // Write puts or deletes key.
 func (c *Client) Write(tenant kv.TenantInfo, key string, write Write) *history.Record {
 	r := &history.Record{
-		Kind: history.KindDelete, Tenant: tenant.ID, Key: key,
+		Kind: history.KindDelete, Tenant: tenant.ID, IsByName: tenant.ID == 0, Key: key,
 		Condition: write.Condition, Expected: write.Expected, IdempotencyID: write.IdempotencyID,
 	}
 	request := kv.Write{

@@ -15,6 +15,8 @@ import (
 type Read struct {
 	At                           hlc.Timestamp
 	RequireQuorum, AllowFollower bool
+	// Since, if not 0, makes a scan return the net changes above it.
+	Since hlc.Timestamp
 	// PageSize is the most items on one page of a scan or history.
 	PageSize int
 
@@ -25,9 +27,9 @@ func (r Read) getOptions() kv.ReadOptions {
 	return kv.ReadOptions{At: kv.OptionalTimestamp{Value: r.At, IsSet: r.At != 0}, RequireQuorum: r.RequireQuorum, AllowFollower: r.AllowFollower}
 }
 
-// addRead leaves out a refused read by name, because it is unknown which tenant ID the refusal is about.
+// addRead leaves out a read whose name did not resolve.
 func (c *Client) addRead(tenant kv.TenantInfo, r *history.Record) *history.Record {
-	if tenant.ID == 0 && !r.IsServed() {
+	if r.IsByName = tenant.ID == 0; r.Tenant == 0 {
 		return r
 	}
 	return c.addRecord(r)
@@ -88,7 +90,7 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 			return records
 		}
 		next := &history.Record{
-			Kind: r.Kind, IsFinal: r.IsFinal, Tenant: r.Tenant, Key: r.Key, At: r.Timestamp, Detail: &history.Detail{End: r.End, Before: r.Before},
+			Kind: r.Kind, IsFinal: r.IsFinal, Tenant: r.Tenant, Key: r.Key, At: r.Timestamp, Detail: &history.Detail{End: r.End, Since: r.Since, Before: r.Before},
 		}
 		if count := len(r.Items); count > 0 && r.Kind == history.KindScan {
 			next.Key = r.Items[count-1].Key + "\x00"
@@ -101,9 +103,9 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 
 // Scan reads the keys in [start, end). An empty end is the end of the tenant.
 func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*history.Record {
-	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end}}
+	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end, Since: read.Since}}
 	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
-		return handle.ScanPage(ctx, kv.ScanQuery{Start: []byte(start), End: []byte(end), Limit: read.PageSize, PageToken: token}, read.getOptions())
+		return handle.ScanPage(ctx, kv.ScanQuery{Start: []byte(start), End: []byte(end), Since: read.Since, Limit: read.PageSize, PageToken: token}, read.getOptions())
 	})
 }
 

@@ -39,6 +39,8 @@ var allOperations = []action[*worker]{
 	{weight: 3, run: (*worker).contendForKey},
 	{weight: 1, run: (*worker).holdSnapshot},
 	{weight: 1, run: (*worker).recreateTenant},
+	{weight: 1, run: (*worker).useStaleName},
+	{weight: 3, run: (*worker).scanChanges},
 }
 
 func (w *worker) prepare() {

@@ -211,7 +211,8 @@ const (
 	Code_CODE_UNAUTHENTICATED   Code = 4
 	Code_CODE_PERMISSION_DENIED Code = 5
 	Code_CODE_KEY_NOT_FOUND     Code = 6
-	// From a shard: the tenant ID is fenced, and timestamp is the fence's. No attempt of the write was or will be applied.
+	// From a shard: the tenant ID is fenced, and timestamp is the fence's. No attempt of the write was or will be applied,
+	// unless the request has checks_fence_first.
 	Code_CODE_TENANT_NOT_FOUND   Code = 7
 	Code_CODE_SNAPSHOT_NOT_FOUND Code = 8
 	Code_CODE_TENANT_EXISTS      Code = 9
@@ -358,8 +359,10 @@ type Request struct {
 	IsClosedLoop bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
 	// A scan also returns checksum and since_checksum.
 	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A write meets the fence before it is checked for duplicates (N3). CODE_TENANT_NOT_FOUND then covers only this attempt.
+	ChecksFenceFirst bool `protobuf:"varint,31,opt,name=checks_fence_first,json=checksFenceFirst,proto3" json:"checks_fence_first,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -591,6 +594,13 @@ func (x *Request) GetIsClosedLoop() bool {
 func (x *Request) GetWithChecksums() bool {
 	if x != nil {
 		return x.WithChecksums
+	}
+	return false
+}
+
+func (x *Request) GetChecksFenceFirst() bool {
+	if x != nil {
+		return x.ChecksFenceFirst
 	}
 	return false
 }
@@ -1215,7 +1225,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xea\a\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x98\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1251,7 +1261,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
 	"\x05since\x18\x1a \x01(\x06R\x05since\x12$\n" +
 	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12%\n" +
-	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\"\xea\x01\n" +
+	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
+	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

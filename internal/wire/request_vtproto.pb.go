@@ -50,6 +50,7 @@ func (m *Request) CloneVT() *Request {
 	r.Since = m.Since
 	r.IsClosedLoop = m.IsClosedLoop
 	r.WithChecksums = m.WithChecksums
+	r.ChecksFenceFirst = m.ChecksFenceFirst
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -354,6 +355,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.ChecksFenceFirst {
+		i--
+		if m.ChecksFenceFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.HistoryBefore != 0 {
 		i -= 8
@@ -1235,6 +1248,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.HistoryBefore != 0 {
 		n += 10
 	}
+	if m.ChecksFenceFirst {
+		n += 3
+	}
 	if m.WithChecksums {
 		n += 3
 	}
@@ -2051,6 +2067,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksFenceFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksFenceFirst = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithChecksums", wireType)
@@ -4098,6 +4134,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksFenceFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksFenceFirst = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithChecksums", wireType)

@@ -225,6 +225,18 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/read.go", "fence != nil && fence.Timestamp <= uint64(read.Timestamp)", "false"}},
 	},
 	{
+		name: "N3-fence-before-duplicate", guard: inSimulation("TestRepeatedWriteByNameReachesTheSuccessor"), expected: `durability violated: a put by name`,
+		edits: []edit{{"internal/shard/write.go", "fence != nil && request.ChecksFenceFirst", "false"}},
+	},
+	{
+		name: "N3-fence-before-watermark", guard: inSimulation("TestReadByNameIgnoresThePredecessorsWatermark"), expected: `cleanup violated.*snapshot`,
+		edits: []edit{{"internal/shard/read.go", "!call.Request.Resolved", "!call.Request.Resolved && read.getOldestTimestamp() >= r.state.Watermark"}},
+	},
+	{
+		name: "N3-unresolved-attempt", guard: inSimulation("TestRetryAcrossARecreationIsNotAppliedTwice"), expected: `Not equal`,
+		edits: []edit{{"internal/router/delivery.go", "return !d.request.ChecksFenceFirst", "return true"}},
+	},
+	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,
 		edits: []edit{{"internal/shard/apply.go", "fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark", "fence.DeletedAt != 0"}},
 	},
