@@ -12,7 +12,7 @@ import (
 // After a cancellation it also matches [context.Canceled]. A timeout is reported by its cause,
 // shortly before the context's deadline, and does not match [context.DeadlineExceeded].
 var (
-	// ErrInvalidArgument means that the call is malformed.
+	// ErrInvalidArgument means that the call is malformed, or reuses the [IdempotencyKey] of another write.
 	ErrInvalidArgument = newSentinel(wire.Code_CODE_INVALID_ARGUMENT, "invalid argument")
 	// ErrFutureTimestamp means that the read or session timestamp is too far ahead of the leader's clock.
 	ErrFutureTimestamp = newSentinel(wire.Code_CODE_FUTURE_TIMESTAMP, "timestamp is in the future")

@@ -56,54 +56,6 @@ type key struct {
 	readBackAt hlc.Timestamp
 }
 
-// mergeAttempts replaces the writes that share an idempotency key with one write (T11).
-func (k *key) mergeAttempts(found *results) {
-	var firstAttempts map[uint64]*write
-	k.writes = slices.DeleteFunc(k.writes, func(w *write) bool {
-		if w.IdempotencyID == 0 {
-			return false
-		}
-		first := firstAttempts[w.IdempotencyID]
-		if first == nil {
-			if firstAttempts == nil {
-				firstAttempts = map[uint64]*write{}
-			}
-			firstAttempts[w.IdempotencyID] = w
-			return false
-		}
-		first.Record = mergeAttempt(first.Record, w.Record, found)
-		return true
-	})
-}
-
-// rankOutcome orders outcomes by how much they say about a logical write. Ranks from finalRank up never change.
-func rankOutcome(r *history.Record) int {
-	switch r.Outcome() {
-	case wire.Code_CODE_OK:
-		return finalRank + 1
-	case wire.Code_CODE_CONDITION_FAILED:
-		return finalRank
-	case wire.Code_CODE_OUTCOME_UNKNOWN:
-		return 1
-	default:
-		return 0
-	}
-}
-
-const finalRank = 2
-
-func mergeAttempt(a, b *history.Record, found *results) *history.Record {
-	if cmp.Or(cmp.Compare(rankOutcome(b), rankOutcome(a)), cmp.Compare(a.Returned, b.Returned)) > 0 {
-		a, b = b, a
-	}
-	if rankOutcome(b) >= finalRank && found.check(Durability, a.Code == b.Code && a.Timestamp == b.Timestamp) {
-		found.violate(Durability, "two calls with one idempotency key got different results", a, b)
-	}
-	merged := *a
-	merged.Invoked, merged.After = min(a.Invoked, b.Invoked), min(a.After, b.After)
-	return &merged
-}
-
 // classifyWrites sorts the writes by outcome, before any read is considered.
 func (k *key) classifyWrites() {
 	for _, w := range k.writes {

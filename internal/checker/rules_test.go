@@ -72,6 +72,23 @@ func TestWriteRules(t *testing.T) {
 			b.get("a", 0, applied)
 			return func() { second.Timestamp++ }
 		}},
+		{"idempotency key is accepted for two values", []Promise{Durability}, func(b *builder) func() {
+			first, second := b.put("a"), b.put("a")
+			first.IdempotencyID = 1
+			return func() { second.IdempotencyID = 1 }
+		}},
+		{"unknown write that reuses an idempotency key is visible", []Promise{Durability}, func(b *builder) func() {
+			first, second := b.put("a"), b.put("a")
+			first.IdempotencyID = 1
+			b.get("a", 0, makeUnknown(second))
+			return func() { second.IdempotencyID = 1 }
+		}},
+		{"exact repeat is refused as a reuse", []Promise{Durability}, func(b *builder) func() {
+			refused, first := b.put("a"), b.put("a")
+			refused.IdempotencyID, first.IdempotencyID = 1, 1
+			refused.Code, refused.Timestamp = wire.Code_CODE_INVALID_ARGUMENT, 0
+			return func() { refused.Digest = first.Digest }
+		}},
 		{"timestamp goes backwards on a shard", []Promise{TimestampOrder}, func(b *builder) func() {
 			first, second := b.put("a"), b.put("b")
 			other := b.put("c")

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -23,6 +24,9 @@ type Version struct {
 type RetryRecord struct {
 	Timestamp       hlc.Timestamp
 	ConditionFailed bool
+	// ContentHash identifies a write that left no version because its condition failed.
+	// It is 0 in all other records, and in those stored without one.
+	ContentHash uint64
 }
 
 // Batch holds writes of any number of shards. It is for one goroutine. Its methods copy their
@@ -95,7 +99,11 @@ func (b *Batch) PutRetryRecord(shard keyspace.ShardID, tenant keyspace.TenantID,
 	if record.ConditionFailed {
 		entry.kind = kindRetryRejected
 	}
-	b.putEntry(shard, appendRetryPrefix(b.key[:0], tenant, key, request), entry, nil, predecessor{})
+	var value []byte
+	if record.ContentHash != 0 {
+		value = binary.BigEndian.AppendUint64(nil, record.ContentHash)
+	}
+	b.putEntry(shard, appendRetryPrefix(b.key[:0], tenant, key, request), entry, value, predecessor{})
 }
 
 func (b *Batch) putEntry(shard keyspace.ShardID, prefix []byte, entry suffix, value []byte, previous predecessor) {

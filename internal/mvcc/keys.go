@@ -51,6 +51,8 @@ const (
 	seekSuffixBytes  = 8 + 1
 	shortSuffixBytes = 8 + 1 + 1
 	longSuffixBytes  = shortSuffixBytes + requestBytes
+	// contentHashBytes is the length of a retry record's value, unless that is empty.
+	contentHashBytes = 8
 	// userKeyOffset is where the escaped user key starts in a version or retry record.
 	userKeyOffset = 1 + keyspace.PrefixBytes
 )

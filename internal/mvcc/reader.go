@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -111,7 +112,12 @@ func (r *Reader) FindRequest(tenant keyspace.TenantID, key []byte, request keysp
 	}
 	if r.seek(appendRetryPrefix(r.key[:0], tenant, key, request), hlc.Max) {
 		entry := decodeSuffix(r.iterator.Key())
-		return RetryRecord{Timestamp: entry.timestamp, ConditionFailed: entry.kind == kindRetryRejected}, true, nil
+		record := RetryRecord{Timestamp: entry.timestamp, ConditionFailed: entry.kind == kindRetryRejected}
+		value, err := r.copyValue()
+		if len(value) == contentHashBytes {
+			record.ContentHash = binary.BigEndian.Uint64(value)
+		}
+		return record, err == nil, err
 	}
 	if err := r.getError(); err != nil {
 		return RetryRecord{}, false, err

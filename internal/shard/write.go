@@ -1,12 +1,10 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -95,7 +93,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 // evaluateWrite judges duplicates, then fences, then the condition (T12).
 func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, isDiskFull bool) error {
 	l, request := r.leader, call.Request
-	record, isDuplicate, err := r.findEarlierAttempt(call)
+	duplicate, err := r.answerDuplicate(call)
 	fence := r.findFence(call.tenant())
 	switch {
 	case err != nil:
@@ -103,14 +101,8 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	case fence != nil && request.ChecksFenceFirst:
 		p.addResult(call, describeFence(fence))
 		return nil
-	case isDuplicate && record.ConditionFailed:
-		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
-			"the condition failed at timestamp %s, in an earlier attempt of this request", record.Timestamp)
-		response.Timestamp = uint64(record.Timestamp)
-		p.addResult(call, response)
-		return nil
-	case isDuplicate:
-		p.addResult(call, &wire.Response{Timestamp: uint64(record.Timestamp)})
+	case duplicate != nil:
+		p.addResult(call, duplicate)
 		return nil
 	case request.FirstAttempt < r.state.Watermark:
 		call.Finish(&wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)})
@@ -135,6 +127,7 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	} else {
 		// Recording a retry's refusal keeps a delayed earlier attempt from succeeding afterwards.
 		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_REJECTED, nil
+		write.mutation.ContentHash = hashContent(request)
 	}
 	if !request.IsFirstAttempt {
 		l.retryHighWater = timestamp
@@ -153,28 +146,6 @@ func newPendingWrite(operation wire.Operation, tenant keyspace.TenantID, key, va
 		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_DELETE, nil
 	}
 	return write
-}
-
-// findEarlierAttempt looks for the result of another attempt of call's write (T11).
-func (r *Replica) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
-	l, request := r.leader, call.Request
-	// Any other attempt is a retry, and was stamped above FirstAttempt. Without such a retry there is nothing to read.
-	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater {
-		return mvcc.RetryRecord{}, false, nil
-	}
-	for write := range l.visitWrites(call.tenant(), request.Key) {
-		if bytes.Equal(write.mutation.RequestId, request.RequestId) {
-			return makeRetryRecord(&write.mutation), true, nil
-		}
-	}
-	return r.host.Reader().FindRequest(call.tenant(), request.Key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
-}
-
-func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
-	return mvcc.RetryRecord{
-		Timestamp:       hlc.Timestamp(mutation.Timestamp),
-		ConditionFailed: mutation.Kind == wire.MutationKind_MUTATION_KIND_REJECTED,
-	}
 }
 
 // checkCondition returns a refusal if the key's newest version, pending or applied, fails the condition.

@@ -118,7 +118,7 @@ type Write struct {
 	Expected  hlc.Timestamp
 	// PaddingBytes lengthens the value.
 	PaddingBytes int
-	// IdempotencyID, if not 0, is from NewIdempotencyID. Writes that share it have one value and one idempotency key.
+	// IdempotencyID, if not 0, is from NewIdempotencyID. Writes that share it have one idempotency key, and one value for each PaddingBytes.
 	IdempotencyID uint64
 }
 

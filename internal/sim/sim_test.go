@@ -116,7 +116,7 @@ func TestSeeds(t *testing.T) {
 		"rollback detected", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush", "crash during an engine call",
 		"tenant deleted", "snapshot created", "read answered by a follower", "timestamp checked against durable grants",
 		"outcome outcome_unknown", "outcome below_watermark", "outcome condition_failed", "outcome tenant_not_found",
-		"outcome disk_full", "outcome ceiling_exhausted", "outcome clock_skew", "outcome future_timestamp",
+		"outcome disk_full", "outcome ceiling_exhausted", "outcome clock_skew", "outcome future_timestamp", "outcome invalid_argument",
 		"check of durability", "check of timestamp-order", "check of exact-reads", "check of cleanup",
 		"check of clock-bound", "check of current-reads",
 	}

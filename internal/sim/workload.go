@@ -29,6 +29,7 @@ var allOperations = []action[*worker]{
 	{weight: 30, run: func(w *worker) { w.observe(w.client.Write(w.drawHandle(), w.drawKey(), w.drawWrite())) }},
 	{weight: 10, run: (*worker).writeConditionally},
 	{weight: 6, run: (*worker).writeIdempotently},
+	{weight: 3, run: (*worker).reuseIdempotencyKey},
 	{weight: 16, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), w.drawCurrentRead())) }},
 	{weight: 10, run: func(w *worker) { w.observe(w.client.Get(w.drawHandle(), w.drawKey(), w.drawPastRead())) }},
 	{weight: 10, run: (*worker).readFromNode},

@@ -780,8 +780,10 @@ type Mutation struct {
 	RecordRetry bool `protobuf:"varint,7,opt,name=record_retry,json=recordRetry,proto3" json:"record_retry,omitempty"`
 	// Shares its timestamp with the previous mutation: they are one transaction.
 	ContinuesTransaction bool `protobuf:"varint,8,opt,name=continues_transaction,json=continuesTransaction,proto3" json:"continues_transaction,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With MUTATION_KIND_REJECTED: a hash of the write's operation, condition and value, or 0 if unknown.
+	ContentHash   uint64 `protobuf:"fixed64,9,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -868,6 +870,13 @@ func (x *Mutation) GetContinuesTransaction() bool {
 		return x.ContinuesTransaction
 	}
 	return false
+}
+
+func (x *Mutation) GetContentHash() uint64 {
+	if x != nil {
+		return x.ContentHash
+	}
+	return 0
 }
 
 // Command is the payload of one Raft entry. The leader has already evaluated it, so applying it reads no data.
@@ -1046,7 +1055,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x03 \x01(\x06R\tdeletedAt\"\x9e\x02\n" +
+	"deleted_at\x18\x03 \x01(\x06R\tdeletedAt\"\xc1\x02\n" +
 	"\bMutation\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.driftproof.internal.v1.MutationKindR\x04kind\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x10\n" +
@@ -1056,7 +1065,8 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
-	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\"\xe7\x03\n" +
+	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xe7\x03\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +

@@ -224,6 +224,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Timestamp = m.Timestamp
 	r.RecordRetry = m.RecordRetry
 	r.ContinuesTransaction = m.ContinuesTransaction
+	r.ContentHash = m.ContentHash
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -824,6 +825,12 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentHash))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.ContinuesTransaction {
 		i--
 		if m.ContinuesTransaction {
@@ -1234,6 +1241,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.ContinuesTransaction {
 		n += 2
+	}
+	if m.ContentHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2725,6 +2735,16 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ContinuesTransaction = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentHash", wireType)
+			}
+			m.ContentHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4464,6 +4484,16 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ContinuesTransaction = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentHash", wireType)
+			}
+			m.ContentHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -144,6 +144,8 @@ func checkCurrentReads(t *testing.T, tenant *client.Tenant, record *tenantRecord
 	for _, write := range record.Writes {
 		if write.IdempotencyKey != "" {
 			require.Equal(t, write.Timestamp, sendWrite(t, tenant, write), "repeat of idempotency key %q", write.IdempotencyKey)
+			_, err := tenant.Put(t.Context(), write.Key, []byte("another value"), client.IdempotencyKey(write.IdempotencyKey))
+			require.ErrorIs(t, err, client.ErrInvalidArgument, "reuse of idempotency key %q", write.IdempotencyKey)
 		}
 		versions := record.listVersions(write.Key)
 		page, err := tenant.History(t.Context(), client.HistoryQuery{Key: write.Key})

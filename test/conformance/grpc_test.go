@@ -164,7 +164,7 @@ func testGRPCData(t *testing.T, api pb.DriftproofClient) {
 func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient) {
 	const name, invalid = "bad-input", "invalid_argument"
 	path, _ := api.createTenant(t, name)
-	api.send(t, "PUT", path+"/keys/k", "original").requireWrite(t)
+	api.send(t, "PUT", path+"/keys/k", "original", "Idempotency-Key", "used").requireWrite(t)
 	before, key := dumpState(t, api, path), []byte("k")
 	for _, test := range []struct {
 		method  string
@@ -186,6 +186,8 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 		{"Put", &pb.PutRequest{Tenant: name, Key: key, IfMatch: new(uint64(1)), IfAbsent: true}, codes.InvalidArgument, invalid},
 		{"Put", &pb.PutRequest{Tenant: name, Key: key, After: math.MaxUint64}, codes.OutOfRange, "future_timestamp"},
 		{"Put", &pb.Tenant{Name: name, Deleting: true}, codes.InvalidArgument, invalid}, // Field 4 has another wire type.
+		{"Put", &pb.PutRequest{Tenant: name, Key: key, IdempotencyKey: "used"}, codes.InvalidArgument, invalid},
+		{"Delete", &pb.DeleteRequest{Tenant: name, Key: key, IdempotencyKey: "used"}, codes.InvalidArgument, invalid},
 		{"Get", &pb.GetRequest{Tenant: name, Key: key, Consistency: 9}, codes.InvalidArgument, invalid},
 		{"Get", &pb.GetRequest{Tenant: name, Key: key, At: new(uint64(math.MaxUint64))}, codes.OutOfRange, "future_timestamp"},
 		{"MultiGet", &pb.MultiGetRequest{Tenant: name}, codes.InvalidArgument, invalid},

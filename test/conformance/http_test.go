@@ -158,7 +158,14 @@ func testHTTPExplicitZeroAndReusedIdempotencyKey(t *testing.T, api *httpClient) 
 	path, _ := api.createTenant(t, "zero")
 	key := path + "/keys/k"
 	written := api.send(t, "PUT", key, "value", "Idempotency-Key", "reused").requireWrite(t)
-	require.Equal(t, written, api.send(t, "DELETE", key, "", "Idempotency-Key", "reused").requireWrite(t))
+	for _, reuse := range [][2]string{{"DELETE", ""}, {"PUT", ""}, {"PUT", "other"}} {
+		api.send(t, reuse[0], key, reuse[1], "Idempotency-Key", "reused").requireError(t, 400, "invalid_argument", "idempotency key")
+	}
+	results := api.send(t, "POST", path+"/write-batch", `{"writes": [
+		{"key": "Yg==", "delete": true, "idempotency_key": "i"}, {"key": "Yg==", "value": "", "idempotency_key": "i"}]}`).requireJSON(t, 200).getList(t, "results")
+	require.Contains(t, results[0], "timestamp")
+	require.Contains(t, results[1]["message"], "idempotency key")
+	require.Equal(t, written, api.send(t, "PUT", key, "value", "Idempotency-Key", "reused").requireWrite(t))
 	api.send(t, "GET", key, "").requireValue(t, "value")
 
 	api.send(t, "PUT", key, "other", "If-Match", `"0"`).requireError(t, 412, "condition_failed", "expected version 0,")

@@ -57,7 +57,7 @@ var promiseSafeguards = []safeguard{
 	{
 		name: "retry-deduplication", guard: inSimulation("TestRetryAfterALostResponseReturnsTheFirstTimestamp"),
 		expected: `durability violated.*its write also has timestamp`,
-		edits:    []edit{{"internal/shard/write.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater", "true"}},
+		edits:    []edit{{"internal/shard/duplicate.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater", "true"}},
 	},
 	{
 		name: "old-disk-detection", guard: inSimulation("TestRolledBackDiskDoesNotHideAnAcknowledgedWrite"), expected: wrongRead,

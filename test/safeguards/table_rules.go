@@ -270,6 +270,14 @@ var ruleSafeguards = []safeguard{
 		expected: `the response code is CODE_KEY_NOT_FOUND`, edits: []edit{watermarkRecheck},
 	},
 	{
+		name: "T11-reused-key", guard: inSimulation("TestReusedIdempotencyKeyIsRefusedAfterAFailover"), expected: `accepted for two different writes`,
+		edits: []edit{{"internal/shard/duplicate.go", "case !isRepeat:", "case !isRepeat && false:"}},
+	},
+	{
+		name: "G5-retry-record-expiry", guard: inSimulation("TestIdempotencyKeyExpiresAtTheWatermarkBeforeTheSweep"), expected: `the key outlasted the watermark`,
+		edits: []edit{{"internal/shard/duplicate.go", " || record.Timestamp <= hlc.Timestamp(r.state.Watermark)", ""}},
+	},
+	{
 		name: "G4-stale-sweep", guard: test{"internal/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
 		edits: []edit{{"internal/mvcc/sweep.go", "s.engine.garbage.find(s.shard) != s.index || ", ""}},
 	},

@@ -475,7 +475,7 @@ type PutRequest struct {
 	Key   []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Scoped to the tenant ID and the key, and remembered for at least the retention period.
-	// A repeat returns the first result.
+	// A repeat returns the first result. Reusing it for another value or operation is invalid_argument.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Fails with condition_failed unless the key has a value whose version has this timestamp.
 	IfMatch *uint64 `protobuf:"varint,7,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
