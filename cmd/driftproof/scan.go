@@ -30,7 +30,7 @@ var scanFormat = itemFormat{
 	formatRow: func(item kv.Item) []string {
 		return []string{formatText(string(item.Key)), item.Timestamp.String(), formatValue(item.Value)}
 	},
-	newDocument: func(item kv.Item) any { return apijson.NewItem(item) },
+	newDocument: func(item kv.Item) any { return apijson.NewScanItem(item) },
 }
 
 var historyFormat = itemFormat{

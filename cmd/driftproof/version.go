@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/bulk"
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/mvcc"
@@ -57,7 +58,7 @@ func describeBuild(build *debug.BuildInfo) versionDocument {
 		Platform: runtime.GOOS + "/" + runtime.GOARCH, HasCgo: settings["CGO_ENABLED"] == "1",
 		Formats: []namedVersion{
 			{"identity", fmt.Sprint(datadir.FormatVersion)}, {"engine", fmt.Sprint(mvcc.FormatVersion)}, {"log", fmt.Sprint(raftlog.FormatVersion)},
-			{"catalog", fmt.Sprint(catalog.FormatVersion)}, {"backup", fmt.Sprint(backup.FormatVersion)},
+			{"catalog", fmt.Sprint(catalog.FormatVersion)}, {"backup", fmt.Sprint(backup.FormatVersion)}, {"export", fmt.Sprint(bulk.FormatVersion)},
 		},
 		Protocols:             []namedVersion{{"peer", fmt.Sprint(supported.Maximum)}, {"membership", fmt.Sprint(supported.Maximum)}},
 		MinimumClusterVersion: supported.Minimum, MaximumClusterVersion: supported.Maximum,

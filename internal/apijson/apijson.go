@@ -96,6 +96,15 @@ func NewItem(item kv.Item) Item {
 	return Item{Key: item.Key, Value: replaceNil(item.Value), Timestamp: item.Timestamp, IsDeleted: item.IsDeleted}
 }
 
+// ScanItem names its encoding. It would otherwise be a valid record for import, in which key and value are text.
+type ScanItem struct {
+	Item
+	Encoding string `json:"encoding"`
+}
+
+// NewScanItem converts item.
+func NewScanItem(item kv.Item) ScanItem { return ScanItem{Item: NewItem(item), Encoding: "base64"} }
+
 // GetResult is one key of a multi-get.
 type GetResult struct {
 	Item

@@ -16,13 +16,13 @@ var benchmarkItem = client.Item{Key: []byte("parcel/000000001"), Value: []byte(s
 func BenchmarkEncode(b *testing.B) {
 	b.SetBytes(int64(len(benchmarkItem.Value)))
 	for buffer := []byte(nil); b.Loop(); {
-		buffer = appendRecord(buffer[:0], benchmarkItem)
+		buffer = appendRecord(buffer[:0], benchmarkItem, "")
 	}
 }
 
 func BenchmarkDecode(b *testing.B) {
 	const recordCount = 1000
-	input := bytes.Repeat(appendRecord(nil, benchmarkItem), recordCount)
+	input := bytes.Repeat(appendRecord(nil, benchmarkItem, ""), recordCount)
 	b.SetBytes(int64(recordCount * len(benchmarkItem.Value)))
 	for b.Loop() {
 		var err error

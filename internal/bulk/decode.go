@@ -3,9 +3,11 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,6 +26,9 @@ const (
 
 var byteOrderMark = []byte("\ufeff")
 
+// apiFields tell the documents and items of package apijson from records, which also have a key and a value.
+var apiFields = []string{"encoding", "items", "results", "found", "read_at"}
+
 // lineReader returns at most one line for each Read, so that line is the one that its consumer has reached.
 type lineReader struct {
 	input *bufio.Reader
@@ -31,6 +36,8 @@ type lineReader struct {
 	rest         []byte
 	line         int64
 	isWithinLine bool
+	// recent is the result of the last Read, after up to maxMarkedSuffixBytes of the earlier ones.
+	recent []byte
 	// recordBytes counts the bytes since the consumer last reset it.
 	recordBytes int
 	// err follows rest. The input is not read again after it.
@@ -46,6 +53,7 @@ func (r *lineReader) Read(buffer []byte) (int, error) {
 	}
 	count := copy(buffer, r.rest)
 	r.rest = r.rest[count:]
+	r.recent = append(append(r.recent[:0], r.recent[max(len(r.recent)-maxMarkedSuffixBytes, 0):]...), buffer[:count]...)
 	return count, nil
 }
 
@@ -54,6 +62,11 @@ func (r *lineReader) readChunk() {
 	if !r.isWithinLine && len(r.rest) > 0 {
 		// Concatenated files have a byte order mark at the start of each.
 		r.line, r.rest = r.line+1, bytes.TrimPrefix(r.rest, byteOrderMark)
+		if r.line == 1 {
+			if err := checkUncompressed(r.rest); err != nil {
+				r.rest, r.err = nil, err
+			}
+		}
 	}
 	if r.isWithinLine = errors.Is(r.err, bufio.ErrBufferFull); r.isWithinLine {
 		r.err = nil
@@ -79,6 +92,7 @@ type record struct {
 type recordDecoder struct {
 	lines   *lineReader
 	decoder *jsontext.Decoder
+	markers markerChecker
 }
 
 func newRecordDecoder(input io.Reader) *recordDecoder {
@@ -98,7 +112,9 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	}
 	write.Line = max(d.lines.line, 1)
 	if kind != '{' {
-		if _, err := d.decoder.ReadToken(); err != nil {
+		if _, err := d.decoder.ReadToken(); errors.Is(err, io.EOF) {
+			return write, cmp.Or(d.markers.checkEnded(), err)
+		} else if err != nil {
 			return write, describeJSONError(err)
 		}
 		return write, fmt.Errorf("the record is not a JSON object such as %s", recordExample)
@@ -107,7 +123,9 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	if err := json.UnmarshalDecode(d.decoder, &decoded); err != nil {
 		return write, describeJSONError(err)
 	}
-	return write, decoded.convert(&write)
+	// The decoder reads only when it needs to, so the record ends within its last read.
+	consumed := d.lines.recent[:len(d.lines.recent)-len(d.decoder.UnreadBuffer())]
+	return write, cmp.Or(d.markers.checkRecord(consumed, write.Line), decoded.convert(&write))
 }
 
 func (r *record) convert(write *Write) error {
@@ -146,6 +164,9 @@ func selectBytes(name string, text *string, binary *[]byte) (data []byte, isPres
 func describeJSONError(err error) error {
 	if mismatch, ok := errors.AsType[*json.SemanticError](err); ok {
 		switch field := mismatch.JSONPointer.LastToken(); {
+		case errors.Is(err, json.ErrUnknownName) && slices.Contains(apiFields, field):
+			return fmt.Errorf("field %q belongs to the output of '-o json' or the HTTP API, whose keys and values are base64; "+
+				"use 'driftproof export', or convert a scan with jq -c '.items[] | {key_base64: .key, value_base64: .value, deleted}'", field)
 		case errors.Is(err, json.ErrUnknownName):
 			return fmt.Errorf("field %.64q is unknown, expected key, key_base64, value, value_base64, deleted or timestamp", field)
 		case field == "deleted":

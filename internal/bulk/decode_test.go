@@ -1,6 +1,9 @@
 package bulk
 
 import (
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -90,10 +93,22 @@ func TestRecordsRoundTrip(t *testing.T) {
 	data := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
 	rapid.Check(t, func(t *rapid.T) {
 		item := client.Item{Key: append(data.Draw(t, "key"), 'k'), Value: data.Draw(t, "value")}
-		line := string(appendRecord(nil, item))
+		line := string(appendRecord(nil, item, rapid.SampledFrom([]string{"", startMarker + endMarker}).Draw(t, "markers")))
 		require.Equal(t, 1, strings.Count(line, "\n"))
 		records, err := decodeAll(strings.NewReader(line))
 		require.NoError(t, err)
 		require.Equal(t, []string{fmt.Sprintf("1 %s=%s", item.Key, item.Value)}, records)
 	})
+}
+
+func TestDecodeNamesArchiveFormats(t *testing.T) {
+	var gzipped, zipped bytes.Buffer
+	require.NoError(t, gzip.NewWriter(&gzipped).Close())
+	archive := zip.NewWriter(&zipped)
+	_, err := archive.Create("acme.jsonl")
+	require.NoError(t, errors.Join(err, archive.Close()))
+	for name, input := range map[string]io.Reader{"gzip": &gzipped, "zip": &zipped} {
+		_, err := decodeAll(input)
+		require.ErrorContains(t, err, "the input has the "+name+" format")
+	}
 }

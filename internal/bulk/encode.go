@@ -10,15 +10,48 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-// appendRecord appends item as one line of JSON. Equal items give equal bytes.
-func appendRecord(buffer []byte, item client.Item) []byte {
+// exportEncoder encodes one export. It retains the newest item, which may be the one that needs the end marker.
+// The result of each method is valid until the next call.
+type exportEncoder struct {
+	// retained is nil before the first item. markers are those that it is known to need.
+	retained *client.Item
+	markers  string
+	buffer   []byte
+}
+
+// encodePage keeps the last of items.
+func (e *exportEncoder) encodePage(items []client.Item) []byte {
+	e.buffer = e.buffer[:0]
+	for index := range items {
+		markers := startMarker
+		if e.retained != nil {
+			e.buffer, markers = appendRecord(e.buffer, *e.retained, e.markers), ""
+		}
+		e.retained, e.markers = &items[index], markers
+	}
+	return e.buffer
+}
+
+// encodeLast returns the retained item, with the end marker if isComplete.
+func (e *exportEncoder) encodeLast(isComplete bool) []byte {
+	if e.retained == nil {
+		return nil
+	}
+	if isComplete {
+		e.markers += endMarker
+	}
+	return appendRecord(e.buffer[:0], *e.retained, e.markers)
+}
+
+// appendRecord appends item as one line of JSON. Equal arguments give equal bytes.
+func appendRecord(buffer []byte, item client.Item, markers string) []byte {
 	buffer = appendBytesField(append(buffer, '{'), "key", item.Key)
 	if item.IsDeleted {
 		buffer = append(buffer, `,"deleted":true`...)
 	} else {
 		buffer = appendBytesField(append(buffer, ','), "value", item.Value)
 	}
-	buffer = strconv.AppendUint(append(buffer, `,"timestamp":"`...), uint64(item.Timestamp), 10)
+	buffer = strconv.AppendUint(append(append(buffer, markers...), timestampPrefix...), uint64(item.Timestamp), 10)
 	return append(buffer, "\"}\n"...)
 }
 

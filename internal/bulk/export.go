@@ -31,15 +31,17 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 	default:
 		return 0, err
 	}
-	var buffer []byte
+	var encoder exportEncoder
 	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, []client.ReadOption{selectTimestamp(at), replicas},
 		func(items []client.Item) error {
-			buffer = buffer[:0]
-			for _, item := range items {
-				buffer = appendRecord(buffer, item)
-			}
-			return writeUntilDone(ctx, output, buffer)
+			return writeUntilDone(ctx, output, encoder.encodePage(items))
 		})
+	// After the end of ctx, an abandoned write may still use the encoder's buffer.
+	if ctx.Err() != nil {
+		err = cmp.Or(err, context.Cause(ctx))
+	} else {
+		err = cmp.Or(err, writeUntilDone(ctx, output, encoder.encodeLast(err == nil)))
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
 	}

@@ -29,6 +29,9 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader)
 			failure.Line, failure, failure.FirstUnconfirmedLine, failure.LastSentLine, repeatAdvice)
 	}
 	switch writtenCount := j.Progress.GetTotals().RecordCount; {
+	case err == nil && writtenCount == 0:
+		j.Progress.Printf("warning: the input has no record. An export is empty if it found no key, and also if it failed at its start")
+		return nil
 	case err == nil:
 		return nil
 	case writtenCount == 0:

@@ -186,7 +186,7 @@ func testHTTPKeys(t *testing.T, api *httpClient) {
 		api.send(t, "GET", path+"/keys/"+escapeAll(key), "").requireValue(t, key)
 		require.Len(t, api.readPages(t, path+"/history/"+encodings[key]+"?limit=5"), 1)
 		api.send(t, "GET", path+"/locate/"+encodings[key], "").requireJSON(t, 200)
-		item := object{"key": encodeBase64(key), "value": encodeBase64(key), "timestamp": formatDecimal(timestamp)}
+		item := object{"key": encodeBase64(key), "value": encodeBase64(key), "timestamp": formatDecimal(timestamp), "encoding": "base64"}
 		require.Equal(t, []object{item}, api.readPages(t, path+"/keys?start="+escapeAll(key)+"&end="+escapeAll(key+"\x00")))
 		expected = append(expected, item)
 	}

@@ -2,7 +2,7 @@ package main
 
 func inTransfer(name string) test { return test{"test/transfer", name} }
 
-// missingFailure is the message for a command that exits with status 0.
+// missingFailure is the message of a test whose bad input is accepted.
 const missingFailure = `An error is expected but got nil`
 
 // backupSafeguards guard backups, restores and exports (S7).
@@ -18,5 +18,9 @@ var backupSafeguards = []safeguard{
 	{
 		name: "S7-earlier-timestamps", guard: inTransfer("TestTimestampsFromBeforeARestoreAreRefused"), expected: missingFailure,
 		edits: []edit{{"internal/catalog/restore.go", "root.GetRestore() == nil", "true"}},
+	},
+	{
+		name: "export-end-marker", guard: test{"internal/bulk", "TestMarkersSpanInputBuffers"}, expected: missingFailure,
+		edits: []edit{{"internal/bulk/decode.go", "d.markers.checkEnded()", "nil"}},
 	},
 }

@@ -109,8 +109,8 @@ func TestScanOfChanges(t *testing.T) {
 		{Key: []byte("a"), Timestamp: deletedAt, IsDeleted: true}, {Key: []byte("b"), Value: []byte("3"), Timestamp: writtenAt},
 	}, items)
 	_, body := getHTTP(t, f.Nodes[0], "acme/keys?since=%d&at=%d", since, at)
-	require.JSONEq(t, fmt.Sprintf(`{"timestamp": "%d", "next_page_token": "", "items": [{"key": "YQ==", "value": "", "timestamp": "%d", "deleted": true},
-		{"key": "Yg==", "value": "Mw==", "timestamp": "%d"}]}`, at, deletedAt, writtenAt), body)
+	require.JSONEq(t, fmt.Sprintf(`{"timestamp": "%d", "next_page_token": "", "items": [{"key": "YQ==", "value": "", "timestamp": "%d", "deleted": true, "encoding": "base64"},
+		{"key": "Yg==", "value": "Mw==", "timestamp": "%d", "encoding": "base64"}]}`, at, deletedAt, writtenAt), body)
 	page, err := dialGRPC(t, f.Nodes[1]).Scan(t.Context(), &pb.ScanRequest{Tenant: "acme", Since: new(uint64(since)), Limit: 1})
 	require.NoError(t, err)
 	require.True(t, page.Items[0].Deleted)

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -31,7 +32,7 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 	f := startFixture(t, localcluster.Config{})
 	source, target := f.createTenant("source"), f.createTenant("target")
 	textAt := f.put(source, "parcel/1", "Zürich <a&b>\n")
-	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n","timestamp":"%d"}`+"\n", textAt), f.requireSuccess("", "export", "-t", "source"))
+	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n"%s,"timestamp":"%d"}`+"\n", "\t  \t\t", textAt), f.requireSuccess("", "export", "-t", "source"))
 	since := f.put(source, "\xff\x00", "\x00\xfe", "empty", "", "largest", strings.Repeat("\"", client.MaxValueBytes))
 	full := f.requireSuccess("", "export", "-t", "source")
 	f.requireSuccess(full, "import", "-t", "target", "-")
@@ -124,8 +125,9 @@ func TestSlowExportOutlastsRetention(t *testing.T) {
 
 	command, output, _ = f.startBlockedExport("-t", "acme", "--timeout", "2s")
 	f.Kill()
-	_, err = io.Copy(io.Discard, output)
+	actual, err = io.ReadAll(output)
 	require.NoError(t, err)
+	require.Equal(t, 1, bytes.Count(actual, []byte("\t")), "a failed export has only the start marker")
 	require.EqualError(t, command.Wait(), "exit status 1", "a truncated export fails")
 }
 

@@ -1,0 +1,79 @@
+package bulk
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+// drawExport returns the lines of an export of random pages, and checks that its markers are only whitespace.
+func drawExport(t *rapid.T) []string {
+	items := rapid.SampledFrom([]client.Item{
+		{Key: []byte("a"), Value: []byte(startMarker + endMarker), Timestamp: 1},
+		{Key: []byte("b"), Value: []byte(`"` + endMarker + timestampPrefix + `1"}`), Timestamp: 20},
+		{Key: []byte{0}, Value: []byte{0xff}, Timestamp: 1 << 60},
+		{Key: []byte("c"), IsDeleted: true, Timestamp: 3},
+	})
+	pages := rapid.SliceOfN(rapid.SliceOfN(items, 0, 3), 0, 3).Draw(t, "pages")
+	var encoder exportEncoder
+	var export strings.Builder
+	for _, page := range pages {
+		export.Write(encoder.encodePage(page))
+	}
+	export.Write(encoder.encodeLast(true))
+	lines := slices.Collect(strings.Lines(export.String()))
+	require.Len(t, lines, len(slices.Concat(pages...)))
+	for index, item := range slices.Concat(pages...) {
+		var compact bytes.Buffer
+		require.NoError(t, json.Compact(&compact, []byte(lines[index])))
+		require.Equal(t, string(appendRecord(nil, item, "")), compact.String()+"\n")
+	}
+	return lines
+}
+
+func TestOnlyCompleteExportsDecode(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		unmarked := rapid.SliceOfN(rapid.Just(`{"key":"a","value":"1","timestamp":"1"}`+"\n"), 0, 1)
+		before, lines, after := append(drawExport(t), unmarked.Draw(t, "before")...), drawExport(t), append(unmarked.Draw(t, "after"), drawExport(t)...)
+		lineEnding := rapid.SampledFrom([]string{"\n", "\r\n", "\r", " \n\n"}).Draw(t, "line ending")
+		decodeBetween := func(lines []string) ([]string, error) {
+			return decodeAll(strings.NewReader(strings.ReplaceAll(strings.Join(slices.Concat(before, lines, after), ""), "\n", lineEnding)))
+		}
+		records, err := decodeBetween(lines)
+		require.NoError(t, err)
+		require.Len(t, records, len(before)+len(lines)+len(after))
+		for index := 1; index < len(lines); index++ {
+			_, err = decodeBetween(lines[:index])
+			require.ErrorContains(t, err, "its last record is missing")
+			_, err = decodeBetween(lines[index:])
+			require.ErrorContains(t, err, "first record is missing")
+		}
+	})
+}
+
+func TestMarkersSpanInputBuffers(t *testing.T) {
+	for valueBytes := inputBufferBytes - 64; valueBytes < inputBufferBytes; valueBytes++ {
+		item := client.Item{Key: []byte("a"), Value: bytes.Repeat([]byte("v"), valueBytes), Timestamp: 1 << 60}
+		_, err := decodeAll(bytes.NewReader(appendRecord(nil, item, startMarker)))
+		require.ErrorContains(t, err, "its last record is missing", valueBytes)
+	}
+}
+
+func TestOtherWhitespaceIsNoMarker(t *testing.T) {
+	for _, whitespace := range []string{" ", "   ", "\t", "\t ", "\n\t\t", "\n\t  ", "\t\t\t\t"} {
+		_, err := decodeAll(strings.NewReader(`{"key":"a","value":"1"` + whitespace + `,"timestamp":"1"}`))
+		require.NoError(t, err, "%q", whitespace)
+	}
+}
+
+func TestLaterFormatVersionIsRefused(t *testing.T) {
+	_, err := decodeAll(strings.NewReader(`{"key":"a","value":"1"` + startMarker + ` ,"timestamp":"1"}`))
+	require.ErrorContains(t, err, "format version 3")
+}

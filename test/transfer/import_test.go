@@ -1,0 +1,50 @@
+package transfer
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/localcluster"
+)
+
+func TestImportRefusesBase64ItemsOfTheAPI(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	f.createTenant("source", "parcel/1", "shipped")
+	target := f.createTenant("target")
+	_, body := getHTTP(t, f.Nodes[0], "source/keys")
+	inputs := []string{f.requireSuccess("", "get", "-t", "source", "parcel/1", "-o", "json")}
+	for _, document := range []string{f.requireSuccess("", "scan", "-t", "source", "-o", "json"), body} {
+		var page struct{ Items []map[string]any }
+		require.NoError(t, json.Unmarshal([]byte(document), &page))
+		items, err := json.Marshal(page.Items)
+		require.NoError(t, err)
+		inputs = append([]string{string(items), strings.Trim(string(items), "[]"), document}, inputs...)
+	}
+	for _, input := range inputs {
+		require.Contains(t, f.requireFailure(input, "import", "-t", "target", "-"), "keys and values are base64", input)
+	}
+	require.Empty(t, f.readTenant(target))
+
+	f.requireSuccess(`{"key":"YQ==","value":"MQ==","timestamp":"1"}`, "import", "-t", "target", "-")
+	require.Equal(t, map[string]string{"YQ==": "MQ=="}, f.readTenant(target), "text in an export of format 1 may look like base64")
+}
+
+func TestImportRefusesTruncatedExport(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	source, target := f.createTenant("source"), f.createTenant("target")
+	require.Empty(t, f.requireSuccess("", "export", "-t", "source"))
+	// Each page has two records.
+	f.requireSuccess(makeRecords(4, 600_000), "import", "-t", "source", "-")
+	export := f.requireSuccess("", "export", "-t", "source")
+	lines := strings.SplitAfter(export, "\n")
+	for lineCount := 1; lineCount < 4; lineCount++ {
+		require.Contains(t, f.requireFailure(strings.Join(lines[:lineCount], ""), "import", "-t", "target", "-"), "truncated")
+	}
+	f.requireSuccess(export+export, "import", "-t", "target", "-")
+	require.Equal(t, f.readTenant(source), f.readTenant(target))
+}
