@@ -57,36 +57,63 @@ func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (secret string
 		token.Tenant = &wire.Tenant{Name: spec.Tenant, Id: uint64(spec.TenantID)}
 	}
 	secret, hash := auth.GenerateSecret()
-	info, err = c.changeToken(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_Create{Create: &wire.TokenCreation{Hash: hash, Token: token}}})
+	response, err := c.changeToken(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_Create{Create: &wire.TokenCreation{Hash: hash, Token: token}}})
 	if err != nil {
 		return "", info, err
 	}
-	return secret, info, nil
+	return secret, convertToken(response.Tokens[0]), nil
 }
 
-// RevokeToken makes each node refuse the token, on open connections too, within about a second of
-// being able to read the catalog. A repeat succeeds.
+// Revocation is the result of revoking a token.
+type Revocation struct {
+	Token TokenInfo
+	// UnconfirmedNodes may still accept the token. Every other node refuses it, on open connections and after a restart too.
+	UnconfirmedNodes []UnconfirmedNode
+}
+
+// UnconfirmedNode is a node that was down, unreachable or too slow to confirm a revocation.
+type UnconfirmedNode struct {
+	ID uint64
+	// Address is its gRPC address.
+	Address string
+}
+
+// RevokeTokenAndConfirm revokes a token, and waits at most 4 seconds for the nodes to confirm that.
+// An unconfirmed node is not an error. A repeat succeeds, and asks the nodes again.
+func (c *Client) RevokeTokenAndConfirm(ctx context.Context, id uint64) (Revocation, error) {
+	response, err := c.changeToken(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_RevokeId{RevokeId: id}})
+	if err != nil {
+		return Revocation{}, err
+	}
+	convertNode := func(node *wire.Node) UnconfirmedNode { return UnconfirmedNode{ID: node.Id, Address: node.Address} }
+	return Revocation{Token: convertToken(response.Tokens[0]), UnconfirmedNodes: convertSlice(response.UnconfirmedNodes, convertNode)}, nil
+}
+
+// RevokeToken is [Client.RevokeTokenAndConfirm] without the list of unconfirmed nodes.
 func (c *Client) RevokeToken(ctx context.Context, id uint64) (TokenInfo, error) {
-	return c.changeToken(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_RevokeId{RevokeId: id}})
+	revocation, err := c.RevokeTokenAndConfirm(ctx, id)
+	return revocation.Token, err
 }
 
 // ListTokens returns the tokens that are not revoked, in ID order.
 func (c *Client) ListTokens(ctx context.Context) ([]TokenInfo, error) {
-	return c.sendTokenRequest(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: &wire.ListTokensRequest{}}})
-}
-
-func (c *Client) changeToken(ctx context.Context, request *wire.TokenRequest) (TokenInfo, error) {
-	tokens, err := c.sendTokenRequest(ctx, request)
+	response, err := c.sendTokenRequest(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: &wire.ListTokensRequest{}}})
 	if err != nil {
-		return TokenInfo{}, err
+		return nil, err
 	}
-	if len(tokens) != 1 {
-		return TokenInfo{}, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the response has %d tokens, expected 1", len(tokens))
-	}
-	return tokens[0], nil
+	return convertSlice(response.Tokens, convertToken), nil
 }
 
-func (c *Client) sendTokenRequest(ctx context.Context, request *wire.TokenRequest) ([]TokenInfo, error) {
+// changeToken returns a response with exactly one token.
+func (c *Client) changeToken(ctx context.Context, request *wire.TokenRequest) (*wire.TokenResponse, error) {
+	response, err := c.sendTokenRequest(ctx, request)
+	if err == nil && len(response.Tokens) != 1 {
+		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the response has %d tokens, expected 1", len(response.Tokens))
+	}
+	return response, err
+}
+
+func (c *Client) sendTokenRequest(ctx context.Context, request *wire.TokenRequest) (*wire.TokenResponse, error) {
 	value, _ := request.MarshalVT() // Generated marshalers of proto3 messages never fail.
 	response := c.router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_TOKEN, Value: value})
 	if err := response.Err(); err != nil {
@@ -96,5 +123,5 @@ func (c *Client) sendTokenRequest(ctx context.Context, request *wire.TokenReques
 	if err := decoded.UnmarshalVT(response.Value); err != nil {
 		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "decode the token response: %v", err)
 	}
-	return convertSlice(decoded.Tokens, convertToken), nil
+	return decoded, nil
 }

@@ -49,7 +49,7 @@ A request with an unknown token waits for the next scan, which all such requests
 A new token therefore works at once, and 2,000 wrong ones in a second cause at most 12 scans (a test asserts it).
 
 A node that cannot read the log keeps its copy indefinitely. Expiring the copy would bound the delay of a revocation, but would
-turn the loss of one shard into the loss of all. The copy is not on disk, so a node that restarts in such an outage refuses tokens.
+turn the loss of one shard into the loss of all. [token-revocation.md](token-revocation.md) adds a path through peers.
 
 ## The first token
 

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
 )
 
 func newTokenCommand() *cobra.Command {
@@ -102,8 +104,25 @@ func newTokenListCommand() *cobra.Command {
 	return command
 }
 
+type revocationDocument struct {
+	tokenDocument
+	apijson.Revocation
+}
+
+func formatConfirmation(revocation client.Revocation) string {
+	if len(revocation.UnconfirmedNodes) == 0 {
+		return fmt.Sprintf("Revoked token %d. Every node has confirmed it.\n", revocation.Token.ID)
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Revoked token %d. These nodes have not confirmed it, and may still accept the token:\n", revocation.Token.ID)
+	for _, node := range revocation.UnconfirmedNodes {
+		fmt.Fprintf(&text, "  node %d at %s\n", node.ID, formatText(node.Address))
+	}
+	return text.String() + "Repeat the command to ask them again, or stop them.\n"
+}
+
 func newTokenRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token, also on open connections", Args: requireArguments}
+	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token, also on open connections, and name the nodes that have not confirmed it", Args: requireArguments}
 	flags := addClientFlags(command, defaultTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := strconv.ParseUint(arguments[0], 10, 64)
@@ -111,11 +130,16 @@ func newTokenRevokeCommand() *cobra.Command {
 			return errors.New("ID is not a number; 'driftproof token list' shows the IDs")
 		}
 		return flags.runSecured(command, func(ctx context.Context, cluster *connection) error {
-			token, err := cluster.RevokeToken(ctx, id)
+			revocation, err := cluster.RevokeTokenAndConfirm(ctx, id)
 			if err != nil {
 				return err
 			}
-			return cluster.printResult(newTokenDocument(token, ""), formatTokens(token))
+			document := revocationDocument{newTokenDocument(revocation.Token, ""), apijson.NewRevocation(nil)}
+			for _, node := range revocation.UnconfirmedNodes {
+				document.UnconfirmedNodes = append(document.UnconfirmedNodes, apijson.UnconfirmedNode(node))
+			}
+			fmt.Fprint(command.ErrOrStderr(), formatConfirmation(revocation))
+			return cluster.printResult(document, formatTokens(revocation.Token))
 		})
 	}
 	return command

@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -58,11 +57,7 @@ func (c *memoryCatalog) setDown(isDown bool) {
 }
 
 func startAuthenticator(t *testing.T, catalog *memoryCatalog) *Authenticator {
-	a := NewAuthenticator(Config{Send: catalog.send, CheckReady: func() error { return nil }, Logger: slog.New(slog.DiscardHandler)})
-	var running sync.WaitGroup
-	running.Go(func() { a.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-	return a
+	return newMemoryNetwork(catalog, 1).nodes[0].restart(t)
 }
 
 func newCreation() (string, *wire.TokenCreation) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -44,7 +45,10 @@ type Config struct {
 	ResolveTenant func(ctx context.Context, name string) (kv.TenantInfo, error)
 	// CheckReady returns why Send cannot be called yet, or nil.
 	CheckReady func() error
-	Logger     *slog.Logger
+	// Run and every revocation require Peers and Storage.
+	Peers   Peers
+	Storage Storage
+	Logger  *slog.Logger
 }
 
 // Authenticator holds a node's copy of the tokens. It is safe for concurrent use.
@@ -53,14 +57,20 @@ type Authenticator struct {
 	table  *table
 	// nextRefresh has not started, so it will see every token that exists now.
 	nextRefresh atomic.Pointer[refresh]
-	// refreshWake has capacity 1.
-	refreshWake chan struct{}
+	// refreshRequests has capacity 1.
+	refreshRequests chan struct{}
 	// refreshedAt is the start of the last successful refresh, or nil.
 	refreshedAt atomic.Pointer[time.Time]
 	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
 	confirmedAt atomic.Pointer[time.Time]
-	// hasAppliedLog is set once the table holds the whole log of one of the catalog's replicas.
-	hasAppliedLog atomic.Bool
+	// isLoaded is set for good once the table holds the whole log of the catalog's leader, or that of another
+	// replica or a peer if it includes entry savedRevocation. Until then no token is accepted.
+	isLoaded atomic.Bool
+	// savedRevocation is the sequence number in Storage.
+	savedRevocation atomic.Uint64
+	saves           singleflight.Group
+	// pullCount selects the next neighbors to pull from. Only Run uses it.
+	pullCount int
 	// appendLock keeps this node's changes from competing for one sequence number.
 	appendLock *semaphore.Weighted
 }
@@ -72,43 +82,60 @@ type refresh struct {
 	err error
 }
 
-// NewAuthenticator returns an authenticator that knows no token until Run is called.
+// NewAuthenticator returns an authenticator that accepts no token until Run is called.
 func NewAuthenticator(config Config) *Authenticator {
-	a := &Authenticator{config: config, table: newTable(), refreshWake: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
+	a := &Authenticator{config: config, table: newTable(), refreshRequests: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
 	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
+	if config.Storage != nil {
+		a.loadRevocation()
+	}
 	return a
 }
 
-// Run keeps the tokens current until ctx is done. While the catalog is unavailable, they stay as they are.
-func (a *Authenticator) Run(ctx context.Context) {
+// Run keeps the tokens current until ctx is done or Storage fails. Without the catalog, it takes the changes from peers.
+func (a *Authenticator) Run(ctx context.Context) error {
 	for wasCurrent := false; ctx.Err() == nil; {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
 		wasReady := a.config.CheckReady() == nil
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
+			a.isLoaded.Store(true)
 		} else if wasCurrent && ctx.Err() == nil {
-			a.config.Logger.Warn("cannot read the tokens; creations and revocations do not reach this node", "error", current.err)
+			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers", "error", current.err)
 		}
-		if wasReady && !a.HasTokens() && a.config.ScanApplied != nil {
-			a.hasAppliedLog.Store(a.readAppliedLog(ctx))
+		if wasReady && current.err != nil {
+			a.readLogCopies(ctx)
 		}
 		close(current.finished)
+		if err := a.saveRevocation(ctx, refreshSaveTimeout); err != nil {
+			return err
+		}
 		sleep(ctx, minRefreshInterval, nil)
 		if wasCurrent = current.err == nil; wasCurrent {
 			a.awaitNextRefresh(ctx)
 		}
 	}
+	return nil
+}
+
+// readLogCopies reads the log without the catalog's leader. Only a node that starts adds load to the catalog's replicas.
+func (a *Authenticator) readLogCopies(ctx context.Context) {
+	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readAppliedLog(ctx)
+	hasPeerLog := a.pullFromNeighbors(ctx)
+	if (hasReplicaLog || hasPeerLog) && a.table.countEntries() >= a.savedRevocation.Load() {
+		a.isLoaded.Store(true)
+	}
 }
 
 func (a *Authenticator) awaitNextRefresh(ctx context.Context) {
-	for delay := refreshInterval - minRefreshInterval; delay > 0 && sleep(ctx, delay, a.refreshWake); {
+	for delay := refreshInterval - minRefreshInterval; delay > 0 && sleep(ctx, delay, a.refreshRequests); {
 		delay = confirmationLifetime - time.Since(loadTime(&a.confirmedAt))
 	}
 }
 
 // ObserveLogLength takes a recent length of the log from the controller, in place of a poll. It does not block.
 func (a *Authenticator) ObserveLogLength(entryCount uint64) {
-	if appliedCount, _ := a.table.getCounts(); appliedCount >= entryCount {
+	if a.table.countEntries() >= entryCount {
 		a.confirmedAt.Store(new(time.Now()))
 	} else {
 		a.requestRefresh()
@@ -117,7 +144,7 @@ func (a *Authenticator) ObserveLogLength(entryCount uint64) {
 
 func (a *Authenticator) requestRefresh() {
 	select {
-	case a.refreshWake <- struct{}{}:
+	case a.refreshRequests <- struct{}{}:
 	default:
 	}
 }
@@ -128,11 +155,11 @@ func loadTime(pointer *atomic.Pointer[time.Time]) time.Time {
 }
 
 // sleep reports whether all of duration has passed.
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
+func sleep(ctx context.Context, duration time.Duration, interrupt <-chan struct{}) bool {
 	select {
 	case <-time.After(duration):
 		return true
-	case <-wake:
+	case <-interrupt:
 	case <-ctx.Done():
 	}
 	return false
@@ -144,16 +171,14 @@ func (a *Authenticator) readLog(ctx context.Context) error {
 		return err
 	}
 	for {
-		entryCount, _ := a.table.getCounts()
+		entryCount := a.table.countEntries()
 		pageContext, cancel := context.WithTimeout(ctx, lookupTimeout)
 		page := a.config.Send(pageContext, &wire.Request{
 			Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1), EndKey: []byte(logEnd),
 		})
 		cancel()
-		for _, item := range page.Items {
-			if err := a.table.applyItem(item); err != nil {
-				return err
-			}
+		if err := a.table.applyItems(page.Items); err != nil {
+			return err
 		}
 		if len(page.ResumeKey) == 0 {
 			return page.Err()
@@ -165,16 +190,14 @@ func (a *Authenticator) readLog(ctx context.Context) error {
 // to its end. Each is a prefix of the committed log, so the table is as if this node had lost the catalog at that entry.
 func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
 	for {
-		entryCount, _ := a.table.getCounts()
+		entryCount := a.table.countEntries()
 		pageContext, cancel := context.WithTimeout(ctx, appliedPageTimeout)
 		pages := a.config.ScanApplied(pageContext, makeLogKey(entryCount+1), []byte(logEnd))
 		cancel()
 		hasMore := false
 		for _, page := range pages {
-			for _, item := range page.Items {
-				if a.table.applyItem(item) != nil {
-					return false
-				}
+			if a.table.applyItems(page.Items) != nil {
+				return false
 			}
 			hasMore = hasMore || len(page.ResumeKey) > 0
 		}
@@ -184,10 +207,8 @@ func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
 	}
 }
 
-// HasTokens reports whether the node has read the tokens since its start, from the catalog's leader or its replicas.
-func (a *Authenticator) HasTokens() bool {
-	return a.refreshedAt.Load() != nil || a.hasAppliedLog.Load()
-}
+// HasTokens reports whether the node has read the tokens since its start, with every revocation that it knew before.
+func (a *Authenticator) HasTokens() bool { return a.isLoaded.Load() }
 
 // GetRefreshTime returns when the tokens were last known to be current, or the zero time.
 func (a *Authenticator) GetRefreshTime() time.Time {
@@ -205,10 +226,10 @@ func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionS
 		return nil, err
 	}
 	hash := tokenHash(sha256.Sum256([]byte(secret)))
-	principal := a.table.findByHash(hash)
+	principal := a.findLoaded(hash)
 	if principal == nil {
 		err := a.awaitRefresh(ctx)
-		if principal = a.table.findByHash(hash); principal == nil && err != nil {
+		if principal = a.findLoaded(hash); principal == nil && err != nil {
 			return nil, cmp.Or[error](a.config.CheckReady(), wire.Errorf(wire.Code_CODE_UNAVAILABLE, "this node does not know the token, and cannot read the catalog"))
 		}
 	}
@@ -216,6 +237,14 @@ func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionS
 		return nil, wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the token is not one of this cluster's")
 	}
 	return principal, principal.CheckRevocation()
+}
+
+// findLoaded returns nil until the table is loaded, because it may hold a token and lack its revocation.
+func (a *Authenticator) findLoaded(hash tokenHash) *Principal {
+	if !a.HasTokens() {
+		return nil
+	}
+	return a.table.findByHash(hash)
 }
 
 func (a *Authenticator) awaitRefresh(ctx context.Context) error {

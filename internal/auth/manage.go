@@ -15,7 +15,7 @@ const (
 	maxDescriptionBytes = 256
 )
 
-// handleRequest executes OPERATION_TOKEN. It blocks until the request's timeout at most.
+// handleRequest executes OPERATION_TOKEN or OPERATION_TOKEN_SYNC. It blocks until the request's timeout at most.
 func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, request *wire.Request) *wire.Response {
 	timeout := router.DefaultTimeout
 	if request.TimeoutMs > 0 {
@@ -23,15 +23,18 @@ func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, re
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if request.Operation == wire.Operation_OPERATION_TOKEN_SYNC {
+		return a.handleSync(ctx, request.Value)
+	}
 	decoded := &wire.TokenRequest{}
 	if err := decoded.UnmarshalVT(request.Value); err != nil {
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token request: %v", err)
 	}
-	tokens, err := a.executeRequest(ctx, caller, decoded)
+	response, err := a.executeRequest(ctx, caller, decoded)
 	if err != nil {
 		return wire.ErrorResponse(err)
 	}
-	return encodeResponse(&wire.TokenResponse{Tokens: tokens})
+	return encodeResponse(response)
 }
 
 func encodeResponse(message interface{ MarshalVT() ([]byte, error) }) *wire.Response {
@@ -39,27 +42,44 @@ func encodeResponse(message interface{ MarshalVT() ([]byte, error) }) *wire.Resp
 	return &wire.Response{Value: value}
 }
 
-func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, request *wire.TokenRequest) ([]*wire.Token, error) {
-	var changed *Principal
-	var err error
+func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, request *wire.TokenRequest) (*wire.TokenResponse, error) {
 	switch operation := request.Operation.(type) {
 	case *wire.TokenRequest_List:
-		err = a.readLog(ctx)
-		return a.table.listActive(), err
+		err := a.readLog(ctx)
+		return &wire.TokenResponse{Tokens: a.table.listActive()}, err
 	case *wire.TokenRequest_Create:
-		changed, err = a.createToken(ctx, operation.Create)
+		created, err := a.createToken(ctx, operation.Create)
+		if err != nil {
+			return nil, err
+		}
+		a.logChange(caller, created)
+		return &wire.TokenResponse{Tokens: []*wire.Token{created.token}}, nil
 	case *wire.TokenRequest_RevokeId:
-		changed, err = a.revokeToken(ctx, operation.RevokeId)
+		return a.RevokeAndConfirm(ctx, caller, operation.RevokeId)
 	default:
-		err = wire.InvalidArgumentf("the token request has no operation that this node knows")
+		return nil, wire.InvalidArgumentf("the token request has no operation that this node knows")
 	}
+}
+
+// RevokeAndConfirm revokes the token with id for an authorized caller, and asks every node to confirm that. ctx must have a deadline.
+func (a *Authenticator) RevokeAndConfirm(ctx context.Context, caller *Principal, id uint64) (*wire.TokenResponse, error) {
+	revoked, err := a.revokeToken(ctx, id)
 	if err != nil {
 		return nil, err
 	}
+	a.logChange(caller, revoked)
+	nodes, err := a.config.Peers.ListMembers(ctx)
+	if err != nil {
+		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "token %d is revoked, but no node has confirmed it: list the nodes: %v", id, err)
+	}
+	unconfirmed := a.confirmRevocation(ctx, revoked.revocationSequence.Load(), nodes)
+	return &wire.TokenResponse{Tokens: []*wire.Token{revoked.token}, UnconfirmedNodes: unconfirmed}, nil
+}
+
+func (a *Authenticator) logChange(caller, changed *Principal) {
 	token := changed.token
-	a.config.Logger.Info("changed a token", "token_id", token.Id, "revoked", changed.isRevoked.Load(),
+	a.config.Logger.Info("changed a token", "token_id", token.Id, "revoked", changed.isRevoked(),
 		"role", FormatRole(token.Role), "tenant_id", token.Tenant.GetId(), "caller_token_id", caller.token.GetId())
-	return []*wire.Token{token}, nil
 }
 
 func validateCreation(creation *wire.TokenCreation) error {
@@ -98,7 +118,7 @@ func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCre
 	}
 	return a.appendEntry(ctx, &wire.TokenLogEntry{Creation: &wire.TokenCreation{Hash: creation.Hash, Token: token}}, func() (*Principal, error) {
 		created := a.table.findByHash(tokenHash(creation.Hash))
-		if _, activeCount := a.table.getCounts(); created == nil && activeCount >= maxActiveTokens {
+		if activeCount := a.table.countActive(); created == nil && activeCount >= maxActiveTokens {
 			return nil, wire.Errorf(wire.Code_CODE_OVERLOADED, "%d tokens exist, which is the limit", activeCount)
 		}
 		return created, nil
@@ -110,7 +130,7 @@ func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal,
 		switch principal := a.table.findByID(id); {
 		case principal == nil:
 			return nil, wire.InvalidArgumentf("no token has ID %d", id)
-		case principal.isRevoked.Load():
+		case principal.isRevoked():
 			return principal, nil
 		}
 		return nil, nil
@@ -130,7 +150,7 @@ func (a *Authenticator) appendEntry(ctx context.Context, entry *wire.TokenLogEnt
 	}
 	for {
 		// The count is read first: the put fails if findResult saw any later entry.
-		entryCount, _ := a.table.getCounts()
+		entryCount := a.table.countEntries()
 		if result, err := findResult(); result != nil || err != nil {
 			return result, err
 		}

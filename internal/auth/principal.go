@@ -39,8 +39,8 @@ const (
 type Principal struct {
 	// token is immutable. It is nil for a node, which may do everything.
 	token *wire.Token
-	// isRevoked never returns to false.
-	isRevoked atomic.Bool
+	// revocationSequence is the sequence number of the entry that revoked the token, or 0. It never returns to 0.
+	revocationSequence atomic.Uint64
 }
 
 var nodePrincipal = &Principal{}
@@ -70,9 +70,11 @@ func (p *Principal) GetTenant() kv.TenantInfo {
 // IsNode reports whether the caller has proved a node certificate. p may be nil.
 func (p *Principal) IsNode() bool { return p == nodePrincipal }
 
+func (p *Principal) isRevoked() bool { return p.revocationSequence.Load() != 0 }
+
 // CheckRevocation fails once the principal's token is revoked.
 func (p *Principal) CheckRevocation() error {
-	if p.isRevoked.Load() {
+	if p.isRevoked() {
 		return wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "token %d has been revoked", p.token.Id)
 	}
 	return nil

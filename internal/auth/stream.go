@@ -22,7 +22,7 @@ type guard struct {
 	view *tenantView
 }
 
-// GuardStream returns submit, limited to what principal may do. It executes OPERATION_TOKEN itself.
+// GuardStream returns submit, limited to what principal may do. It executes the token operations itself.
 // A revocation refuses every later request and leaves the stream open, so that earlier ones get their outcomes.
 func (a *Authenticator) GuardStream(ctx context.Context, principal *Principal, submit batchconn.SubmitFunction) batchconn.SubmitFunction {
 	g := &guard{ctx: ctx, authenticator: a, principal: principal, submit: submit}
@@ -45,7 +45,7 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		switch {
 		case err != nil:
 			respond(setRequestID(wire.ErrorResponse(err), request.Id))
-		case request.Operation == wire.Operation_OPERATION_TOKEN:
+		case request.Operation == wire.Operation_OPERATION_TOKEN, request.Operation == wire.Operation_OPERATION_TOKEN_SYNC:
 			go func() { respond(setRequestID(g.authenticator.handleRequest(g.ctx, g.principal, request), request.Id)) }()
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_DIRECTORY:
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
@@ -81,7 +81,7 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 		if access = AccessWrite; request.TenantId == uint64(keyspace.CatalogTenant) {
 			access = AccessNode
 		}
-	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE:
+	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_TOKEN_SYNC:
 		access = AccessNode
 	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY:
 		access = AccessAuthenticated

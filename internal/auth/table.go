@@ -3,9 +3,11 @@ package auth
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -22,11 +24,19 @@ func makeLogKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(keyspace.TokenLogPrefix), sequence)
 }
 
+// logEntry is an entry as the catalog stores it.
+type logEntry struct {
+	value     []byte
+	timestamp uint64
+}
+
 // table is the result of a prefix of the log. It is safe for concurrent use.
 type table struct {
 	mutex sync.RWMutex
-	// entryCount is the sequence number of the last applied entry.
-	entryCount uint64
+	// entries is kept for peers. The entry at index i has the sequence number i+1.
+	entries []logEntry
+	// lastRevocation is the sequence number of the last entry that revokes a token, or 0.
+	lastRevocation atomic.Uint64
 	// Both maps keep revoked tokens, so that a delayed creation cannot restore one.
 	byHash map[tokenHash]*Principal
 	byID   map[uint64]*Principal
@@ -50,16 +60,32 @@ func (t *table) findByID(id uint64) *Principal {
 	return t.byID[id]
 }
 
-func (t *table) getCounts() (entryCount uint64, activeCount int) {
+func (t *table) countEntries() uint64 {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.entryCount, t.activeCount
+	return uint64(len(t.entries))
+}
+
+func (t *table) countActive() int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.activeCount
+}
+
+// listItems returns at most limit entries that follow sequence number after.
+func (t *table) listItems(after uint64, limit int) (items []*wire.Item) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for index := after; index < uint64(len(t.entries)) && len(items) < limit; index++ {
+		items = append(items, &wire.Item{Key: makeLogKey(index + 1), Value: t.entries[index].value, Timestamp: t.entries[index].timestamp})
+	}
+	return items
 }
 
 func (t *table) listActive() (tokens []*wire.Token) {
 	t.mutex.RLock()
 	for _, principal := range t.byID {
-		if !principal.isRevoked.Load() {
+		if !principal.isRevoked() {
 			tokens = append(tokens, principal.token)
 		}
 	}
@@ -68,16 +94,28 @@ func (t *table) listActive() (tokens []*wire.Token) {
 	return tokens
 }
 
+// errMissingEntry marks an entry that cannot be applied before an earlier one.
+var errMissingEntry = errors.New("the token log lacks entry")
+
+func (t *table) applyItems(items []*wire.Item) error {
+	for _, item := range items {
+		if err := t.applyItem(item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // applyItem ignores an entry that is already applied. It never skips one, which might be a revocation.
 func (t *table) applyItem(item *wire.Item) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	sequence := t.entryCount + 1
+	sequence := uint64(len(t.entries)) + 1
 	switch order := slices.Compare(item.Key, makeLogKey(sequence)); {
 	case order < 0:
 		return nil
 	case order > 0:
-		return fmt.Errorf("the token log lacks entry %d", sequence)
+		return fmt.Errorf("%w %d", errMissingEntry, sequence)
 	}
 	entry := &wire.TokenLogEntry{}
 	if err := entry.UnmarshalVT(item.Value); err != nil {
@@ -92,11 +130,12 @@ func (t *table) applyItem(item *wire.Item) error {
 		t.byHash[tokenHash(creation.Hash)], t.byID[sequence] = created, created
 		t.activeCount++
 	case revoked != nil:
-		revoked.isRevoked.Store(true)
+		revoked.revocationSequence.Store(sequence)
+		t.lastRevocation.Store(sequence)
 		t.activeCount--
 	default:
 		return fmt.Errorf("entry %d of the token log neither creates nor revokes a token", sequence)
 	}
-	t.entryCount = sequence
+	t.entries = append(t.entries, logEntry{value: slices.Clone(item.Value), timestamp: item.Timestamp}) // The original may alias a large buffer.
 	return nil
 }

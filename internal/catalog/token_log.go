@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // CountTokenEntries returns the current length of package auth's log, which has at least knownCount entries.
@@ -16,4 +18,15 @@ func (c *Catalog) CountTokenEntries(ctx context.Context, knownCount uint64) (uin
 		knownCount, start = knownCount+uint64(len(page.Items)), string(page.ResumeKey)
 	}
 	return knownCount, nil
+}
+
+// ListMemberAddresses returns the ID and the address of each node that is not retired, in ID order. It needs no controller.
+func ListMemberAddresses(ctx context.Context, shardRouter *router.Router) (nodes []*wire.Node, err error) {
+	records, err := (&Catalog{config: Config{Router: shardRouter}}).ListNodes(ctx)
+	for _, stored := range records {
+		if !stored.Retired {
+			nodes = append(nodes, &wire.Node{Id: stored.Node.Id, Address: stored.Node.Address})
+		}
+	}
+	return nodes, err
 }

@@ -13,11 +13,15 @@ import (
 
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/node/core"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/server"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // loadCertificates makes the node's connections, in both directions, use TLS if it has --cert-dir.
@@ -50,6 +54,7 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 	}
 	p.authenticator = auth.NewAuthenticator(auth.Config{
 		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
+		Peers: tokenPeers{Caller: p.node.Caller(), node: p.node}, Storage: p.node.RevocationFile(),
 		ResolveTenant: func(ctx context.Context, name string) (kv.TenantInfo, error) {
 			return db.NewSession(0).GetTenant(ctx, name)
 		},
@@ -65,6 +70,20 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use expires.", p.certificates.GetExpiry),
 		newTimeGauge("driftproof_tokens_refresh_timestamp_seconds", "When the node last knew its tokens to be current, or 0.", p.authenticator.GetRefreshTime))
 	return server.NewAuthOptions(p.authenticator)
+}
+
+// tokenPeers implements auth.Peers.
+type tokenPeers struct {
+	router.Caller
+	node *core.Node
+}
+
+func (t tokenPeers) GetNodeID() uint64 { return t.node.Member().DescribeSelf().Id }
+
+func (t tokenPeers) GetDirectory() *wire.Directory { return t.node.Router().Directory() }
+
+func (t tokenPeers) ListMembers(ctx context.Context) ([]*wire.Node, error) {
+	return catalog.ListMemberAddresses(ctx, t.node.Router())
 }
 
 func (p *process) observeTokenLog(entryCount uint64) {
@@ -83,7 +102,7 @@ func (p *process) startSecurity(ctx context.Context, group *errgroup.Group, http
 		return httpListener
 	}
 	group.Go(func() error { p.certificates.Run(ctx, p.config.Logger); return nil })
-	group.Go(func() error { p.authenticator.Run(ctx); return nil })
+	group.Go(func() error { return p.authenticator.Run(ctx) })
 	return p.certificates.WrapListener(httpListener)
 }
 

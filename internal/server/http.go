@@ -59,7 +59,7 @@ func (l *connectionErrorLog) Write(message []byte) (int, error) {
 func NewHTTPHandler(config Config) http.Handler {
 	return &httpHandler{
 		config:     &config,
-		routes:     appendNodeRoutes(listAPIRoutes(), &config),
+		routes:     appendNodeRoutes(listAPIRoutes(&config), &config),
 		bodyBudget: semaphore.NewWeighted(bodyBudgetBytes),
 	}
 }

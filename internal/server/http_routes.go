@@ -45,7 +45,7 @@ type route struct {
 	handler http.Handler
 }
 
-func listAPIRoutes() []route {
+func listAPIRoutes(config *Config) []route {
 	const tenant = "/v1/tenants/" + tenantVariable
 	pinned := []string{"tenant_id"}
 	read := []string{"tenant_id", "at", "consistency", "allow_follower"}
@@ -70,6 +70,7 @@ func listAPIRoutes() []route {
 		{method: "DELETE", pattern: "/v1/snapshots/{id}", decode: decodeDeleteSnapshot},
 		{method: "GET", pattern: tenant + "/watermark", access: auth.AccessRead, decode: decodeGetWatermark, parameters: pinned},
 		{method: "GET", pattern: tenant + "/locate/{key}", access: auth.AccessRead, decode: decodeLocate, parameters: pinned},
+		{method: "DELETE", pattern: "/v1/tokens/{id}", decode: config.decodeRevokeToken},
 		{method: "GET", pattern: "/v1/status", access: auth.AccessMonitor, decode: decodeGetStatus},
 	}
 }

@@ -74,6 +74,8 @@ const (
 	Operation_OPERATION_TOKEN Operation = 32
 	// key, end_key -> items, resume_key: the catalog as the node's own replica has applied it. It needs no leader, and may be stale.
 	Operation_OPERATION_SCAN_APPLIED_CATALOG Operation = 33
+	// Between the nodes of a secured cluster. value: TokenSyncRequest -> value: TokenSyncResponse.
+	Operation_OPERATION_TOKEN_SYNC Operation = 48
 )
 
 // Enum value maps for Operation.
@@ -98,6 +100,7 @@ var (
 		16: "OPERATION_MERGE",
 		32: "OPERATION_TOKEN",
 		33: "OPERATION_SCAN_APPLIED_CATALOG",
+		48: "OPERATION_TOKEN_SYNC",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":          0,
@@ -119,6 +122,7 @@ var (
 		"OPERATION_MERGE":                16,
 		"OPERATION_TOKEN":                32,
 		"OPERATION_SCAN_APPLIED_CATALOG": 33,
+		"OPERATION_TOKEN_SYNC":           48,
 	}
 )
 
@@ -1315,7 +1319,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xd8\x03\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xf2\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1336,7 +1340,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
 	"\x0fOPERATION_MERGE\x10\x10\x12\x13\n" +
 	"\x0fOPERATION_TOKEN\x10 \x12\"\n" +
-	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!*J\n" +
+	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!\x12\x18\n" +
+	"\x14OPERATION_TOKEN_SYNC\x100*J\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +

@@ -397,7 +397,7 @@ type TokenRequest_Create struct {
 }
 
 type TokenRequest_RevokeId struct {
-	// -> the revoked token. A repeat succeeds.
+	// -> the revoked token, unconfirmed_nodes. A repeat succeeds, and asks the nodes again.
 	RevokeId uint64 `protobuf:"varint,2,opt,name=revoke_id,json=revokeId,proto3,oneof"`
 }
 
@@ -413,10 +413,12 @@ func (*TokenRequest_RevokeId) isTokenRequest_Operation() {}
 func (*TokenRequest_List) isTokenRequest_Operation() {}
 
 type TokenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tokens []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The nodes that may still accept the revoked token, in ID order, with only id and address.
+	UnconfirmedNodes []*Node `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenResponse) Reset() {
@@ -456,11 +458,163 @@ func (x *TokenResponse) GetTokens() []*Token {
 	return nil
 }
 
+func (x *TokenResponse) GetUnconfirmedNodes() []*Node {
+	if x != nil {
+		return x.UnconfirmedNodes
+	}
+	return nil
+}
+
+// TokenSyncRequest is the value of OPERATION_TOKEN_SYNC, by which two nodes give each other the log entries that they lack.
+type TokenSyncRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The length of the sender's copy of the log.
+	EntryCount uint64 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// Consecutive entries, as the catalog stores them. A receiver that lacks an earlier entry ignores them.
+	Entries []*Item `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If not 0, the sequence number of a revocation to confirm.
+	RevocationSequence uint64 `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	// Further nodes that the receiver asks to confirm it, once it has that entry itself.
+	ForwardTo     []*Node `protobuf:"bytes,4,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenSyncRequest) Reset() {
+	*x = TokenSyncRequest{}
+	mi := &file_internal_wire_token_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenSyncRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenSyncRequest) ProtoMessage() {}
+
+func (x *TokenSyncRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_token_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenSyncRequest.ProtoReflect.Descriptor instead.
+func (*TokenSyncRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TokenSyncRequest) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *TokenSyncRequest) GetEntries() []*Item {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *TokenSyncRequest) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
+}
+
+func (x *TokenSyncRequest) GetForwardTo() []*Node {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return nil
+}
+
+type TokenSyncResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The length of the receiver's copy of the log.
+	EntryCount uint64 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// One page of the entries after the request's entry_count.
+	Entries []*Item `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The receiver has read the log to its end at some time, so its copy can start a node.
+	IsLoaded bool `protobuf:"varint,3,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
+	// The nodes that refuse the revoked token, and will after a restart.
+	ConfirmedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=confirmed_node_ids,json=confirmedNodeIds,proto3" json:"confirmed_node_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TokenSyncResponse) Reset() {
+	*x = TokenSyncResponse{}
+	mi := &file_internal_wire_token_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenSyncResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenSyncResponse) ProtoMessage() {}
+
+func (x *TokenSyncResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_token_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenSyncResponse.ProtoReflect.Descriptor instead.
+func (*TokenSyncResponse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TokenSyncResponse) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *TokenSyncResponse) GetEntries() []*Item {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *TokenSyncResponse) GetIsLoaded() bool {
+	if x != nil {
+		return x.IsLoaded
+	}
+	return false
+}
+
+func (x *TokenSyncResponse) GetConfirmedNodeIds() []uint64 {
+	if x != nil {
+		return x.ConfirmedNodeIds
+	}
+	return nil
+}
+
 var File_internal_wire_token_proto protoreflect.FileDescriptor
 
 const file_internal_wire_token_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/token.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\"\xc7\x01\n" +
+	"\x19internal/wire/token.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\"\xc7\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x04role\x18\x02 \x01(\x0e2!.driftproof.internal.v1.TokenRoleR\x04role\x126\n" +
@@ -481,9 +635,23 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\x06create\x18\x01 \x01(\v2%.driftproof.internal.v1.TokenCreationH\x00R\x06create\x12\x1d\n" +
 	"\trevoke_id\x18\x02 \x01(\x04H\x00R\brevokeId\x12?\n" +
 	"\x04list\x18\x03 \x01(\v2).driftproof.internal.v1.ListTokensRequestH\x00R\x04listB\v\n" +
-	"\toperation\"F\n" +
+	"\toperation\"\x91\x01\n" +
 	"\rTokenResponse\x125\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x1d.driftproof.internal.v1.TokenR\x06tokens*\x8a\x01\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x1d.driftproof.internal.v1.TokenR\x06tokens\x12I\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x10unconfirmedNodes\"\xd9\x01\n" +
+	"\x10TokenSyncRequest\x12\x1f\n" +
+	"\ventry_count\x18\x01 \x01(\x04R\n" +
+	"entryCount\x126\n" +
+	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12/\n" +
+	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\x12;\n" +
+	"\n" +
+	"forward_to\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.NodeR\tforwardTo\"\xb7\x01\n" +
+	"\x11TokenSyncResponse\x12\x1f\n" +
+	"\ventry_count\x18\x01 \x01(\x04R\n" +
+	"entryCount\x126\n" +
+	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12\x1b\n" +
+	"\tis_loaded\x18\x03 \x01(\bR\bisLoaded\x12,\n" +
+	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds*\x8a\x01\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10TOKEN_ROLE_ADMIN\x10\x01\x12\x19\n" +
@@ -504,7 +672,7 @@ func file_internal_wire_token_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_token_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_token_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_token_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_token_proto_goTypes = []any{
 	(TokenRole)(0),            // 0: driftproof.internal.v1.TokenRole
 	(*Token)(nil),             // 1: driftproof.internal.v1.Token
@@ -513,21 +681,29 @@ var file_internal_wire_token_proto_goTypes = []any{
 	(*ListTokensRequest)(nil), // 4: driftproof.internal.v1.ListTokensRequest
 	(*TokenRequest)(nil),      // 5: driftproof.internal.v1.TokenRequest
 	(*TokenResponse)(nil),     // 6: driftproof.internal.v1.TokenResponse
-	(*Tenant)(nil),            // 7: driftproof.internal.v1.Tenant
+	(*TokenSyncRequest)(nil),  // 7: driftproof.internal.v1.TokenSyncRequest
+	(*TokenSyncResponse)(nil), // 8: driftproof.internal.v1.TokenSyncResponse
+	(*Tenant)(nil),            // 9: driftproof.internal.v1.Tenant
+	(*Node)(nil),              // 10: driftproof.internal.v1.Node
+	(*Item)(nil),              // 11: driftproof.internal.v1.Item
 }
 var file_internal_wire_token_proto_depIdxs = []int32{
-	0, // 0: driftproof.internal.v1.Token.role:type_name -> driftproof.internal.v1.TokenRole
-	7, // 1: driftproof.internal.v1.Token.tenant:type_name -> driftproof.internal.v1.Tenant
-	1, // 2: driftproof.internal.v1.TokenCreation.token:type_name -> driftproof.internal.v1.Token
-	2, // 3: driftproof.internal.v1.TokenLogEntry.creation:type_name -> driftproof.internal.v1.TokenCreation
-	2, // 4: driftproof.internal.v1.TokenRequest.create:type_name -> driftproof.internal.v1.TokenCreation
-	4, // 5: driftproof.internal.v1.TokenRequest.list:type_name -> driftproof.internal.v1.ListTokensRequest
-	1, // 6: driftproof.internal.v1.TokenResponse.tokens:type_name -> driftproof.internal.v1.Token
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: driftproof.internal.v1.Token.role:type_name -> driftproof.internal.v1.TokenRole
+	9,  // 1: driftproof.internal.v1.Token.tenant:type_name -> driftproof.internal.v1.Tenant
+	1,  // 2: driftproof.internal.v1.TokenCreation.token:type_name -> driftproof.internal.v1.Token
+	2,  // 3: driftproof.internal.v1.TokenLogEntry.creation:type_name -> driftproof.internal.v1.TokenCreation
+	2,  // 4: driftproof.internal.v1.TokenRequest.create:type_name -> driftproof.internal.v1.TokenCreation
+	4,  // 5: driftproof.internal.v1.TokenRequest.list:type_name -> driftproof.internal.v1.ListTokensRequest
+	1,  // 6: driftproof.internal.v1.TokenResponse.tokens:type_name -> driftproof.internal.v1.Token
+	10, // 7: driftproof.internal.v1.TokenResponse.unconfirmed_nodes:type_name -> driftproof.internal.v1.Node
+	11, // 8: driftproof.internal.v1.TokenSyncRequest.entries:type_name -> driftproof.internal.v1.Item
+	10, // 9: driftproof.internal.v1.TokenSyncRequest.forward_to:type_name -> driftproof.internal.v1.Node
+	11, // 10: driftproof.internal.v1.TokenSyncResponse.entries:type_name -> driftproof.internal.v1.Item
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_token_proto_init() }
@@ -536,6 +712,7 @@ func file_internal_wire_token_proto_init() {
 		return
 	}
 	file_internal_wire_control_proto_init()
+	file_internal_wire_request_proto_init()
 	file_internal_wire_token_proto_msgTypes[4].OneofWrappers = []any{
 		(*TokenRequest_Create)(nil),
 		(*TokenRequest_RevokeId)(nil),
@@ -547,7 +724,7 @@ func file_internal_wire_token_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_token_proto_rawDesc), len(file_internal_wire_token_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ var httpAudiences = map[string]audience{
 	"GET /absent": authenticated, "PATCH /v1/status": authenticated,
 	"PUT /debug/faults {}": admins, "GET /debug/pprof/cmdline": admins, "GET /debug/pprof/threadcreate": admins, "GET /debug/pprof/": admins,
 	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": admins, "DELETE " + ownPath + "?id=999": admins,
-	`POST /v1/snapshots {"ttl":"1m"}`: admins, "GET /v1/snapshots": admins, "DELETE /v1/snapshots/999": admins,
+	`POST /v1/snapshots {"ttl":"1m"}`: admins, "GET /v1/snapshots": admins, "DELETE /v1/snapshots/999": admins, "DELETE /v1/tokens/999": admins,
 	"PUT " + ownPath + "/keys/w v": writers, "DELETE " + ownPath + "/keys/w": writers,
 	"POST " + ownPath + `/write-batch {"writes":[{"key":"dw=="}]}`: writers,
 	"GET " + ownPath: readers, "GET " + ownPath + "/keys/k": readers, "GET " + ownPath + "/keys": readers,
@@ -93,7 +93,7 @@ var namedAudiences = map[string]audience{
 	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers,
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
-	"OPERATION_PUT": writers, "OPERATION_DELETE": writers,
+	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers,
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,

@@ -2433,6 +2433,96 @@ func (x *LocateResponse) GetReplicas() []string {
 	return nil
 }
 
+type RevokeTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID that `driftproof token list` shows.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenRequest) Reset() {
+	*x = RevokeTokenRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenRequest) ProtoMessage() {}
+
+func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RevokeTokenRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type RevokeTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that may still accept the token. Every other node refuses it, also after a restart.
+	UnconfirmedNodes []*RevokeTokenResponse_UnconfirmedNode `protobuf:"bytes,1,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RevokeTokenResponse) GetUnconfirmedNodes() []*RevokeTokenResponse_UnconfirmedNode {
+	if x != nil {
+		return x.UnconfirmedNodes
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2441,7 +2531,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2543,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2556,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 type Node struct {
@@ -2494,7 +2584,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2596,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2609,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Node) GetId() uint64 {
@@ -2617,7 +2707,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2719,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2732,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatusResponse) GetNodes() []*Node {
@@ -2685,6 +2775,59 @@ func (x *GetStatusResponse) GetSafePoint() uint64 {
 		return x.SafePoint
 	}
 	return 0
+}
+
+type RevokeTokenResponse_UnconfirmedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its gRPC address.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
+	*x = RevokeTokenResponse_UnconfirmedNode{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
+
+func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse_UnconfirmedNode.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse_UnconfirmedNode) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36, 0}
+}
+
+func (x *RevokeTokenResponse_UnconfirmedNode) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RevokeTokenResponse_UnconfirmedNode) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 var File_api_driftproof_v1_driftproof_proto protoreflect.FileDescriptor
@@ -2871,7 +3014,14 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\tR\breplicas\"\x12\n" +
+	"\breplicas\x18\x03 \x03(\tR\breplicas\"$\n" +
+	"\x12RevokeTokenRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xb3\x01\n" +
+	"\x13RevokeTokenResponse\x12_\n" +
+	"\x11unconfirmed_nodes\x18\x01 \x03(\v22.driftproof.v1.RevokeTokenResponse.UnconfirmedNodeR\x10unconfirmedNodes\x1a;\n" +
+	"\x0fUnconfirmedNode\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x12\n" +
 	"\x10GetStatusRequest\"\xbe\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -2899,8 +3049,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x022\xb6\n" +
-	"\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x022\x8c\v\n" +
 	"\n" +
 	"Driftproof\x12I\n" +
 	"\fCreateTenant\x12\".driftproof.v1.CreateTenantRequest\x1a\x15.driftproof.v1.Tenant\x12C\n" +
@@ -2920,7 +3069,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rListSnapshots\x12#.driftproof.v1.ListSnapshotsRequest\x1a$.driftproof.v1.ListSnapshotsResponse\x12W\n" +
 	"\fGetWatermark\x12\".driftproof.v1.GetWatermarkRequest\x1a#.driftproof.v1.GetWatermarkResponse\x12E\n" +
 	"\x06Locate\x12\x1c.driftproof.v1.LocateRequest\x1a\x1d.driftproof.v1.LocateResponse\x12N\n" +
-	"\tGetStatus\x12\x1f.driftproof.v1.GetStatusRequest\x1a .driftproof.v1.GetStatusResponseBAZ?github.com/driftproof/driftproof/api/driftproof/v1;driftproofv1b\x06proto3"
+	"\tGetStatus\x12\x1f.driftproof.v1.GetStatusRequest\x1a .driftproof.v1.GetStatusResponse\x12T\n" +
+	"\vRevokeToken\x12!.driftproof.v1.RevokeTokenRequest\x1a\".driftproof.v1.RevokeTokenResponseBAZ?github.com/driftproof/driftproof/api/driftproof/v1;driftproofv1b\x06proto3"
 
 var (
 	file_api_driftproof_v1_driftproof_proto_rawDescOnce sync.Once
@@ -2935,47 +3085,50 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
-	(Consistency)(0),               // 0: driftproof.v1.Consistency
-	(*Tenant)(nil),                 // 1: driftproof.v1.Tenant
-	(*CreateTenantRequest)(nil),    // 2: driftproof.v1.CreateTenantRequest
-	(*GetTenantRequest)(nil),       // 3: driftproof.v1.GetTenantRequest
-	(*ListTenantsRequest)(nil),     // 4: driftproof.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),    // 5: driftproof.v1.ListTenantsResponse
-	(*DeleteTenantRequest)(nil),    // 6: driftproof.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),   // 7: driftproof.v1.DeleteTenantResponse
-	(*PutRequest)(nil),             // 8: driftproof.v1.PutRequest
-	(*DeleteRequest)(nil),          // 9: driftproof.v1.DeleteRequest
-	(*WriteResponse)(nil),          // 10: driftproof.v1.WriteResponse
-	(*Write)(nil),                  // 11: driftproof.v1.Write
-	(*WriteBatchRequest)(nil),      // 12: driftproof.v1.WriteBatchRequest
-	(*WriteResult)(nil),            // 13: driftproof.v1.WriteResult
-	(*WriteBatchResponse)(nil),     // 14: driftproof.v1.WriteBatchResponse
-	(*GetRequest)(nil),             // 15: driftproof.v1.GetRequest
-	(*GetResponse)(nil),            // 16: driftproof.v1.GetResponse
-	(*MultiGetRequest)(nil),        // 17: driftproof.v1.MultiGetRequest
-	(*GetResult)(nil),              // 18: driftproof.v1.GetResult
-	(*MultiGetResponse)(nil),       // 19: driftproof.v1.MultiGetResponse
-	(*ScanRequest)(nil),            // 20: driftproof.v1.ScanRequest
-	(*Item)(nil),                   // 21: driftproof.v1.Item
-	(*ScanResponse)(nil),           // 22: driftproof.v1.ScanResponse
-	(*HistoryRequest)(nil),         // 23: driftproof.v1.HistoryRequest
-	(*Version)(nil),                // 24: driftproof.v1.Version
-	(*HistoryResponse)(nil),        // 25: driftproof.v1.HistoryResponse
-	(*Snapshot)(nil),               // 26: driftproof.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),  // 27: driftproof.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),  // 28: driftproof.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 29: driftproof.v1.DeleteSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 30: driftproof.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 31: driftproof.v1.ListSnapshotsResponse
-	(*GetWatermarkRequest)(nil),    // 32: driftproof.v1.GetWatermarkRequest
-	(*GetWatermarkResponse)(nil),   // 33: driftproof.v1.GetWatermarkResponse
-	(*LocateRequest)(nil),          // 34: driftproof.v1.LocateRequest
-	(*LocateResponse)(nil),         // 35: driftproof.v1.LocateResponse
-	(*GetStatusRequest)(nil),       // 36: driftproof.v1.GetStatusRequest
-	(*Node)(nil),                   // 37: driftproof.v1.Node
-	(*GetStatusResponse)(nil),      // 38: driftproof.v1.GetStatusResponse
+	(Consistency)(0),                            // 0: driftproof.v1.Consistency
+	(*Tenant)(nil),                              // 1: driftproof.v1.Tenant
+	(*CreateTenantRequest)(nil),                 // 2: driftproof.v1.CreateTenantRequest
+	(*GetTenantRequest)(nil),                    // 3: driftproof.v1.GetTenantRequest
+	(*ListTenantsRequest)(nil),                  // 4: driftproof.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),                 // 5: driftproof.v1.ListTenantsResponse
+	(*DeleteTenantRequest)(nil),                 // 6: driftproof.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),                // 7: driftproof.v1.DeleteTenantResponse
+	(*PutRequest)(nil),                          // 8: driftproof.v1.PutRequest
+	(*DeleteRequest)(nil),                       // 9: driftproof.v1.DeleteRequest
+	(*WriteResponse)(nil),                       // 10: driftproof.v1.WriteResponse
+	(*Write)(nil),                               // 11: driftproof.v1.Write
+	(*WriteBatchRequest)(nil),                   // 12: driftproof.v1.WriteBatchRequest
+	(*WriteResult)(nil),                         // 13: driftproof.v1.WriteResult
+	(*WriteBatchResponse)(nil),                  // 14: driftproof.v1.WriteBatchResponse
+	(*GetRequest)(nil),                          // 15: driftproof.v1.GetRequest
+	(*GetResponse)(nil),                         // 16: driftproof.v1.GetResponse
+	(*MultiGetRequest)(nil),                     // 17: driftproof.v1.MultiGetRequest
+	(*GetResult)(nil),                           // 18: driftproof.v1.GetResult
+	(*MultiGetResponse)(nil),                    // 19: driftproof.v1.MultiGetResponse
+	(*ScanRequest)(nil),                         // 20: driftproof.v1.ScanRequest
+	(*Item)(nil),                                // 21: driftproof.v1.Item
+	(*ScanResponse)(nil),                        // 22: driftproof.v1.ScanResponse
+	(*HistoryRequest)(nil),                      // 23: driftproof.v1.HistoryRequest
+	(*Version)(nil),                             // 24: driftproof.v1.Version
+	(*HistoryResponse)(nil),                     // 25: driftproof.v1.HistoryResponse
+	(*Snapshot)(nil),                            // 26: driftproof.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),               // 27: driftproof.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),               // 28: driftproof.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),              // 29: driftproof.v1.DeleteSnapshotResponse
+	(*ListSnapshotsRequest)(nil),                // 30: driftproof.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),               // 31: driftproof.v1.ListSnapshotsResponse
+	(*GetWatermarkRequest)(nil),                 // 32: driftproof.v1.GetWatermarkRequest
+	(*GetWatermarkResponse)(nil),                // 33: driftproof.v1.GetWatermarkResponse
+	(*LocateRequest)(nil),                       // 34: driftproof.v1.LocateRequest
+	(*LocateResponse)(nil),                      // 35: driftproof.v1.LocateResponse
+	(*RevokeTokenRequest)(nil),                  // 36: driftproof.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),                 // 37: driftproof.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                    // 38: driftproof.v1.GetStatusRequest
+	(*Node)(nil),                                // 39: driftproof.v1.Node
+	(*GetStatusResponse)(nil),                   // 40: driftproof.v1.GetStatusResponse
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 41: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
@@ -2989,46 +3142,49 @@ var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 8: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
 	24, // 9: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
 	26, // 10: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	37, // 11: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	2,  // 12: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 13: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 14: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 15: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	8,  // 16: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	9,  // 17: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	12, // 18: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	15, // 19: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	17, // 20: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	20, // 21: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	23, // 22: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	27, // 23: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	28, // 24: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	30, // 25: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	32, // 26: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	34, // 27: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	36, // 28: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	1,  // 29: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 30: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 31: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 32: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	10, // 33: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	10, // 34: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	14, // 35: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	16, // 36: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	19, // 37: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	22, // 38: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	25, // 39: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	26, // 40: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	29, // 41: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	31, // 42: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	33, // 43: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	35, // 44: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	38, // 45: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	29, // [29:46] is the sub-list for method output_type
-	12, // [12:29] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	41, // 11: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	39, // 12: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	2,  // 13: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	3,  // 14: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	4,  // 15: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	6,  // 16: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	8,  // 17: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	9,  // 18: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	12, // 19: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	15, // 20: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	17, // 21: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	20, // 22: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	23, // 23: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	27, // 24: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	28, // 25: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	30, // 26: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	32, // 27: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	34, // 28: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	38, // 29: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	36, // 30: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	1,  // 31: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	1,  // 32: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	5,  // 33: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	7,  // 34: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	10, // 35: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	10, // 36: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	14, // 37: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	16, // 38: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	19, // 39: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	22, // 40: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	25, // 41: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	26, // 42: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	29, // 43: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	31, // 44: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	33, // 45: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	35, // 46: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	40, // 47: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	37, // 48: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	31, // [31:49] is the sub-list for method output_type
+	13, // [13:31] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }
@@ -3050,7 +3206,7 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,6 +51,7 @@ const (
 	Driftproof_GetWatermark_FullMethodName   = "/driftproof.v1.Driftproof/GetWatermark"
 	Driftproof_Locate_FullMethodName         = "/driftproof.v1.Driftproof/Locate"
 	Driftproof_GetStatus_FullMethodName      = "/driftproof.v1.Driftproof/GetStatus"
+	Driftproof_RevokeToken_FullMethodName    = "/driftproof.v1.Driftproof/RevokeToken"
 )
 
 // DriftproofClient is the client API for Driftproof service.
@@ -93,6 +94,8 @@ type DriftproofClient interface {
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// Returns the state of the cluster's nodes and shards.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
+	// Revokes an access token of a secured cluster. A repeat succeeds, and asks the nodes to confirm again.
+	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 }
 
 type driftproofClient struct {
@@ -273,6 +276,16 @@ func (c *driftproofClient) GetStatus(ctx context.Context, in *GetStatusRequest, 
 	return out, nil
 }
 
+func (c *driftproofClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeTokenResponse)
+	err := c.cc.Invoke(ctx, Driftproof_RevokeToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DriftproofServer is the server API for Driftproof service.
 // All implementations must embed UnimplementedDriftproofServer
 // for forward compatibility.
@@ -313,6 +326,8 @@ type DriftproofServer interface {
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// Returns the state of the cluster's nodes and shards.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// Revokes an access token of a secured cluster. A repeat succeeds, and asks the nodes to confirm again.
+	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	mustEmbedUnimplementedDriftproofServer()
 }
 
@@ -373,6 +388,9 @@ func (UnimplementedDriftproofServer) Locate(context.Context, *LocateRequest) (*L
 }
 func (UnimplementedDriftproofServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedDriftproofServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
 }
 func (UnimplementedDriftproofServer) mustEmbedUnimplementedDriftproofServer() {}
 func (UnimplementedDriftproofServer) testEmbeddedByValue()                    {}
@@ -701,6 +719,24 @@ func _Driftproof_GetStatus_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Driftproof_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DriftproofServer).RevokeToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Driftproof_RevokeToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DriftproofServer).RevokeToken(ctx, req.(*RevokeTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Driftproof_ServiceDesc is the grpc.ServiceDesc for Driftproof service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -775,6 +811,10 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Driftproof_GetStatus_Handler,
+		},
+		{
+			MethodName: "RevokeToken",
+			Handler:    _Driftproof_RevokeToken_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

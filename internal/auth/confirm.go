@@ -1,0 +1,106 @@
+package auth
+
+// A revocation travels down a tree of all nodes, and the confirmations travel up. A node divides its list into
+// fanOut parts, and passes each to the part's first node. If that one fails, the sender takes over its role.
+// So a node makes fanOut calls, and fanOut more for each failure, whatever the size of the cluster.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// fanOut reaches 1,110 nodes in three hops.
+	fanOut = 10
+	// maxRoundTimeout bounds each of the two rounds of confirmRevocation.
+	maxRoundTimeout = 2 * time.Second
+)
+
+// getRemainingTime requires a context with a deadline.
+func getRemainingTime(ctx context.Context) time.Duration {
+	deadline, _ := ctx.Deadline()
+	return time.Until(deadline)
+}
+
+// confirmRevocation returns the nodes that have not confirmed the entry with sequence. ctx has a deadline.
+func (a *Authenticator) confirmRevocation(ctx context.Context, sequence uint64, nodes []*wire.Node) []*wire.Node {
+	roundTimeout := min(getRemainingTime(ctx)*2/5, maxRoundTimeout) // The last fifth is for the response.
+	firstRound, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	_, others := partitionNodes(nodes, []uint64{a.config.Peers.GetNodeID()})
+	confirmedIDs := a.collectConfirmations(firstRound, sequence, others)
+
+	// A node that its parent cannot reach may be reachable from others, so a sample of the confirmed nodes tries too.
+	if relays, remaining := partitionNodes(others, confirmedIDs); len(remaining) > 0 {
+		secondRound, cancel := context.WithTimeout(ctx, roundTimeout)
+		defer cancel()
+		confirmedIDs = append(confirmedIDs, collectFromParts(relays, func(part []*wire.Node) []uint64 {
+			ids, _ := a.pushRevocation(secondRound, sequence, part[0], remaining) // A failure confirms no node.
+			return ids
+		})...)
+	}
+	_, unconfirmed := partitionNodes(nodes, confirmedIDs)
+	return unconfirmed
+}
+
+// partitionNodes separates the nodes that have one of ids from the others.
+func partitionNodes(nodes []*wire.Node, ids []uint64) (matching, others []*wire.Node) {
+	for _, node := range nodes {
+		if slices.Contains(ids, node.Id) {
+			matching = append(matching, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return matching, others
+}
+
+// collectFromParts calls collect in parallel on at most fanOut parts of nodes, and concatenates the results.
+func collectFromParts(nodes []*wire.Node, collect func(part []*wire.Node) []uint64) []uint64 {
+	var results [fanOut][]uint64
+	var calls sync.WaitGroup
+	for index := range results {
+		if part := nodes[index*len(nodes)/fanOut : (index+1)*len(nodes)/fanOut]; len(part) > 0 {
+			calls.Go(func() { results[index] = collect(part) })
+		}
+	}
+	calls.Wait()
+	return slices.Concat(results[:]...)
+}
+
+// collectConfirmations returns the IDs of those among this node and descendants that confirm the entry with sequence.
+func (a *Authenticator) collectConfirmations(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {
+	var save sync.WaitGroup
+	save.Go(func() { _ = a.saveRevocation(ctx, getRemainingTime(ctx)) }) // Run repeats a failed write, and reports its error.
+	confirmedIDs := a.forwardRevocation(ctx, sequence, descendants)
+	if save.Wait(); a.savedRevocation.Load() >= sequence {
+		confirmedIDs = append(confirmedIDs, a.config.Peers.GetNodeID())
+	}
+	return confirmedIDs
+}
+
+func (a *Authenticator) forwardRevocation(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {
+	return collectFromParts(descendants, func(part []*wire.Node) []uint64 {
+		confirmedIDs, err := a.pushRevocation(ctx, sequence, part[0], part[1:])
+		if err != nil {
+			return a.forwardRevocation(ctx, sequence, part[1:])
+		}
+		return confirmedIDs
+	})
+}
+
+// pushRevocation gives node the log up to sequence, and returns the confirmations of node and its descendants.
+func (a *Authenticator) pushRevocation(ctx context.Context, sequence uint64, node *wire.Node, descendants []*wire.Node) ([]uint64, error) {
+	request := &wire.TokenSyncRequest{Entries: a.table.listItems(sequence-1, 1), RevocationSequence: sequence, ForwardTo: descendants}
+	for {
+		response, err := a.sendSync(ctx, node, request, getRemainingTime(ctx))
+		if err != nil || response.EntryCount >= sequence {
+			return response.GetConfirmedNodeIds(), err
+		}
+		request.Entries = a.table.listItems(response.EntryCount, syncPageLength)
+	}
+}

@@ -1,0 +1,138 @@
+package auth
+
+// Every node's table is a prefix of the catalog's log, so any node can extend another's. A node that cannot read
+// the catalog pulls from a fixed set of neighbors in turn. No node pulls while the catalog answers.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// randomNeighborCount is above the natural logarithm of 1,000, so the links connect a cluster of that size.
+	randomNeighborCount = 8
+	// pullsPerRefresh is how many neighbors a node asks after each failed read of the catalog.
+	pullsPerRefresh = 4
+	// syncPageLength keeps a message below 512 KiB.
+	syncPageLength = 1000
+)
+
+// Peers reaches the other nodes of the cluster.
+type Peers interface {
+	router.Caller
+	// GetNodeID returns this node's ID, or 0 while it has none.
+	GetNodeID() uint64
+	// GetDirectory returns the cached nodes and routes, which the caller does not modify.
+	GetDirectory() *wire.Directory
+	// ListMembers reads the nodes that are not retired from the catalog, in ID order.
+	ListMembers(ctx context.Context) ([]*wire.Node, error)
+}
+
+// listNeighbors returns the nodes that share a shard with self, and randomNeighborCount others.
+// The choice depends only on the IDs, which bounds a node's connections during a long outage.
+func listNeighbors(directory *wire.Directory, self uint64) []*wire.Node {
+	sharesShard := map[uint64]bool{}
+	for _, route := range directory.Routes {
+		if route.Shard.FindByNode(keyspace.NodeID(self)) != nil {
+			for _, replica := range route.Shard.Replicas {
+				sharesShard[replica.NodeId] = true
+			}
+		}
+	}
+	var neighbors, others []*wire.Node
+	for _, node := range directory.Nodes {
+		switch {
+		case node.Id == self:
+		case sharesShard[node.Id]:
+			neighbors = append(neighbors, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	computeRank := func(node *wire.Node) uint64 { return rand.NewPCG(self, node.Id).Uint64() }
+	slices.SortFunc(others, func(a, b *wire.Node) int { return cmp.Compare(computeRank(a), computeRank(b)) })
+	return append(neighbors, others[:min(len(others), randomNeighborCount)]...)
+}
+
+// pullFromNeighbors asks the next neighbors, and reports whether it has read a loaded table to its end.
+func (a *Authenticator) pullFromNeighbors(ctx context.Context) bool {
+	neighbors := listNeighbors(a.config.Peers.GetDirectory(), a.config.Peers.GetNodeID())
+	var hasLoadedLog atomic.Bool
+	var pulls sync.WaitGroup
+	for range min(len(neighbors), pullsPerRefresh) {
+		neighbor := neighbors[a.pullCount%len(neighbors)]
+		a.pullCount++
+		pulls.Go(func() {
+			if a.pullLog(ctx, neighbor) {
+				hasLoadedLog.Store(true)
+			}
+		})
+	}
+	pulls.Wait()
+	return hasLoadedLog.Load()
+}
+
+func (a *Authenticator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded bool) {
+	for {
+		response, err := a.sendSync(ctx, neighbor, &wire.TokenSyncRequest{}, lookupTimeout)
+		if err != nil {
+			return false
+		}
+		if a.table.countEntries() >= response.EntryCount {
+			return response.IsLoaded
+		}
+	}
+}
+
+// sendSync makes one attempt, and applies the entries in the response. The last quarter of timeout is for the round trip.
+func (a *Authenticator) sendSync(ctx context.Context, node *wire.Node, request *wire.TokenSyncRequest, timeout time.Duration) (*wire.TokenSyncResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	request.EntryCount = a.table.countEntries()
+	encoded, err := a.config.Peers.Call(ctx, node.Address, &wire.Request{
+		Operation: wire.Operation_OPERATION_TOKEN_SYNC, Value: encodeResponse(request).Value, TimeoutMs: uint32((timeout * 3 / 4).Milliseconds()) + 1,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := encoded.Err(); err != nil {
+		return nil, err
+	}
+	response := &wire.TokenSyncResponse{}
+	if err := response.UnmarshalVT(encoded.Value); err != nil {
+		return nil, fmt.Errorf("decode the token sync response: %w", err)
+	}
+	return response, a.table.applyItems(response.Entries)
+}
+
+// handleSync executes OPERATION_TOKEN_SYNC. ctx has a deadline.
+func (a *Authenticator) handleSync(ctx context.Context, value []byte) *wire.Response {
+	request := &wire.TokenSyncRequest{}
+	if err := request.UnmarshalVT(value); err != nil {
+		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token sync request: %v", err)
+	}
+	if err := a.table.applyItems(request.Entries); err != nil && !errors.Is(err, errMissingEntry) {
+		return wire.ErrorResponse(err)
+	}
+	// The flag is read first, so that the count covers the log that was loaded.
+	response := &wire.TokenSyncResponse{IsLoaded: a.HasTokens(), EntryCount: a.table.countEntries()}
+	response.Entries = a.table.listItems(request.EntryCount, syncPageLength)
+	if sequence := request.RevocationSequence; sequence != 0 && sequence <= response.EntryCount {
+		response.ConfirmedNodeIds = a.collectConfirmations(ctx, sequence, request.ForwardTo)
+	}
+	return encodeResponse(response)
+}

@@ -1,0 +1,16 @@
+package main
+
+// acceptedRevokedToken is a message of the tests in internal/auth.
+const acceptedRevokedToken = `expected: "un\w+"\s+actual  : "ok"`
+
+// securitySafeguards guard the promises of docs/security.md.
+var securitySafeguards = []safeguard{
+	{
+		name: "revocation-from-peers", guard: test{"internal/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/auth/authenticator.go", "a.pullFromNeighbors(ctx)", "false"}},
+	},
+	{
+		name: "revocation-after-restart", guard: test{"internal/auth", "TestRestartedNodeWaitsForItsLastRevocation"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/auth/authenticator.go", " && a.table.countEntries() >= a.savedRevocation.Load()", ""}},
+	},
+}
