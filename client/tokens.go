@@ -48,6 +48,7 @@ func convertToken(token *wire.Token) TokenInfo {
 
 // CreateToken returns a new secret for [WithToken], which every node accepts at once. The cluster receives
 // only its hash, so it cannot be shown again. Managing tokens requires a secured cluster and [RoleAdmin].
+// It fails with [ErrLimitExceeded] if the tenant, or a role without a tenant, has 1,000 tokens that are not revoked.
 func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (secret string, info TokenInfo, err error) {
 	token := &wire.Token{Description: spec.Description}
 	if token.Role, err = auth.ParseRole(string(spec.Role)); err != nil {
@@ -95,13 +96,20 @@ func (c *Client) RevokeToken(ctx context.Context, id uint64) (TokenInfo, error) 
 	return revocation.Token, err
 }
 
+const tokenPageLength = 10_000
+
 // ListTokens returns the tokens that are not revoked, in ID order.
 func (c *Client) ListTokens(ctx context.Context) ([]TokenInfo, error) {
-	response, err := c.sendTokenRequest(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: &wire.ListTokensRequest{}}})
-	if err != nil {
-		return nil, err
+	tokens := []TokenInfo{}
+	for page := (&wire.ListTokensRequest{Limit: tokenPageLength}); ; page.AfterId = tokens[len(tokens)-1].ID {
+		response, err := c.sendTokenRequest(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: page}})
+		if err != nil {
+			return nil, err
+		}
+		if tokens = append(tokens, convertSlice(response.Tokens, convertToken)...); !response.HasMore {
+			return tokens, nil
+		}
 	}
-	return convertSlice(response.Tokens, convertToken), nil
 }
 
 // changeToken returns a response with exactly one token.

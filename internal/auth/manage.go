@@ -1,7 +1,9 @@
 package auth
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -10,8 +12,10 @@ import (
 )
 
 const (
-	// maxActiveTokens keeps the list of all tokens within one message.
-	maxActiveTokens     = 100_000
+	// maxTokensPerOwner bounds the tokens of one tokenOwner that are not revoked.
+	maxTokensPerOwner = 1000
+	// maxListLength keeps a list of tokens within one message.
+	maxListLength       = 100_000
 	maxDescriptionBytes = 256
 )
 
@@ -45,8 +49,7 @@ func encodeResponse(message interface{ MarshalVT() ([]byte, error) }) *wire.Resp
 func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, request *wire.TokenRequest) (*wire.TokenResponse, error) {
 	switch operation := request.Operation.(type) {
 	case *wire.TokenRequest_List:
-		err := a.readLog(ctx)
-		return &wire.TokenResponse{Tokens: a.table.listActive()}, err
+		return a.listTokens(ctx, operation.List)
 	case *wire.TokenRequest_Create:
 		created, err := a.createToken(ctx, operation.Create)
 		if err != nil {
@@ -58,6 +61,21 @@ func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, r
 		return a.RevokeAndConfirm(ctx, caller, operation.RevokeId)
 	default:
 		return nil, wire.InvalidArgumentf("the token request has no operation that this node knows")
+	}
+}
+
+func (a *Authenticator) listTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenResponse, error) {
+	if err := a.readLog(ctx); err != nil {
+		return nil, err
+	}
+	limit := int(min(cmp.Or(request.GetLimit(), maxListLength), maxListLength))
+	switch tokens := a.table.listActive(request.GetAfterId(), limit+1); {
+	case len(tokens) <= limit:
+		return &wire.TokenResponse{Tokens: tokens}, nil
+	case request.GetLimit() == 0:
+		return nil, wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "more than %d tokens exist; listing them requires a newer client", maxListLength)
+	default:
+		return &wire.TokenResponse{Tokens: tokens[:limit], HasMore: true}, nil
 	}
 }
 
@@ -117,12 +135,23 @@ func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCre
 		token.Tenant = &wire.Tenant{Id: uint64(tenant.ID), Name: tenant.Name, CreatedAt: uint64(tenant.CreatedAt)}
 	}
 	return a.appendEntry(ctx, &wire.TokenLogEntry{Creation: &wire.TokenCreation{Hash: creation.Hash, Token: token}}, func() (*Principal, error) {
-		created := a.table.findByHash(tokenHash(creation.Hash))
-		if activeCount := a.table.countActive(); created == nil && activeCount >= maxActiveTokens {
-			return nil, wire.Errorf(wire.Code_CODE_OVERLOADED, "%d tokens exist, which is the limit", activeCount)
+		if created := a.table.findByHash(tokenHash(creation.Hash)); created != nil {
+			return created, nil
 		}
-		return created, nil
+		return nil, a.checkLimit(token)
 	})
+}
+
+func (a *Authenticator) checkLimit(token *wire.Token) error {
+	activeCount := a.table.countActive(getOwner(token))
+	if activeCount < maxTokensPerOwner {
+		return nil
+	}
+	owner := "the role " + FormatRole(token.Role)
+	if token.Tenant != nil {
+		owner = fmt.Sprintf("tenant %q", token.Tenant.Name)
+	}
+	return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "%s has %d tokens, and the limit is %d; revoke one that 'driftproof token list' shows", owner, activeCount, maxTokensPerOwner)
 }
 
 func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal, error) {

@@ -27,7 +27,7 @@ type guard struct {
 func (a *Authenticator) GuardStream(ctx context.Context, principal *Principal, submit batchconn.SubmitFunction) batchconn.SubmitFunction {
 	g := &guard{ctx: ctx, authenticator: a, principal: principal, submit: submit}
 	if tenant := principal.GetTenant().ID; tenant != 0 {
-		g.view = &tenantView{tenant: tenant, span: keyspace.TenantSpan(tenant)}
+		g.view = &tenantView{tenant: principal.token.Tenant, span: keyspace.TenantSpan(tenant)}
 	}
 	return g.submitRequests
 }

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,10 +23,28 @@ func makeLogKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(keyspace.TokenLogPrefix), sequence)
 }
 
-// logEntry is an entry as the catalog stores it.
+// logEntry is an entry as the catalog stores it. Only the tokens in use are kept decoded,
+// because the log also holds every revoked token and those of deleted tenants.
 type logEntry struct {
 	value     []byte
 	timestamp uint64
+	// revocationSequence is the sequence number of the entry that revoked this entry's token, or 0.
+	revocationSequence uint64
+	// principal is nil until the token is looked up. It then has the same revocationSequence.
+	principal *Principal
+}
+
+// tokenOwner is what a limit applies to: a tenant ID, or the role of a token without a tenant.
+type tokenOwner struct {
+	tenantID uint64
+	role     wire.TokenRole
+}
+
+func getOwner(token *wire.Token) tokenOwner {
+	if token.Tenant != nil {
+		return tokenOwner{tenantID: token.Tenant.Id}
+	}
+	return tokenOwner{role: token.Role}
 }
 
 // table is the result of a prefix of the log. It is safe for concurrent use.
@@ -37,27 +54,56 @@ type table struct {
 	entries []logEntry
 	// lastRevocation is the sequence number of the last entry that revokes a token, or 0.
 	lastRevocation atomic.Uint64
-	// Both maps keep revoked tokens, so that a delayed creation cannot restore one.
-	byHash map[tokenHash]*Principal
-	byID   map[uint64]*Principal
-	// activeCount excludes revoked tokens.
-	activeCount int
+	// idsByHash keeps revoked tokens, so that a delayed creation cannot restore one.
+	idsByHash map[tokenHash]uint64
+	// activeCounts excludes revoked tokens.
+	activeCounts map[tokenOwner]int
 }
 
 func newTable() *table {
-	return &table{byHash: map[tokenHash]*Principal{}, byID: map[uint64]*Principal{}}
+	return &table{idsByHash: map[tokenHash]uint64{}, activeCounts: map[tokenOwner]int{}}
 }
 
-func (t *table) findByHash(hash tokenHash) *Principal {
+func (t *table) findByHash(hash tokenHash) (principal *Principal) {
 	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.byHash[hash]
+	id, isKnown := t.idsByHash[hash]
+	if isKnown {
+		principal = t.entries[id-1].principal
+	}
+	t.mutex.RUnlock()
+	if isKnown && principal == nil {
+		return t.findByID(id)
+	}
+	return principal
 }
 
 func (t *table) findByID(id uint64) *Principal {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.byID[id]
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	token := t.decodeToken(id)
+	if token == nil {
+		return nil
+	}
+	entry := &t.entries[id-1]
+	if entry.principal == nil {
+		entry.principal = &Principal{token: token}
+		entry.principal.revocationSequence.Store(entry.revocationSequence)
+	}
+	return entry.principal
+}
+
+// decodeToken returns nil unless id is the sequence number of a creation. It requires t.mutex.
+func (t *table) decodeToken(id uint64) *wire.Token {
+	if id == 0 || id > uint64(len(t.entries)) {
+		return nil
+	}
+	decoded := &wire.TokenLogEntry{}
+	_ = decoded.UnmarshalVT(t.entries[id-1].value) // applyItem has decoded it before.
+	token := decoded.Creation.GetToken()
+	if token != nil {
+		token.Id, token.CreatedAt = id, t.entries[id-1].timestamp
+	}
+	return token
 }
 
 func (t *table) countEntries() uint64 {
@@ -66,10 +112,10 @@ func (t *table) countEntries() uint64 {
 	return uint64(len(t.entries))
 }
 
-func (t *table) countActive() int {
+func (t *table) countActive(owner tokenOwner) int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.activeCount
+	return t.activeCounts[owner]
 }
 
 // listItems returns at most limit entries that follow sequence number after.
@@ -82,15 +128,15 @@ func (t *table) listItems(after uint64, limit int) (items []*wire.Item) {
 	return items
 }
 
-func (t *table) listActive() (tokens []*wire.Token) {
+// listActive returns at most limit tokens that are not revoked and have an ID above afterID.
+func (t *table) listActive(afterID uint64, limit int) (tokens []*wire.Token) {
 	t.mutex.RLock()
-	for _, principal := range t.byID {
-		if !principal.isRevoked() {
-			tokens = append(tokens, principal.token)
+	defer t.mutex.RUnlock()
+	for index := afterID; index < uint64(len(t.entries)) && len(tokens) < limit; index++ {
+		if token := t.decodeToken(index + 1); token != nil && t.entries[index].revocationSequence == 0 {
+			tokens = append(tokens, token)
 		}
 	}
-	t.mutex.RUnlock()
-	slices.SortFunc(tokens, func(a, b *wire.Token) int { return cmp.Compare(a.Id, b.Id) })
 	return tokens
 }
 
@@ -121,18 +167,19 @@ func (t *table) applyItem(item *wire.Item) error {
 	if err := entry.UnmarshalVT(item.Value); err != nil {
 		return fmt.Errorf("decode entry %d of the token log: %w", sequence, err)
 	}
-	switch creation, revoked := entry.Creation, t.byID[entry.RevokedId]; {
+	switch creation, revoked := entry.Creation, t.decodeToken(entry.RevokedId); {
 	case entry.FormatVersion != logFormatVersion:
 		return fmt.Errorf("entry %d of the token log has format version %d; this binary supports version %d", sequence, entry.FormatVersion, logFormatVersion)
 	case creation.GetToken() != nil && len(creation.Hash) == len(tokenHash{}):
-		creation.Token.Id, creation.Token.CreatedAt = sequence, item.Timestamp
-		created := &Principal{token: creation.Token}
-		t.byHash[tokenHash(creation.Hash)], t.byID[sequence] = created, created
-		t.activeCount++
+		t.idsByHash[tokenHash(creation.Hash)] = sequence
+		t.activeCounts[getOwner(creation.Token)]++
 	case revoked != nil:
-		revoked.revocationSequence.Store(sequence)
+		stored := &t.entries[revoked.Id-1]
+		if stored.revocationSequence = sequence; stored.principal != nil {
+			stored.principal.revocationSequence.Store(sequence)
+		}
 		t.lastRevocation.Store(sequence)
-		t.activeCount--
+		t.activeCounts[getOwner(revoked)]--
 	default:
 		return fmt.Errorf("entry %d of the token log neither creates nor revokes a token", sequence)
 	}

@@ -7,7 +7,7 @@ import (
 
 // tenantView removes other tenants from the responses to a tenant's token.
 type tenantView struct {
-	tenant keyspace.TenantID
+	tenant *wire.Tenant
 	span   keyspace.Span
 }
 
@@ -84,8 +84,8 @@ func (v *tenantView) filterControl(value []byte) *wire.Response {
 	if err := response.UnmarshalVT(value); err != nil {
 		return wire.ErrorResponse(err)
 	}
-	if response.Tenant.GetId() != uint64(v.tenant) {
-		response.Tenant, response.TenantHidden = nil, response.Tenant != nil
+	if response.Tenant != nil && response.Tenant.Id != v.tenant.Id {
+		response.Tenant, response.TenantHidden, response.TokenTenant = nil, true, v.tenant
 	}
 	return encodeResponse(response)
 }

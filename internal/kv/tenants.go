@@ -193,6 +193,9 @@ func (t *Tenant) resolveName(ctx context.Context, at, after hlc.Timestamp) (Tena
 		return TenantInfo{}, 0, err
 	}
 	info, timestamp := decodeTenant(response.Tenant), hlc.Timestamp(response.Timestamp)
+	if err := t.session.checkScope(response); err != nil {
+		return TenantInfo{}, timestamp, err
+	}
 	if info.ID == 0 {
 		if at == 0 {
 			db.names.remove(t.name, cachedID)

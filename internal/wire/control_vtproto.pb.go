@@ -285,6 +285,7 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 	r.Report = m.Report.CloneVT()
 	r.CatalogInfo = m.CatalogInfo.CloneVT()
 	r.TenantHidden = m.TenantHidden
+	r.TokenTenant = m.TokenTenant.CloneVT()
 	r.NodeProgress = m.NodeProgress.CloneVT()
 	r.ReportBatch = m.ReportBatch.CloneVT()
 	r.Settings = m.Settings.CloneVT()
@@ -1744,6 +1745,18 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.TokenTenant != nil {
+		size, err := m.TokenTenant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.TenantHidden {
 		i--
@@ -4655,6 +4668,10 @@ func (m *ControlResponse) SizeVT() (n int) {
 	if m.TenantHidden {
 		n += 3
 	}
+	if m.TokenTenant != nil {
+		l = m.TokenTenant.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7100,6 +7117,42 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TenantHidden = bool(v != 0)
+		case 48:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenTenant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenTenant == nil {
+				m.TokenTenant = &Tenant{}
+			}
+			if err := m.TokenTenant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
@@ -14321,6 +14374,42 @@ func (m *ControlResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TenantHidden = bool(v != 0)
+		case 48:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenTenant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TokenTenant == nil {
+				m.TokenTenant = &Tenant{}
+			}
+			if err := m.TokenTenant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)

@@ -275,7 +275,11 @@ func (x *TokenLogEntry) GetRevokedId() uint64 {
 }
 
 type ListTokensRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last ID of the previous page.
+	AfterId uint64 `protobuf:"varint,1,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	// The most tokens in the page. 0 requires all of them in one response.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +312,20 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_token_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListTokensRequest) GetAfterId() uint64 {
+	if x != nil {
+		return x.AfterId
+	}
+	return 0
+}
+
+func (x *ListTokensRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 // TokenRequest is the value of OPERATION_TOKEN.
@@ -402,7 +420,7 @@ type TokenRequest_RevokeId struct {
 }
 
 type TokenRequest_List struct {
-	// -> every token that is not revoked, in ID order.
+	// -> the tokens that are not revoked, in ID order; has_more.
 	List *ListTokensRequest `protobuf:"bytes,3,opt,name=list,proto3,oneof"`
 }
 
@@ -417,6 +435,7 @@ type TokenResponse struct {
 	Tokens []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The nodes that may still accept the revoked token, in ID order, with only id and address.
 	UnconfirmedNodes []*Node `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
+	HasMore          bool    `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -463,6 +482,13 @@ func (x *TokenResponse) GetUnconfirmedNodes() []*Node {
 		return x.UnconfirmedNodes
 	}
 	return nil
+}
+
+func (x *TokenResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 // TokenSyncRequest is the value of OPERATION_TOKEN_SYNC, by which two nodes give each other the log entries that they lack.
@@ -629,16 +655,19 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12A\n" +
 	"\bcreation\x18\x02 \x01(\v2%.driftproof.internal.v1.TokenCreationR\bcreation\x12\x1d\n" +
 	"\n" +
-	"revoked_id\x18\x03 \x01(\x04R\trevokedId\"\x13\n" +
-	"\x11ListTokensRequest\"\xbc\x01\n" +
+	"revoked_id\x18\x03 \x01(\x04R\trevokedId\"D\n" +
+	"\x11ListTokensRequest\x12\x19\n" +
+	"\bafter_id\x18\x01 \x01(\x04R\aafterId\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xbc\x01\n" +
 	"\fTokenRequest\x12?\n" +
 	"\x06create\x18\x01 \x01(\v2%.driftproof.internal.v1.TokenCreationH\x00R\x06create\x12\x1d\n" +
 	"\trevoke_id\x18\x02 \x01(\x04H\x00R\brevokeId\x12?\n" +
 	"\x04list\x18\x03 \x01(\v2).driftproof.internal.v1.ListTokensRequestH\x00R\x04listB\v\n" +
-	"\toperation\"\x91\x01\n" +
+	"\toperation\"\xac\x01\n" +
 	"\rTokenResponse\x125\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x1d.driftproof.internal.v1.TokenR\x06tokens\x12I\n" +
-	"\x11unconfirmed_nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x10unconfirmedNodes\"\xd9\x01\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x10unconfirmedNodes\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xd9\x01\n" +
 	"\x10TokenSyncRequest\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x126\n" +
