@@ -17,6 +17,8 @@ const (
 	RoleReadWrite Role = "read-write"
 	// RoleReadOnly is [RoleReadWrite] without puts and deletes.
 	RoleReadOnly Role = "read-only"
+	// RoleReadAll is [RoleReadOnly] for every tenant. It also permits listing them, snapshots of the cluster, and backups.
+	RoleReadAll Role = "read-all"
 	// RoleMonitor permits the status, the metrics and the dashboard.
 	RoleMonitor Role = "monitor"
 )

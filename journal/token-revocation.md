@@ -42,3 +42,11 @@ Pulls go to a fixed set of neighbors. Random ones would, in a long outage, leave
 | **The sequence number of the last revocation** | A restarted node that reaches only older copies refuses all tokens, not only the revoked ones |
 
 That case needs a restart, no catalog leader, and no reachable neighbor with the revocation. A node that reached no copy refused all tokens before, too.
+
+## The limit on tokens
+
+One limit of 100,000 covered the cluster, so that the list fitted one message. Tokens of deleted tenants filled it. Revoking them with the tenant would
+end the exports that may still read it, so the limit is now 1,000 for each tenant ID or role, and the list has pages.
+
+Nothing bounds the total now, and the log is never compacted. Keeping only the encoded entries, which peers need anyway, takes 292 bytes for each token
+of 500,000 tenants. The decoded table without them took 350 (`BenchmarkTableMemory`). Authenticating a known token takes 225 ns in both.

@@ -58,11 +58,12 @@ func newTokenCreateCommand() *cobra.Command {
 		Use:   "create",
 		Short: "Create a token and print it, once",
 		Example: "  driftproof token create --role admin --cert-dir certs-a > admin.token\n" +
-			"  driftproof token create --role read-only --tenant acme --description billing",
+			"  driftproof token create --role read-write --tenant acme\n" +
+			"  driftproof token create --role read-all --description billing",
 		Args: requireArguments,
 	}
 	flags, tenant := addClientFlags(command, defaultTimeout), addTenantFlags(command, "tenant of a read-write or read-only token")
-	role := command.Flags().String("role", "", "admin, read-write, read-only or monitor (required)")
+	role := command.Flags().String("role", "", "admin, read-write, read-only, read-all or monitor (required)")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	description := command.Flags().String("description", "", "a note for 'token list'")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -25,6 +25,8 @@ const (
 	AccessNode
 	// AccessMonitor shows the state of the cluster, and no tenant's data.
 	AccessMonitor
+	// AccessReadAll reads what all tenants share: their list, the settings and the snapshots of the cluster, which it also manages.
+	AccessReadAll
 	// AccessWrite changes one tenant's keys.
 	AccessWrite
 	// AccessRead reads one tenant, and manages its snapshots.
@@ -99,6 +101,8 @@ func (p *Principal) permits(access Access, isOwnTenant bool) bool {
 		return access != AccessNode
 	case wire.TokenRole_TOKEN_ROLE_MONITOR:
 		return access == AccessMonitor
+	case wire.TokenRole_TOKEN_ROLE_READ_ALL:
+		return access == AccessRead || access == AccessReadAll
 	case wire.TokenRole_TOKEN_ROLE_READ_WRITE:
 		return isOwnTenant && (access == AccessRead || access == AccessWrite)
 	case wire.TokenRole_TOKEN_ROLE_READ_ONLY:

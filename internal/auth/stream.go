@@ -75,7 +75,11 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 	}
 	access, isOwnTenant := AccessAdmin, request.TenantId == token.Tenant.GetId()
 	switch request.Operation {
-	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY, wire.Operation_OPERATION_READ_TIMESTAMP:
+	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY:
+		if request.TenantId != uint64(keyspace.CatalogTenant) { // The catalog holds the tokens' hashes.
+			access = AccessRead
+		}
+	case wire.Operation_OPERATION_READ_TIMESTAMP:
 		access = AccessRead
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
 		if access = AccessWrite; request.TenantId == uint64(keyspace.CatalogTenant) {
@@ -118,6 +122,8 @@ func (g *guard) authorizeControl(value []byte) error {
 		access, isOwnTenant = AccessRead, operation.ListSnapshots.GetTenantId() == tenant.GetId()
 	case *wire.ControlRequest_GetSafePoint:
 		access, isOwnTenant = AccessRead, operation.GetSafePoint.GetTenantId() == tenant.GetId()
+	case *wire.ControlRequest_ListTenants, *wire.ControlRequest_GetCatalogInfo, *wire.ControlRequest_GetSettings:
+		access = AccessReadAll
 	case *wire.ControlRequest_GetStatus:
 		access = AccessMonitor
 	case *wire.ControlRequest_Join, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch:

@@ -45,6 +45,7 @@ var roleNames = map[wire.TokenRole]string{
 	wire.TokenRole_TOKEN_ROLE_ADMIN:      "admin",
 	wire.TokenRole_TOKEN_ROLE_READ_WRITE: "read-write",
 	wire.TokenRole_TOKEN_ROLE_READ_ONLY:  "read-only",
+	wire.TokenRole_TOKEN_ROLE_READ_ALL:   "read-all",
 	wire.TokenRole_TOKEN_ROLE_MONITOR:    "monitor",
 }
 
@@ -63,5 +64,5 @@ func ParseRole(text string) (wire.TokenRole, error) {
 			return role, nil
 		}
 	}
-	return 0, wire.InvalidArgumentf("the role is %.24q, expected admin, read-write, read-only or monitor", text)
+	return 0, wire.InvalidArgumentf("the role is %.24q, expected admin, read-write, read-only, read-all or monitor", text)
 }

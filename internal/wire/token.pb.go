@@ -31,6 +31,7 @@ const (
 	TokenRole_TOKEN_ROLE_READ_WRITE  TokenRole = 2
 	TokenRole_TOKEN_ROLE_READ_ONLY   TokenRole = 3
 	TokenRole_TOKEN_ROLE_MONITOR     TokenRole = 4
+	TokenRole_TOKEN_ROLE_READ_ALL    TokenRole = 5
 )
 
 // Enum value maps for TokenRole.
@@ -41,6 +42,7 @@ var (
 		2: "TOKEN_ROLE_READ_WRITE",
 		3: "TOKEN_ROLE_READ_ONLY",
 		4: "TOKEN_ROLE_MONITOR",
+		5: "TOKEN_ROLE_READ_ALL",
 	}
 	TokenRole_value = map[string]int32{
 		"TOKEN_ROLE_UNSPECIFIED": 0,
@@ -48,6 +50,7 @@ var (
 		"TOKEN_ROLE_READ_WRITE":  2,
 		"TOKEN_ROLE_READ_ONLY":   3,
 		"TOKEN_ROLE_MONITOR":     4,
+		"TOKEN_ROLE_READ_ALL":    5,
 	}
 )
 
@@ -680,13 +683,14 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"entryCount\x126\n" +
 	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12\x1b\n" +
 	"\tis_loaded\x18\x03 \x01(\bR\bisLoaded\x12,\n" +
-	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds*\x8a\x01\n" +
+	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds*\xa3\x01\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10TOKEN_ROLE_ADMIN\x10\x01\x12\x19\n" +
 	"\x15TOKEN_ROLE_READ_WRITE\x10\x02\x12\x18\n" +
 	"\x14TOKEN_ROLE_READ_ONLY\x10\x03\x12\x16\n" +
-	"\x12TOKEN_ROLE_MONITOR\x10\x04B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x12TOKEN_ROLE_MONITOR\x10\x04\x12\x17\n" +
+	"\x13TOKEN_ROLE_READ_ALL\x10\x05B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_token_proto_rawDescOnce sync.Once

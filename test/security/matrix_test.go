@@ -34,13 +34,14 @@ import (
 type audience string
 
 const (
-	nodes         audience = "node"
-	admins                 = nodes + " admin"
-	monitors               = admins + " monitor"
-	writers                = admins + " read-write"
-	readers                = writers + " read-only"
-	authenticated          = readers + " monitor other-tenant"
-	everyone               = authenticated + " none malformed unknown revoked user-certificate"
+	nodes          audience = "node"
+	admins                  = nodes + " admin"
+	monitors                = admins + " monitor"
+	writers                 = admins + " read-write"
+	clusterReaders          = admins + " read-all"
+	readers                 = writers + " read-only read-all"
+	authenticated           = readers + " monitor other-tenant"
+	everyone                = authenticated + " none malformed unknown revoked user-certificate"
 )
 
 func (a audience) includes(name string) bool { return slices.Contains(strings.Fields(string(a)), name) }
@@ -72,15 +73,15 @@ var httpAudiences = map[string]audience{
 	"GET /endpoints": monitors, "GET /dashboard/status": monitors, "GET /dashboard/dashboard.js": monitors,
 	"GET /absent": authenticated, "PATCH /v1/status": authenticated,
 	"PUT /debug/faults {}": admins, "GET /debug/pprof/cmdline": admins, "GET /debug/pprof/threadcreate": admins, "GET /debug/pprof/": admins,
-	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": admins, "DELETE " + ownPath + "?id=999": admins,
-	`POST /v1/snapshots {"ttl":"1m"}`: admins, "GET /v1/snapshots": admins, "DELETE /v1/snapshots/999": admins, "DELETE /v1/tokens/999": admins,
+	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": clusterReaders, "DELETE " + ownPath + "?id=999": admins,
+	`POST /v1/snapshots {"ttl":"1m"}`: clusterReaders, "GET /v1/snapshots": clusterReaders, "DELETE /v1/snapshots/999": clusterReaders, "DELETE /v1/tokens/999": admins,
 	"PUT " + ownPath + "/keys/w v": writers, "DELETE " + ownPath + "/keys/w": writers,
 	"POST " + ownPath + `/write-batch {"writes":[{"key":"dw=="}]}`: writers,
 	"GET " + ownPath: readers, "GET " + ownPath + "/keys/k": readers, "GET " + ownPath + "/keys": readers,
 	"GET " + ownPath + "/history/k": readers, "POST " + ownPath + `/multi-get {"keys":["aw=="]}`: readers,
 	"GET " + ownPath + "/watermark": readers, "GET " + ownPath + "/locate/k": readers,
 	"POST " + ownPath + `/snapshots {"ttl":"1m"}`: readers, "GET " + ownPath + "/snapshots": readers, "DELETE " + ownPath + "/snapshots/999": readers,
-	"GET " + ownPath + "/keys/k?tenant_id=999": admins, "GET /v1/tenants/absent/keys/k": admins,
+	"GET " + ownPath + "/keys/k?tenant_id=999": clusterReaders, "GET /v1/tenants/absent/keys/k": clusterReaders,
 }
 
 // namedAudiences is by gRPC service, gRPC method, operation or control request. The test finds these
@@ -90,13 +91,14 @@ var namedAudiences = map[string]audience{
 
 	"Put": writers, "Delete": writers, "WriteBatch": writers, "GetStatus": monitors,
 	"Get": readers, "MultiGet": readers, "Scan": readers, "History": readers, "GetTenant": readers, "GetWatermark": readers, "Locate": readers,
-	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers,
+	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders,
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
 	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers,
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
+	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders,
 	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes,
 }
 
@@ -161,8 +163,11 @@ func (c *caller) checkWire() {
 	for number, name := range wire.Operation_name {
 		allowed := findAudience(protoreflect.Name(name))
 		check(allowed, &wire.Request{Operation: wire.Operation(number), TenantId: uint64(c.own.ID), Key: []byte("k")})
-		check(cmp.Or(map[audience]audience{writers: nodes, readers: admins}[allowed], allowed),
-			&wire.Request{Operation: wire.Operation(number), Key: []byte("root")})
+		allowedInCatalog := cmp.Or(map[audience]audience{writers: nodes, readers: admins}[allowed], allowed)
+		if name == "OPERATION_READ_TIMESTAMP" { // It returns no key.
+			allowedInCatalog = clusterReaders
+		}
+		check(allowedInCatalog, &wire.Request{Operation: wire.Operation(number), Key: []byte("root")})
 	}
 	operations := (&wire.ControlRequest{}).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 	for index := range operations.Len() {
@@ -173,7 +178,7 @@ func (c *caller) checkWire() {
 			check(allowed, &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: value})
 		}
 		allowed, operation := findAudience(field.Name()), control.ProtoReflect().Mutable(field).Message()
-		checkControl(cmp.Or(map[audience]audience{readers: admins}[allowed], allowed)) // Addresses the whole cluster.
+		checkControl(cmp.Or(map[audience]audience{readers: clusterReaders}[allowed], allowed)) // Addresses the whole cluster.
 		c.fillTenant(operation)
 		checkControl(allowed)
 	}
@@ -204,6 +209,7 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 	}
 	credentials["admin"], _ = f.createToken(client.RoleAdmin, "")
 	credentials["monitor"], _ = f.createToken(client.RoleMonitor, "")
+	credentials["read-all"], _ = f.createToken(client.RoleReadAll, "")
 	credentials["read-write"], _ = f.createToken(client.RoleReadWrite, "own")
 	credentials["read-only"], _ = f.createToken(client.RoleReadOnly, "own")
 	credentials["other-tenant"], _ = f.createToken(client.RoleReadWrite, "other")

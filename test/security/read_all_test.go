@@ -1,0 +1,49 @@
+package security_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/localcluster"
+)
+
+// TestEveryEndpointWithEveryCredential checks what the role must not do.
+func TestReadAllTokenExportsAndBacksUpEveryTenant(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	credentials, _ := f.createToken(client.RoleReadAll, "")
+	deleted := f.createTenant("deleted")
+	f.createTenant("kept")
+	billing := f.connect(credentials)
+	snapshot, err := billing.CreateSnapshot(f.ctx, time.Hour)
+	require.NoError(t, err)
+	_, err = f.admin.DeleteTenant(f.ctx, deleted.Name, deleted.ID)
+	require.NoError(t, err)
+
+	tenants, err := billing.ListTenants(f.ctx, client.At(snapshot.Timestamp))
+	require.NoError(t, err)
+	require.Len(t, tenants, 2)
+	at := fmt.Sprintf("%d", snapshot.Timestamp)
+	for _, tenant := range tenants {
+		require.Contains(t, f.runCommand(credentials.Token, "export", "--tenant", tenant.Name, "--at", at), fmt.Sprintf(`"value":%q`, tenant.Name))
+		_, body := f.sendHTTP(f.Nodes[0], credentials, "GET /v1/tenants/"+tenant.Name+"/keys/k?at="+at)
+		require.Equal(t, tenant.Name, body)
+	}
+	require.NoError(t, billing.DeleteSnapshot(f.ctx, snapshot.ID))
+
+	directory := filepath.Join(t.TempDir(), "backup")
+	f.runCommand(credentials.Token, "backup", directory)
+	f.createTenant("added")
+	f.runCommand(credentials.Token, "backup", directory)
+	restored := startFixture(t, localcluster.Config{NodeCount: 1})
+	administrator, _ := restored.createToken(client.RoleAdmin, "")
+	restored.runCommand(administrator.Token, "restore", directory)
+	for _, name := range []string{"kept", "added"} {
+		require.Contains(t, restored.runCommand(administrator.Token, "get", "--tenant", name, "k"), name)
+	}
+}
