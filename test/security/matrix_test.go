@@ -177,6 +177,11 @@ func (c *caller) checkWire() {
 			require.NoError(c.t, err)
 			check(allowed, &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: value})
 		}
+		if field.Kind() == protoreflect.BytesKind {
+			control.ProtoReflect().Set(field, protoreflect.ValueOfBytes([]byte{}))
+			checkControl(findAudience(field.Name()))
+			continue
+		}
 		allowed, operation := findAudience(field.Name()), control.ProtoReflect().Mutable(field).Message()
 		checkControl(cmp.Or(map[audience]audience{readers: clusterReaders}[allowed], allowed)) // Addresses the whole cluster.
 		c.fillTenant(operation)
