@@ -96,7 +96,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 func TestRegisterNode(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		register := func(node *wire.Node) *wire.NodeRecord {
-			stored, err := f.catalog.RegisterNode(f.ctx, node)
+			stored, _, err := f.catalog.RegisterNode(f.ctx, node)
 			require.NoError(f, err)
 			return stored
 		}
@@ -106,6 +106,8 @@ func TestRegisterNode(t *testing.T) {
 			require.EqualValues(f, 4, stored.Node.Id)
 			require.EqualValues(f, 2, stored.ReplacedNodeId)
 		}
+		_, err := f.catalog.RetireEmptyNode(f.ctx, 2)
+		require.NoError(f, err)
 		require.True(f, register(&wire.Node{Address: "node-2", DiskToken: "token-2", StartCount: 9}).Retired)
 		require.False(f, register(wiped).Retired, "the old token must not retire its successor")
 
@@ -113,8 +115,30 @@ func TestRegisterNode(t *testing.T) {
 		require.Equal(f, "moved", register(f.plan.Nodes[0]).Node.Address, "a lower start count must not win")
 		require.Zero(f, register(&wire.Node{Address: "node-1", DiskToken: "new"}).ReplacedNodeId, "the address was vacated")
 
-		_, err := f.catalog.RegisterNode(f.ctx, &wire.Node{Id: 3, Address: "node-3", DiskToken: "foreign"})
+		_, _, err = f.catalog.RegisterNode(f.ctx, &wire.Node{Id: 3, Address: "node-3", DiskToken: "foreign"})
 		requireCode(f, wire.Code_CODE_INVALID_ARGUMENT, err)
+	})
+}
+
+func TestDisplacedNodeReturnsUnlessItIsLost(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		register := func(diskToken string, startCount uint64) (stored, replaced *wire.NodeRecord) {
+			stored, replaced, err := f.catalog.RegisterNode(f.ctx, &wire.Node{Address: "node-2", DiskToken: diskToken, StartCount: startCount})
+			require.NoError(f, err)
+			return stored, replaced
+		}
+		for index, diskToken := range []string{"empty", "token-2", "empty"} {
+			stored, replaced := register(diskToken, uint64(2+index))
+			require.True(f, replaced.Retired && replaced.Displaced)
+			stored, err := f.catalog.RetireEmptyNode(f.ctx, keyspace.NodeID(stored.Node.Id))
+			require.NoError(f, err)
+			require.False(f, stored.Retired || stored.Displaced)
+		}
+		_, err := f.catalog.MarkNodeLost(f.ctx, 2)
+		require.NoError(f, err)
+		stored, successor := register("token-2", 9)
+		require.True(f, stored.Retired && stored.Lost && !stored.Displaced)
+		require.False(f, successor.Retired)
 	})
 }
 

@@ -30,49 +30,66 @@ func ValidateNode(node *wire.Node) error {
 	return nil
 }
 
-// RegisterNode returns the record of node.DiskToken, updated if node.StartCount is higher and the
-// node is not retired. That ends a drain. An unknown token gets a new ID, and retires the node that has its address (S3).
-func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
+// RegisterNode returns the record of node.DiskToken, and that of its replaced_node_id or nil. Unless the node is retired
+// for good, a higher node.StartCount updates the record and ends a drain. An unknown token gets a new ID (S3),
+// and a displaced node is a member again. Both displace the node that has their address.
+func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (stored, replaced *wire.NodeRecord, err error) {
 	if err := ValidateNode(node); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	tokenKey, addressKey := tokenPrefix+node.DiskToken, addressPrefix+node.Address
-	var stored *wire.NodeRecord
-	_, err := c.submit(ctx, 0, func(t *transaction) error {
+	var own, other *wire.NodeRecord
+	_, err = c.submit(ctx, 0, func(t *transaction) error {
 		if err := node.Build.GetRange().CheckState(t.root.ClusterVersion.GetState()); err != nil {
 			return wire.InvalidArgumentf("%v", err)
 		}
-		switch stored = t.getIndexedNode(tokenKey); {
-		case stored == nil && node.Id != 0:
+		if own = t.getIndexedNode(tokenKey); own == nil && node.Id != 0 {
 			return wire.InvalidArgumentf("the disk token of node %d is unknown in cluster %q", node.Id, c.clusterID)
-		case stored == nil:
-			t.root.LastNodeId++
-			stored = &wire.NodeRecord{Node: &wire.Node{Id: t.root.LastNodeId}, ReplacedNodeId: t.retireNodeAt(node.Address)}
-		case stored.Retired || node.StartCount <= stored.Node.StartCount:
-			return nil
 		}
+		own, other = t.registerNode(own, node), nil
+		if own.ReplacedNodeId != 0 {
+			other, _ = getRecord[wire.NodeRecord](t, makeIDKey(nodePrefix, own.ReplacedNodeId))
+		}
+		return nil
+	}, tokenKey, addressKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	return own, other, nil
+}
+
+// registerNode takes the record of node's disk token, or nil, and returns the updated one.
+func (t *transaction) registerNode(stored *wire.NodeRecord, node *wire.Node) *wire.NodeRecord {
+	isNewStart := stored == nil || node.StartCount > stored.Node.StartCount
+	switch {
+	case stored == nil:
+		t.root.LastNodeId++
+		stored = &wire.NodeRecord{Node: &wire.Node{Id: t.root.LastNodeId}, ReplacedNodeId: t.displaceNodeAt(node.Address)}
+	case stored.Displaced:
+		stored.Retired, stored.Displaced, stored.ReplacedNodeId = false, false, t.displaceNodeAt(node.Address)
+	case stored.Retired || !isNewStart:
+		return stored
+	}
+	if isNewStart {
 		if stored.Mode == wire.NodeMode_NODE_MODE_DRAINED {
 			stored.Mode = wire.NodeMode_NODE_MODE_ACTIVE
 		}
 		id := stored.Node.Id
 		stored.Node = node.CloneVT()
 		stored.Node.Id = id
-		t.putNode(stored)
-		return nil
-	}, tokenKey, addressKey)
-	if err != nil {
-		return nil, err
 	}
-	return stored, nil
+	t.putNode(stored)
+	return stored
 }
 
-// retireNodeAt retires the node that advertises address, and returns its ID, or 0 if there is none.
-func (t *transaction) retireNodeAt(address string) uint64 {
+// displaceNodeAt displaces the member that advertises address, and returns its ID, or 0 if there is none.
+// Its disk may only be unmounted, so it can return as long as a shard lists it.
+func (t *transaction) displaceNodeAt(address string) uint64 {
 	previous := t.getIndexedNode(addressPrefix + address)
-	if previous == nil || previous.Node.Address != address {
+	if previous == nil || previous.Node.Address != address || previous.Retired {
 		return 0
 	}
-	previous.Retired = true
+	previous.Retired, previous.Displaced = true, true
 	t.putNode(previous)
 	return previous.Node.Id
 }
@@ -106,12 +123,23 @@ func (c *Catalog) ListNodes(ctx context.Context) ([]*wire.NodeRecord, error) {
 
 // SetNodeMode returns the node's record with mode, or unchanged if the node is retired.
 func (c *Catalog) SetNodeMode(ctx context.Context, id keyspace.NodeID, mode wire.NodeMode) (*wire.NodeRecord, error) {
-	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Mode = mode })
+	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) {
+		if !stored.Retired {
+			stored.Mode = mode
+		}
+	})
 }
 
-// RetireDecommissioned retires the node unless its decommission has been canceled, and returns its record.
-func (c *Catalog) RetireDecommissioned(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
-	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Retired = stored.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED })
+// RetireEmptyNode retires a node that no shard lists for good, if it is still displaced or being decommissioned. It returns the node's record.
+func (c *Catalog) RetireEmptyNode(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
+	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) {
+		stored.Retired, stored.Displaced = stored.Retired || stored.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED, false
+	})
+}
+
+// MarkNodeLost retires the node for good, and returns its record.
+func (c *Catalog) MarkNodeLost(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
+	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Retired, stored.Displaced, stored.Lost = true, false, true })
 }
 
 func (c *Catalog) updateNode(ctx context.Context, id keyspace.NodeID, change func(*wire.NodeRecord)) (*wire.NodeRecord, error) {
@@ -121,11 +149,9 @@ func (c *Catalog) updateNode(ctx context.Context, id keyspace.NodeID, change fun
 		if stored, _ = getRecord[wire.NodeRecord](t, key); stored == nil {
 			return wire.InvalidArgumentf("no node has ID %d", id)
 		}
-		if !stored.Retired {
-			change(stored)
-			stored.Version++
-			t.put(key, stored)
-		}
+		change(stored)
+		stored.Version++
+		t.put(key, stored)
 		return nil
 	}, key)
 	if err != nil {

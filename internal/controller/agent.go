@@ -54,6 +54,13 @@ type AgentConfig struct {
 	VersionGate clusterversion.Gate
 	// OnClusterVersion is called with each wire.ReportResponse.ClusterVersion.
 	OnClusterVersion func(*wire.ClusterVersion)
+	// NeedsSeedsToGrow returns wire.NodeReport.NeedsSeedsToGrow.
+	NeedsSeedsToGrow func() bool
+	// GetAbsentNodes returns the node's record, and OnAbsentNodes is called with each of the controller's.
+	GetAbsentNodes func() *wire.AbsentNodes
+	OnAbsentNodes  func(*wire.AbsentNodes)
+	// OnUnreachable is called once in each unreachableDelay for which all reports have failed.
+	OnUnreachable func()
 	// RetiredNodes returns the earlier IDs of this node whose data it still keeps.
 	RetiredNodes func() []keyspace.NodeID
 	// OnRetiredNodeEmpty is called after each report that shows that no shard needs such an ID's data.
@@ -86,6 +93,8 @@ type Agent struct {
 	failureCount int
 	// relayOffset skips the followers that have failed to relay this node's reports.
 	relayOffset uint64
+	// storedLostIDs are in the catalog, in ascending order.
+	storedLostIDs []uint64
 }
 
 type servedShard struct {
@@ -133,7 +142,7 @@ func (a *Agent) Run(ctx context.Context) {
 			interval = min(max(time.Duration(response.GetIntervalMs())*time.Millisecond, minTickInterval), maxReportInterval)
 			warnAt, retryInterval = now.Add(unreachableDelay), 0
 		case wire.CodeOf(err) == wire.Code_CODE_PERMISSION_DENIED:
-			a.config.Logger.Error("the controller refused this node", "error", err)
+			a.config.Logger.Warn("the controller refused this node", "error", err)
 			if a.config.OnRetired != nil {
 				a.config.OnRetired()
 			}
@@ -141,6 +150,9 @@ func (a *Agent) Run(ctx context.Context) {
 		case now.After(warnAt) && ctx.Err() == nil:
 			a.config.Logger.Warn("cannot report to the controller", "error", err)
 			warnAt = now.Add(unreachableDelay)
+			if a.config.OnUnreachable != nil {
+				a.config.OnUnreachable()
+			}
 		}
 		// The jitter separates nodes that a new controller answered at the same moment.
 		if a.awaitNextReport(ctx, interval-task.RandomDuration(runtime, interval/8)) != nil {
@@ -276,6 +288,7 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	}
 	a.limiter.addDemands(report, a.config.Runtime.Now())
 	a.addServedShards(report, replicas)
+	report.LostNodeIds, report.NeedsSeedsToGrow = a.listUnstoredLostNodes(), a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
 	if a.config.VersionGate != nil {
 		report.ClusterVersion = wire.EncodeClusterVersion(a.config.VersionGate())
 	}
@@ -304,6 +317,10 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 	a.directoryVersion = response.GetDirectoryVersion()
 	if a.config.OnClusterVersion != nil {
 		a.config.OnClusterVersion(response.GetClusterVersion())
+	}
+	if absent := response.GetAbsentNodes(); absent != nil && a.config.OnAbsentNodes != nil {
+		a.storedLostIDs = absent.LostNodeIds
+		a.config.OnAbsentNodes(absent)
 	}
 	if directory := response.GetDirectory(); directory != nil {
 		a.config.Router.Learn(directory)

@@ -69,11 +69,13 @@ type cluster struct {
 }
 
 type nodeEntry struct {
-	node      *wire.Node
-	isRetired bool
-	// mode is that of the record with the highest version.
-	mode    wire.NodeMode
-	version uint64
+	node *wire.Node
+	// The next four fields are those of the wire.NodeRecord with the highest version.
+	isRetired, isDisplaced, isLost bool
+	mode                           wire.NodeMode
+	version                        uint64
+	// isInactive puts the node in wire.AbsentNodes.
+	isInactive bool
 	// report is the last accepted one, without its lists, or nil.
 	report    *wire.NodeReport
 	liveUntil time.Time
@@ -129,6 +131,9 @@ func newCluster(config Config, stored storedState, now time.Time) *cluster {
 		c.mergeDescriptor(descriptor.Descriptor, now)
 		c.loaded, c.storedAt = append(c.loaded, loadedDescriptor{storedAt: descriptor.StoredAt, sequence: c.routeChanges.sequence}), descriptor.StoredAt
 	}
+	for _, entry := range c.nodes {
+		c.updateInactivity(entry)
+	}
 	c.descriptorChanges = changeLog[keyspace.ShardID]{}
 	for _, descriptor := range stored.descriptors {
 		if c.shardsByID[descriptor.ID()] == nil {
@@ -138,7 +143,7 @@ func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	return c
 }
 
-// mergeNode learns a committed record. Retirement is permanent, so the order of calls does not matter.
+// mergeNode learns a committed record. The order of calls does not matter.
 func (c *cluster) mergeNode(stored *wire.NodeRecord, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -154,35 +159,44 @@ func (c *cluster) mergeNode(stored *wire.NodeRecord, now time.Time) {
 		entry.node = stored.Node
 		c.nodeChanges.record(id)
 	}
-	if stored.Version > entry.version {
+	if stored.Version >= entry.version {
 		if entry.mode != stored.Mode {
 			c.busyUntil = now.Add(busyPeriod)
 		}
 		entry.mode, entry.version = stored.Mode, stored.Version
+		c.mergeRetirement(entry, stored)
 	}
-	if stored.Retired {
-		c.retireNode(entry)
-	}
-	c.retireNode(c.nodesByID[keyspace.NodeID(stored.ReplacedNodeId)])
 	if !entry.isRetired {
 		c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	}
 }
 
-func (c *cluster) retireNode(entry *nodeEntry) {
-	if entry != nil && !entry.isRetired {
-		entry.isRetired = true
+func (c *cluster) mergeRetirement(entry *nodeEntry, stored *wire.NodeRecord) {
+	switch {
+	case stored.Retired && !entry.isRetired:
 		c.nodeCount--
-		c.nodeChanges.record(keyspace.NodeID(entry.node.Id))
+	case !stored.Retired && entry.isRetired:
+		c.nodeCount++
+	case stored.Displaced == entry.isDisplaced && stored.Lost == entry.isLost:
+		return
 	}
+	entry.isRetired, entry.isDisplaced, entry.isLost = stored.Retired, stored.Displaced, stored.Lost
+	c.nodeChanges.record(keyspace.NodeID(entry.node.Id))
 }
 
-// admitJoin refuses an unknown disk token while another is active at its address. Tokens have no order,
-// so only silence distinguishes a wiped disk from the delayed join of the disk before the wipe.
-func (c *cluster) admitJoin(node *wire.Node, now time.Time) error {
+func (c *cluster) findByToken(diskToken string) *nodeEntry {
+	if index := slices.IndexFunc(c.nodes, func(entry *nodeEntry) bool { return entry.node.DiskToken == diskToken }); index >= 0 {
+		return c.nodes[index]
+	}
+	return nil
+}
+
+// claimAddress refuses a registration that would displace an active node, unless it is a new start of a displaced one.
+// Tokens have no order, so only silence distinguishes a wiped disk from a delayed request of the disk before the wipe.
+func (c *cluster) claimAddress(node *wire.Node, now time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool { return entry.node.DiskToken == node.DiskToken }) {
+	if entry := c.findByToken(node.DiskToken); entry != nil && (!entry.isDisplaced || node.StartCount > entry.node.StartCount) {
 		return nil
 	}
 	timeout := computeNodeTimeout(c.getMinReportInterval())
@@ -194,12 +208,12 @@ func (c *cluster) admitJoin(node *wire.Node, now time.Time) error {
 	return nil
 }
 
-// isRegistered reports whether the catalog has node, with at least its start count.
+// isRegistered reports whether registering node would leave its record unchanged.
 func (c *cluster) isRegistered(node *wire.Node) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.nodesByID[keyspace.NodeID(node.Id)]
-	return entry != nil && entry.node.DiskToken == node.DiskToken && (entry.isRetired || entry.node.StartCount >= node.StartCount)
+	return entry != nil && entry.node.DiskToken == node.DiskToken && !entry.isDisplaced && (entry.isRetired || entry.node.StartCount >= node.StartCount)
 }
 
 func (c *cluster) setStoredAt(storedAt hlc.Timestamp) {

@@ -60,6 +60,8 @@ type Config struct {
 	// RepairDelay is how long a node is not live before its replicas are rebuilt elsewhere.
 	RepairDelay time.Duration
 	Policy      Policy
+	// ProbeStandalone reports whether the node's --join names no other node. It may block until ctx is done.
+	ProbeStandalone func(ctx context.Context) bool
 	// Plan is nil on a node that joined after the cluster was initialized.
 	Plan   *wire.BootstrapPlan
 	Logger *slog.Logger

@@ -124,10 +124,10 @@ func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProg
 	return progress, nil
 }
 
-// retireEmptyNodes completes the decommissions whose nodes hold no replica.
+// retireEmptyNodes retires the displaced and the decommissioned nodes for good, once they hold no replica.
 func (s *session) retireEmptyNodes(ctx context.Context) error {
 	for _, id := range s.cluster.listEmptyLeavingNodes(s.config.Runtime.Now()) {
-		stored, err := s.catalog.RetireDecommissioned(ctx, id)
+		stored, err := s.catalog.RetireEmptyNode(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -140,7 +140,8 @@ func (c *cluster) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, entry := range c.nodes {
-		if id := keyspace.NodeID(entry.node.Id); entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && !entry.isRetired && c.isNodeEmpty(id, now) {
+		isLeaving := entry.isDisplaced || (entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && !entry.isRetired)
+		if id := keyspace.NodeID(entry.node.Id); isLeaving && c.isNodeEmpty(id, now) {
 			ids = append(ids, id)
 		}
 	}

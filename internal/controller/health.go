@@ -183,6 +183,7 @@ func (m *monitor) completeHealth(current summary, includesHistory bool, now time
 
 func (s *session) summarizeNodes(now time.Time) summary {
 	current := s.cluster.summarizeNodes(now)
+	current.Warnings = append(current.Warnings, s.listStandaloneWarnings(now)...)
 	current.Traffic.UnixMs = s.config.Clock.Read().Timestamp().Time().UnixMilli()
 	return current
 }

@@ -19,7 +19,7 @@ const (
 	nodeSilent
 	// nodeDead has been silent for the repair delay.
 	nodeDead
-	// nodeRetired will never return.
+	// nodeRetired is not expected to return.
 	nodeRetired
 )
 

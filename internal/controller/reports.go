@@ -35,7 +35,9 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	switch {
 	case entry == nil || entry.node.DiskToken != report.Node.DiskToken:
 		return nil, wire.InvalidArgumentf("the reported disk token does not belong to node %d", report.Node.Id)
-	case entry.isRetired && entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED:
+	case entry.isDisplaced:
+		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "another data directory has just taken over the address of node %d", report.Node.Id)
+	case entry.isRetired && !entry.isLost && entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED:
 		return &wire.ReportResponse{Decommissioned: true}, nil
 	case entry.isRetired:
 		return nil, describeRetiredNode(entry.node)
@@ -54,6 +56,9 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 		IntervalMs: uint32(c.getReportInterval(now).Milliseconds()), SplitBytes: c.policy.SplitBytes, SplitRate: c.policy.getSplitRate(c.meanRate),
 	}
 	response.Directory, response.DirectoryVersion = c.listDirectoryChanges(report.DirectoryVersion, now)
+	if len(response.Directory.GetNodes())+len(response.Directory.GetRemovedNodeIds()) > 0 {
+		response.AbsentNodes = c.listAbsentNodes()
+	}
 	if c.safePoint.GetVersion() > report.SafePointVersion {
 		response.SafePoint = c.safePoint
 	} else if c.safePoint != nil {
@@ -86,7 +91,7 @@ func (c *cluster) findSuccessorDescriptor(descriptor *wire.Descriptor, now time.
 
 func describeRetiredNode(node *wire.Node) error {
 	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
-		"node %d is retired, because it was decommissioned or another data directory has taken over its address %s", node.Id, node.Address)
+		"node %d is retired: it was decommissioned or declared lost, or was rebuilt after another data directory took over its address %s", node.Id, node.Address)
 }
 
 func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now time.Time) {
@@ -96,7 +101,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{
 		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull,
-		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
+		Metrics: report.Metrics, NeedsSeedsToGrow: report.NeedsSeedsToGrow, ClusterVersion: report.ClusterVersion,
 	}
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	if report.BaseSequence == 0 {

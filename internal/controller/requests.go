@@ -123,7 +123,7 @@ func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlR
 	if err := catalog.ValidateNode(node); err != nil {
 		return nil, err
 	}
-	if err := s.cluster.admitJoin(node, s.config.Runtime.Now()); err != nil {
+	if err := s.checkGrowth(ctx, node); err != nil {
 		return nil, err
 	}
 	stored, err := s.registerNode(ctx, node)
@@ -136,9 +136,15 @@ func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlR
 }
 
 func (s *session) registerNode(ctx context.Context, node *wire.Node) (*wire.NodeRecord, error) {
-	stored, err := s.catalog.RegisterNode(ctx, node)
+	if err := s.cluster.claimAddress(node, s.config.Runtime.Now()); err != nil {
+		return nil, err
+	}
+	stored, replaced, err := s.catalog.RegisterNode(ctx, node)
 	if err != nil {
 		return nil, err
+	}
+	if replaced != nil {
+		s.cluster.mergeNode(replaced, s.config.Runtime.Now())
 	}
 	s.cluster.mergeNode(stored, s.config.Runtime.Now())
 	if stored.Retired {
@@ -155,6 +161,9 @@ func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wi
 		if _, err := s.registerNode(ctx, report.Node); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.storeLostNodes(ctx, report.LostNodeIds); err != nil {
+		return nil, err
 	}
 	now := s.config.Runtime.Now()
 	response, err := s.cluster.applyReport(report, now)

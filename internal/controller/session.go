@@ -30,6 +30,8 @@ type session struct {
 	monitor monitor
 	// tokenLog is nil until the cluster is large.
 	tokenLog atomic.Pointer[tokenLogSample]
+	// joinRefusal is the last one of checkGrowth, or nil.
+	joinRefusal atomic.Pointer[joinRefusal]
 	// advanceStartedAt is the monotonic time at which the last committed advance of the safe point began. No successor existed then.
 	advanceStartedAt atomic.Int64
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
@@ -82,7 +84,9 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() { s.repeatStep(ctx, "store shard descriptors", tick, s.storeDescriptors) })
 	group.Go(func() { s.repeatStep(ctx, "expire request results", resultExpiryInterval, s.catalog.ExpireResults) })
 	group.Go(func() { s.repeatStep(ctx, "store node silences", steadyReportInterval/2, s.storeSilences) })
-	group.Go(func() { s.repeatStep(ctx, "finish decommissions and upgrades", steadyReportInterval/2, s.finishCommands) })
+	group.Go(func() {
+		s.repeatStep(ctx, "finish decommissions and upgrades", steadyReportInterval/2, s.finishCommands)
+	})
 	group.Go(func() { s.repeatStep(ctx, "sample the cluster's health", sampleInterval, s.sampleHealth) })
 	group.Go(func() { s.repeatStep(ctx, "read settings and snapshots", sampleInterval, s.refreshRecords) })
 	group.Go(func() { s.repeatStep(ctx, "read the token log", tokenLogInterval, s.sampleTokenLog) })

@@ -11,9 +11,9 @@ import (
 // getFirstReportsTimeout is how long after its start a controller still expects the first report of a live node.
 func (c *cluster) getFirstReportsTimeout() time.Duration { return c.getSteadyReportInterval() * 3 / 2 }
 
-// isListed is false for a retired node that holds no replica.
+// isListed is false for a node that is retired for good and holds no replica.
 func (c *cluster) isListed(entry *nodeEntry) bool {
-	return !entry.isRetired || c.replicaCounts[keyspace.NodeID(entry.node.Id)] > 0
+	return !entry.isRetired || entry.isDisplaced || c.replicaCounts[keyspace.NodeID(entry.node.Id)] > 0
 }
 
 // isAwaitingReports reports whether a status would show a node as not live only because this controller is new.
@@ -71,7 +71,8 @@ func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) 
 			}
 		}
 	}
-	return liveCount < getReplicationFactor(descriptor.ID(), c.nodeCount)
+	// The loss of a node lowers c.nodeCount, but no shard shrinks below three voters.
+	return liveCount < getReplicationFactor(descriptor.ID(), max(c.nodeCount, min(len(descriptor.Replicas), 3)))
 }
 
 // getDirectory returns the nodes, and in key order the route and the load of the catalog or of every shard.

@@ -40,6 +40,7 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 		} else {
 			entry.silentFor, entry.healthyFor = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0
 		}
+		c.updateInactivity(entry)
 	}
 	c.updateCongestion(now, elapsed)
 	nodes := c.buildNodeViews(now)

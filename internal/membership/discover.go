@@ -119,8 +119,7 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts []string) {
 	m.mutex.Lock()
 	// A cluster that once had a node at this address keeps calling it. That finds a wiped node that has
 	// no seeds, but must not capture one whose seeds name another cluster.
-	isAccepted := request.ClusterId == "" || m.contacts.contains(address) || slices.Contains(m.config.Seeds, address) ||
-		!slices.ContainsFunc(m.config.Seeds, func(seed string) bool { return !m.ownAddresses.contains(seed) })
+	isAccepted := request.ClusterId == "" || m.contacts.contains(address) || slices.Contains(m.config.Seeds, address) || m.IsStandalone()
 	if isAccepted {
 		m.contacts.add(address)
 	}
@@ -142,8 +141,10 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts []string) {
 // returned. An error other than ctx's is permanent.
 func (m *Member) Join(ctx context.Context) error {
 	storage := m.config.Storage
+	m.AddLostNodes(storage.Identity().QuarantinedNodeIds)
 	for interval := minPollInterval; storage.Identity().NodeId == 0; interval = min(2*interval, maxPollInterval) {
 		response, err := m.requestJoin(ctx)
+		m.recordJoinResult(err)
 		if err == nil {
 			if err := storage.SaveClusterVersion(response.ClusterVersion.GetState()); err != nil {
 				return fmt.Errorf("save the cluster version: %w", err)
@@ -154,7 +155,7 @@ func (m *Member) Join(ctx context.Context) error {
 			m.config.Router.Learn(response.Directory)
 			m.learnIdentity(nil)
 			m.config.Logger.Info("joined the cluster", "node_id", response.NodeId)
-			m.requestRefresh()
+			m.RequestRefresh()
 			return nil
 		}
 		if code := wire.CodeOf(err); code == wire.Code_CODE_PERMISSION_DENIED || code == wire.Code_CODE_INVALID_ARGUMENT {
@@ -163,10 +164,29 @@ func (m *Member) Join(ctx context.Context) error {
 		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
 			return err
 		}
-		m.warn("cannot join yet: joining needs a majority of the catalog's replicas", "error", err)
-		m.requestRefresh()
+		if m.GetJoinRefusal() != nil {
+			m.warn("the cluster refuses to grow", "error", err)
+		} else {
+			m.warn("cannot join yet: joining needs a majority of the catalog's replicas", "error", err)
+		}
+		m.RequestRefresh()
 	}
 	return nil
+}
+
+func (m *Member) recordJoinResult(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.joinRefusal = nil; wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED {
+		m.joinRefusal = err
+	}
+}
+
+// GetJoinRefusal returns the controller's refusal while Join waits for an operator, and otherwise nil.
+func (m *Member) GetJoinRefusal() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.joinRefusal
 }
 
 func (m *Member) requestJoin(ctx context.Context) (*wire.ControlResponse, error) {

@@ -58,7 +58,8 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 		IsFounder:      identity.Plan != nil,
 	}
 	if identity.ClusterId != "" {
-		announcement.Nodes = m.config.Router.Directory().Nodes
+		announcement.Nodes = m.config.Router.ListNodes()
+		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
 	}
 	return announcement
 }
@@ -71,6 +72,7 @@ func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announce
 		return false
 	}
 	m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
+	m.AddLostNodes(announcement.LostNodeIds)
 	return true
 }
 
@@ -99,9 +101,7 @@ func (m *Member) exchangeOnce(ctx context.Context, address string, request *wire
 		return answer{address: address, err: err}
 	}
 	if response.Sender.DiskToken == request.Sender.DiskToken && response.Sender.Address == request.Sender.Address {
-		m.mutex.Lock()
-		m.ownAddresses.add(address)
-		m.mutex.Unlock()
+		m.addOwnAddress(address)
 	}
 	return answer{address: address, announcement: response}
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/clusterversion"
@@ -43,6 +44,8 @@ type Storage interface {
 	SaveMembership(clusterID string, nodeID uint64, plan *wire.BootstrapPlan) error
 	GetClusterVersion() clusterversion.State
 	SaveClusterVersion(clusterversion.State) error
+	GetAbsentNodes() *wire.AbsentNodes
+	SaveAbsentNodes(*wire.AbsentNodes) error
 	SaveAddresses([]*wire.Node) error
 	LoadAddresses() ([]*wire.Node, error)
 }
@@ -50,7 +53,7 @@ type Storage interface {
 // Router is the part of router.Router that holds the address book and reaches the controller.
 type Router interface {
 	Learn(*wire.Directory)
-	Directory() *wire.Directory
+	ListNodes() []*wire.Node
 	FindAddress(keyspace.NodeID) (string, bool)
 	Control(context.Context, *wire.ControlRequest) (*wire.ControlResponse, error)
 }
@@ -78,6 +81,10 @@ type Member struct {
 	wakeup notifier
 	// discovered is set once the cluster ID is durable and the router has it.
 	discovered task.Signal
+	// absenceChanged is notified after a change of lostIDs or inactiveIDs.
+	absenceChanged notifier
+	// isStandalone is set if ownAddresses contains every seed.
+	isStandalone atomic.Bool
 
 	mutex sync.Mutex
 	// isInitializing is set while Init runs.
@@ -92,6 +99,10 @@ type Member struct {
 	ownAddresses addressSet
 	// lookupCounts counts the calls of ResolveAddress since the last round.
 	lookupCounts map[keyspace.NodeID]int
+	// lostIDs and inactiveIDs are the next wire.AbsentNodes to be stored. The slices are immutable.
+	lostIDs, inactiveIDs []uint64
+	// joinRefusal is the error of the last attempt of Join if only an operator can remove its cause, and otherwise nil.
+	joinRefusal error
 	// isRefreshDue is set if the next wakeup of Run must exchange.
 	isRefreshDue bool
 	warnedAt     map[string]time.Time
@@ -103,14 +114,17 @@ type Member struct {
 // New returns a Member, and loads the saved address book into the router.
 func New(config Config) *Member {
 	m := &Member{
-		config:       config,
-		wakeup:       notifier{runtime: config.Runtime},
-		discovered:   config.Runtime.NewSignal(),
-		lookupCounts: make(map[keyspace.NodeID]int),
-		warnedAt:     make(map[string]time.Time),
-		isRefreshDue: true,
+		config:         config,
+		wakeup:         notifier{runtime: config.Runtime},
+		absenceChanged: notifier{runtime: config.Runtime},
+		lostIDs:        config.Storage.GetAbsentNodes().GetLostNodeIds(),
+		inactiveIDs:    config.Storage.GetAbsentNodes().GetInactiveNodeIds(),
+		discovered:     config.Runtime.NewSignal(),
+		lookupCounts:   make(map[keyspace.NodeID]int),
+		warnedAt:       make(map[string]time.Time),
+		isRefreshDue:   true,
 	}
-	m.ownAddresses.add(config.Address)
+	m.addOwnAddress(config.Address)
 	if identity := config.Storage.Identity(); identity.ClusterId != "" {
 		var err error
 		if m.savedNodes, err = config.Storage.LoadAddresses(); err != nil {

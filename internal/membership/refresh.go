@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -34,20 +35,33 @@ func (m *Member) ResolveAddress(node keyspace.NodeID) (string, bool) {
 	}
 	m.mutex.Unlock()
 	if isUnreachable || !isKnown {
-		m.requestRefresh()
+		m.RequestRefresh()
 	}
 	return address, isKnown
 }
 
-func (m *Member) requestRefresh() {
+// RequestRefresh makes Run start a round of exchanges. It does not block.
+func (m *Member) RequestRefresh() {
 	m.mutex.Lock()
 	m.isRefreshDue = true
 	m.mutex.Unlock()
 	m.wakeup.notify()
 }
 
-// Run keeps the address book current and saved, until ctx is done or the disk fails. Discover must have returned.
+// Run keeps the address book and the absent nodes current and saved, until ctx is done or the disk fails. Discover must have returned.
 func (m *Member) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstError atomic.Pointer[error]
+	loops := []func(context.Context) error{m.maintainAddresses, m.saveAbsentNodes}
+	task.RunParallel(m.config.Runtime, len(loops), len(loops), func(index int) {
+		firstError.CompareAndSwap(nil, new(loops[index](ctx)))
+		cancel()
+	})
+	return *firstError.Load()
+}
+
+func (m *Member) maintainAddresses(ctx context.Context) error {
 	runtime := m.config.Runtime
 	// A node that creates a cluster calls every other founder, which makes it pull the plan at once.
 	m.mutex.Lock()
@@ -64,7 +78,7 @@ func (m *Member) Run(ctx context.Context) error {
 		m.mutex.Unlock()
 		if isDue {
 			if isConnected = m.refreshAddresses(ctx, isConnected); !isConnected {
-				m.requestRefresh()
+				m.RequestRefresh()
 			}
 		}
 		if !isDue || m.hasUnsavedAddresses() {
@@ -88,7 +102,7 @@ func (m *Member) Run(ctx context.Context) error {
 // refreshAddresses runs one round. It reports false if there are other nodes to ask and no member answered.
 func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
 	identity := m.config.Storage.Identity()
-	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.Directory().Nodes), isConnected))
+	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.ListNodes()), isConnected))
 	hasAnswer := len(answers) == 0
 	for _, answer := range answers {
 		if peer := answer.announcement; peer.GetClusterId() != "" && peer.Sender.DiskToken != identity.DiskToken {
@@ -99,7 +113,7 @@ func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
 }
 
 func (m *Member) hasUnsavedAddresses() bool {
-	return !slices.EqualFunc(m.config.Router.Directory().Nodes, m.savedNodes, func(current, saved *wire.Node) bool {
+	return !slices.EqualFunc(m.config.Router.ListNodes(), m.savedNodes, func(current, saved *wire.Node) bool {
 		return current.Id == saved.Id && current.StartCount == saved.StartCount
 	})
 }
@@ -108,7 +122,7 @@ func (m *Member) saveAddresses() error {
 	if !m.hasUnsavedAddresses() {
 		return nil
 	}
-	m.savedNodes = m.config.Router.Directory().Nodes
+	m.savedNodes = m.config.Router.ListNodes()
 	return m.config.Storage.SaveAddresses(m.savedNodes)
 }
 

@@ -107,6 +107,13 @@ func (f *fixture) waitForLog(node *localcluster.Node, expected string) {
 	}, testTimeout, pollInterval, "%s did not log %q", node.Name, expected)
 }
 
+func replaceAddresses(node *localcluster.Node, replacer *strings.Replacer) {
+	node.Address, node.HTTPAddress = replacer.Replace(node.Address), replacer.Replace(node.HTTPAddress)
+	for index, argument := range node.Command {
+		node.Command[index] = replacer.Replace(argument)
+	}
+}
+
 func TestRestartWithAllAddressesChanged(t *testing.T) {
 	f := startFixture(t)
 	var replacements []string
@@ -118,10 +125,7 @@ func TestRestartWithAllAddressesChanged(t *testing.T) {
 	}
 	replacer := strings.NewReplacer(replacements...)
 	for _, node := range f.Nodes {
-		node.Address, node.HTTPAddress = replacer.Replace(node.Address), replacer.Replace(node.HTTPAddress)
-		for index, argument := range node.Command {
-			node.Command[index] = replacer.Replace(argument)
-		}
+		replaceAddresses(node, replacer)
 		require.NoError(t, node.Restart())
 	}
 	f.waitForNodeIDs("1", "2", "3")

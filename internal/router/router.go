@@ -183,6 +183,9 @@ func (r *Router) Directory() *wire.Directory { return r.cache.exportDirectory() 
 // IsClosed reports whether the Caller has returned ErrClosed.
 func (r *Router) IsClosed() bool { return r.isClosed.Load() }
 
+// ListNodes returns the cached nodes in ID order. The caller must not modify the elements.
+func (r *Router) ListNodes() []*wire.Node { return r.cache.listNodes() }
+
 // CountNodes returns the number of cached nodes.
 func (r *Router) CountNodes() int { return len(*r.cache.nodes.Load()) }
 

@@ -47,7 +47,7 @@ func (a *administrator) moveReplica() {
 
 // replaceReplica never puts a second damaged copy in a shard.
 func (a *administrator) replaceReplica(descriptor *wire.Descriptor, added, removed keyspace.NodeID) {
-	if node := a.FindNode(added); node != nil && node.lostID != added && descriptor.FindByNode(added) == nil {
+	if node := a.FindNode(added); node != nil && node.lostID != added && node.remountedID != added && descriptor.FindByNode(added) == nil {
 		_ = a.client.ChangeReplicas(descriptor, added, removed)
 	}
 }

@@ -64,6 +64,7 @@ var allFaults = []action[*swarm]{
 	{"full disk", 1, (*swarm).fillDisk},
 	{"clock step inside the bound", 1, (*swarm).stepClockInsideBound},
 	{"clock step beyond the bound", 2, (*swarm).stepClockBeyondBound},
+	{"unmounted volume", 1, (*swarm).bootWithoutVolumes},
 	{"wiped disk", 1, (*swarm).wipeDisk},
 	{"rolled-back disk", 2, (*swarm).rollBackDisk},
 }
@@ -251,7 +252,7 @@ func (s *swarm) isRepaired() bool {
 	if !slices.ContainsFunc(s.Nodes, func(node *Node) bool { return node.lostID != 0 }) {
 		return true
 	}
-	return s.checkSettled() == nil
+	return !s.hasUnmountedVolume() && s.checkSettled() == nil
 }
 
 func (s *swarm) wipeDisk() {

@@ -119,6 +119,7 @@ func (i *instance) observeStore(components core.Components) {
 	i.components = components
 	switch id := components.Node; {
 	case node.id == 0 || node.id == id:
+	case node.id == node.remountedID && !c.isListed(node.id):
 	case node.id != node.lostID:
 		c.Errorf("%s gave up ID %d for %d, although its disk was intact", node, node.id, id)
 	case node.isRolledBack:

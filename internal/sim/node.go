@@ -29,6 +29,10 @@ type Node struct {
 	isRolledBack bool
 
 	disk *fileSystem
+	// unmounted is nil while the node runs on its own volume.
+	unmounted *volume
+	// remountedID is that of the last volume that was mounted again. The cluster may retire it once no shard lists it.
+	remountedID keyspace.NodeID
 	// copyCount is the fingerprint of the disk's files.
 	copyCount    int
 	stalledUntil time.Duration

@@ -1553,7 +1553,7 @@ type NodeStatus struct {
 	ClockHealthy  bool                   `protobuf:"varint,4,opt,name=clock_healthy,json=clockHealthy,proto3" json:"clock_healthy,omitempty"`
 	ReplicaCount  uint64                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount   uint64                 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	// Another data directory has taken over the address. The node is listed until it holds no replica.
+	// The node is lost, or another data directory has taken over its address. The node is listed until it holds no replica.
 	Retired bool     `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
 	Mode    NodeMode `protobuf:"varint,8,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
 	// What the node has stored. Unset until it has reported to this controller.
@@ -1767,7 +1767,8 @@ func (x *ClusterStatus) GetHealth() *ClusterHealth {
 	return nil
 }
 
-// JoinRequest is idempotent by node.disk_token. It fails with CODE_PERMISSION_DENIED if that token is retired.
+// JoinRequest is idempotent by node.disk_token. It fails with CODE_PERMISSION_DENIED if that token is retired for good,
+// and with CODE_CONDITION_FAILED while a standalone node keeps the cluster from growing.
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2039,9 +2040,13 @@ type NodeReport struct {
 	// The sequence of the report that this one amends, or 0 if it is complete.
 	BaseSequence uint64 `protobuf:"varint,10,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
 	// The shards that the node served at base_sequence, and no longer does.
-	StoppedShardIds []uint64     `protobuf:"varint,11,rep,packed,name=stopped_shard_ids,json=stoppedShardIds,proto3" json:"stopped_shard_ids,omitempty"`
-	DiskFull        bool         `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	Metrics         *NodeMetrics `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	StoppedShardIds []uint64 `protobuf:"varint,11,rep,packed,name=stopped_shard_ids,json=stoppedShardIds,proto3" json:"stopped_shard_ids,omitempty"`
+	DiskFull        bool     `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The IDs that the node knows to be lost, and that no ReportResponse.absent_nodes has listed.
+	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The node is or has been a shard's sole voter, and its --join names no other node.
+	NeedsSeedsToGrow bool         `protobuf:"varint,81,opt,name=needs_seeds_to_grow,json=needsSeedsToGrow,proto3" json:"needs_seeds_to_grow,omitempty"`
+	Metrics          *NodeMetrics `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// The version of the Settings that the node has.
 	SettingsVersion uint64 `protobuf:"varint,51,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// The recent rate of requests to this node, admitted or not, of each limited tenant that has any.
@@ -2167,6 +2172,20 @@ func (x *NodeReport) GetStoppedShardIds() []uint64 {
 func (x *NodeReport) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeReport) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetNeedsSeedsToGrow() bool {
+	if x != nil {
+		return x.NeedsSeedsToGrow
 	}
 	return false
 }
@@ -2329,6 +2348,8 @@ type ReportResponse struct {
 	SplitRate  float64 `protobuf:"fixed64,9,opt,name=split_rate,json=splitRate,proto3" json:"split_rate,omitempty"`
 	// The node has been decommissioned, and must stop.
 	Decommissioned bool `protobuf:"varint,10,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
+	// Set if a node has changed since NodeReport.directory_version.
+	AbsentNodes *AbsentNodes `protobuf:"bytes,80,opt,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// The recent length of the token log. Set only in a large cluster, whose nodes then need not poll the log.
 	TokenEntryCount *uint64 `protobuf:"varint,11,opt,name=token_entry_count,json=tokenEntryCount,proto3,oneof" json:"token_entry_count,omitempty"`
 	// Unset if the node already has this version or a later one.
@@ -2446,6 +2467,13 @@ func (x *ReportResponse) GetDecommissioned() bool {
 		return x.Decommissioned
 	}
 	return false
+}
+
+func (x *ReportResponse) GetAbsentNodes() *AbsentNodes {
+	if x != nil {
+		return x.AbsentNodes
+	}
+	return nil
 }
 
 func (x *ReportResponse) GetTokenEntryCount() uint64 {
@@ -3050,10 +3078,15 @@ func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
 }
 
 type NodeRecord struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Retired bool                   `protobuf:"varint,2,opt,name=retired,proto3" json:"retired,omitempty"`
-	// The node that this one retired when it joined, or 0.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The node is no member, and its replicas are rebuilt elsewhere. That is permanent unless displaced is set.
+	Retired bool `protobuf:"varint,2,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The node is retired only because another has its address, and a shard may still list it. It is a member again if it returns.
+	Displaced bool `protobuf:"varint,80,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// See AbsentNodes.lost_node_ids. It implies retired, and excludes displaced.
+	Lost bool `protobuf:"varint,81,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The node that this one displaced when it joined or returned, or 0.
 	ReplacedNodeId uint64   `protobuf:"varint,3,opt,name=replaced_node_id,json=replacedNodeId,proto3" json:"replaced_node_id,omitempty"`
 	Mode           NodeMode `protobuf:"varint,4,opt,name=mode,proto3,enum=driftproof.internal.v1.NodeMode" json:"mode,omitempty"`
 	// Rises with each change of the record.
@@ -3102,6 +3135,20 @@ func (x *NodeRecord) GetNode() *Node {
 func (x *NodeRecord) GetRetired() bool {
 	if x != nil {
 		return x.Retired
+	}
+	return false
+}
+
+func (x *NodeRecord) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
+func (x *NodeRecord) GetLost() bool {
+	if x != nil {
+		return x.Lost
 	}
 	return false
 }
@@ -3343,7 +3390,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x88\x0e\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x88\x0e\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3494,7 +3541,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xc2\x06\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\x95\a\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3510,7 +3557,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rbase_sequence\x18\n" +
 	" \x01(\x04R\fbaseSequence\x12*\n" +
 	"\x11stopped_shard_ids\x18\v \x03(\x04R\x0fstoppedShardIds\x12\x1b\n" +
-	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12=\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\"\n" +
+	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12-\n" +
+	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12=\n" +
 	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
 	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
 	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"A\n" +
@@ -3520,7 +3569,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xdd\x06\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xa5\a\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3537,7 +3586,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"split_rate\x18\t \x01(\x01R\tsplitRate\x12&\n" +
 	"\x0edecommissioned\x18\n" +
-	" \x01(\bR\x0edecommissioned\x12/\n" +
+	" \x01(\bR\x0edecommissioned\x12F\n" +
+	"\fabsent_nodes\x18P \x01(\v2#.driftproof.internal.v1.AbsentNodesR\vabsentNodes\x12/\n" +
 	"\x11token_entry_count\x18\v \x01(\x04H\x00R\x0ftokenEntryCount\x88\x01\x01\x12<\n" +
 	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\x12G\n" +
 	"\rother_demands\x183 \x03(\v2\".driftproof.internal.v1.TenantRateR\fotherDemands\x12)\n" +
@@ -3597,11 +3647,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06Sample\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\x02 \x01(\x03R\trunningNs\"\xd2\x01\n" +
+	"running_ns\x18\x02 \x01(\x03R\trunningNs\"\x84\x02\n" +
 	"\n" +
 	"NodeRecord\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x18\n" +
-	"\aretired\x18\x02 \x01(\bR\aretired\x12(\n" +
+	"\aretired\x18\x02 \x01(\bR\aretired\x12\x1c\n" +
+	"\tdisplaced\x18P \x01(\bR\tdisplaced\x12\x12\n" +
+	"\x04lost\x18Q \x01(\bR\x04lost\x12(\n" +
 	"\x10replaced_node_id\x18\x03 \x01(\x04R\x0ereplacedNodeId\x124\n" +
 	"\x04mode\x18\x04 \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\"\x9d\x01\n" +
@@ -3688,8 +3740,9 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*Descriptor)(nil),                 // 54: driftproof.internal.v1.Descriptor
 	(*NodeMetrics)(nil),                // 55: driftproof.internal.v1.NodeMetrics
 	(*TenantRate)(nil),                 // 56: driftproof.internal.v1.TenantRate
-	(*RestoreState)(nil),               // 57: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 58: driftproof.internal.v1.Code
+	(*AbsentNodes)(nil),                // 57: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 58: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 59: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3751,30 +3804,31 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	21, // 56: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
 	54, // 57: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
 	47, // 58: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	49, // 59: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	56, // 60: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 61: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 62: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	53, // 63: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	50, // 64: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	54, // 65: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	47, // 66: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	47, // 67: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	57, // 68: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 69: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 70: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 71: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 72: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	50, // 73: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 74: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 75: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	58, // 76: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 77: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	57, // 59: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	49, // 60: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	56, // 61: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 62: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 63: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	53, // 64: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	50, // 65: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	54, // 66: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	47, // 67: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	47, // 68: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	58, // 69: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 70: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 71: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 72: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 73: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	50, // 74: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 75: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 76: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	59, // 77: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 78: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3784,6 +3838,7 @@ func file_internal_wire_control_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_monitor_proto_init()
+	file_internal_wire_recovery_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_version_proto_init()

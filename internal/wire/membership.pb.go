@@ -175,7 +175,9 @@ type Announcement struct {
 	// The sender holds the bootstrap plan.
 	IsFounder bool `protobuf:"varint,7,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
 	// In a founder's response to an uninitialized node whose disk token is in the plan.
-	Plan          *BootstrapPlan `protobuf:"bytes,8,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan *BootstrapPlan `protobuf:"bytes,8,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The sender's AbsentNodes.lost_node_ids.
+	LostNodeIds   []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Announcement) GetIsFounder() bool {
 func (x *Announcement) GetPlan() *BootstrapPlan {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *Announcement) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
 	}
 	return nil
 }
@@ -427,7 +436,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\vfingerprint\x18\t \x01(\tR\vfingerprint\x12#\n" +
 	"\rmarker_number\x18\n" +
 	" \x01(\x04R\fmarkerNumber\x12O\n" +
-	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xdf\x02\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\x83\x03\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
@@ -438,7 +447,8 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\bcontacts\x18\x06 \x03(\tR\bcontacts\x12\x1d\n" +
 	"\n" +
 	"is_founder\x18\a \x01(\bR\tisFounder\x129\n" +
-	"\x04plan\x18\b \x01(\v2%.driftproof.internal.v1.BootstrapPlanR\x04plan\"l\n" +
+	"\x04plan\x18\b \x01(\v2%.driftproof.internal.v1.BootstrapPlanR\x04plan\x12\"\n" +
+	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\"l\n" +
 	"\vInitRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +

@@ -153,18 +153,19 @@ func (c *incarnation) bootstrapEngine(path string) error {
 func (c *incarnation) startControl() {
 	config := &c.node.config
 	c.controller = controller.New(controller.Config{
-		Node:         c.id,
-		Router:       c.node.router,
-		Store:        c.store,
-		Runtime:      config.Runtime,
-		Clock:        config.Clock,
-		Retention:    config.Retention,
-		GCInterval:   config.GCInterval,
-		MaxClockSkew: config.MaxClockSkew,
-		RepairDelay:  config.RepairDelay,
-		Policy:       config.Placement,
-		Plan:         c.node.directory.Identity().Plan,
-		Logger:       c.logger,
+		Node:            c.id,
+		Router:          c.node.router,
+		Store:           c.store,
+		Runtime:         config.Runtime,
+		Clock:           config.Clock,
+		Retention:       config.Retention,
+		GCInterval:      config.GCInterval,
+		MaxClockSkew:    config.MaxClockSkew,
+		RepairDelay:     config.RepairDelay,
+		Policy:          config.Placement,
+		ProbeStandalone: c.node.member.ProbeStandalone,
+		Plan:            c.node.directory.Identity().Plan,
+		Logger:          c.logger,
 	})
 	agent := controller.NewAgent(controller.AgentConfig{
 		Node:               c.node.member.DescribeSelf(),
@@ -177,6 +178,10 @@ func (c *incarnation) startControl() {
 		IsDiskFull:         c.node.isDiskFull.Load,
 		Runtime:            config.Runtime,
 		Logger:             c.logger,
+		NeedsSeedsToGrow:   c.node.needsSeedsToGrow,
+		GetAbsentNodes:     c.node.directory.GetAbsentNodes,
+		OnAbsentNodes:      c.node.member.LearnAbsentNodes,
+		OnUnreachable:      c.node.member.RequestRefresh,
 		RetiredNodes:       c.listQuarantined,
 		OnRetiredNodeEmpty: func(id keyspace.NodeID) { c.emptyNodeID.Store(uint64(id)) },
 		OnRetired:          func() { c.tasks.fail(errRetired) },
@@ -210,6 +215,9 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 			if err := c.replaceMarker(); err != nil {
 				return err
 			}
+		}
+		if c.node.member.IsLost(c.id) {
+			return errRetired
 		}
 		if id := c.emptyNodeID.Swap(0); slices.Contains(directory.Identity().QuarantinedNodeIds, id) {
 			if err := directory.DeleteQuarantined(id); err != nil {

@@ -214,8 +214,17 @@ func (n *Node) describeUnavailable() error {
 			"not initialized: the node at %s is waiting for 'driftproof init' or for an initialized --join address", n.config.Address)
 	} else if identity.NodeId == 0 {
 		reason = "is joining cluster " + identity.ClusterId
+		if refusal := n.member.GetJoinRefusal(); refusal != nil {
+			reason += ": " + wire.ErrorResponse(refusal).Message
+		}
 	}
 	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node at %s %s", n.config.Address, reason)
+}
+
+// needsSeedsToGrow returns wire.NodeReport.NeedsSeedsToGrow. Shards have one voter only until a cluster has a third node.
+func (n *Node) needsSeedsToGrow() bool {
+	identity := n.directory.Identity()
+	return n.member.IsStandalone() && identity.NodeId < 3 && len(identity.Plan.GetNodes()) < 3
 }
 
 // monitorDisk keeps isDiskFull current (S6).

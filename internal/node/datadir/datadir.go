@@ -4,6 +4,7 @@
 //	identity         disk token, start count, cluster ID, node ID, bootstrap plan, cluster version
 //	MARKER-N         an empty file that tells the directory from its copies
 //	addresses        the address book, which is only a hint
+//	absent-nodes     the IDs of the nodes that are lost or inactive
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
 //	*.quarantine-N/  rolled-back storage of the former node ID N (S4)
@@ -43,6 +44,8 @@ type Directory struct {
 	lock            io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
+	// absentNodes is published in the same way.
+	absentNodes atomic.Pointer[wire.AbsentNodes]
 	// lastMarkerNumber includes failed attempts, whose marker the identity on disk may already name.
 	lastMarkerNumber uint64
 }
@@ -79,6 +82,9 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	}
 	d.identity.Store(identity)
 	if err := d.checkClusterVersion(); err != nil {
+		return err
+	}
+	if err := d.loadAbsentNodes(); err != nil {
 		return err
 	}
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.

@@ -1,0 +1,65 @@
+package controller
+
+import (
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// storeLostNodes commits the IDs that a node has reported as lost.
+func (s *session) storeLostNodes(ctx context.Context, ids []uint64) error {
+	for _, id := range ids {
+		if !s.cluster.canBecomeLost(keyspace.NodeID(id)) {
+			continue
+		}
+		stored, err := s.catalog.MarkNodeLost(ctx, keyspace.NodeID(id))
+		if err != nil {
+			return err
+		}
+		s.cluster.mergeNode(stored, s.config.Runtime.Now())
+	}
+	return nil
+}
+
+func (c *cluster) canBecomeLost(id keyspace.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.nodesByID[id]
+	return entry != nil && !entry.isLost
+}
+
+// updateInactivity records a change of entry.isInactive, which sends wire.AbsentNodes to every node.
+func (c *cluster) updateInactivity(entry *nodeEntry) {
+	id := keyspace.NodeID(entry.node.Id)
+	if isInactive := entry.isRetired || (entry.silentFor >= c.repairDelay && c.replicaCounts[id] == 0); isInactive != entry.isInactive {
+		entry.isInactive = isInactive
+		c.nodeChanges.record(id)
+	}
+}
+
+func (c *cluster) listAbsentNodes() *wire.AbsentNodes {
+	absent := &wire.AbsentNodes{ClusterId: c.id}
+	for _, entry := range c.nodes {
+		if entry.isLost {
+			absent.LostNodeIds = append(absent.LostNodeIds, entry.node.Id)
+		} else if entry.isInactive {
+			absent.InactiveNodeIds = append(absent.InactiveNodeIds, entry.node.Id)
+		}
+	}
+	return absent
+}
+
+// listUnstoredLostNodes returns the IDs that this node knows to be lost, and the catalog may not.
+func (a *Agent) listUnstoredLostNodes() (ids []uint64) {
+	if a.config.GetAbsentNodes == nil {
+		return nil
+	}
+	for _, id := range a.config.GetAbsentNodes().GetLostNodeIds() {
+		if _, isStored := slices.BinarySearch(a.storedLostIDs, id); !isStored {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

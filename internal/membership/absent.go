@@ -1,0 +1,79 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A node ID is lost once an operator has declared it so, or its own node has quarantined its data. The set of
+// lost IDs only grows, so copies merge by union in any order. It spreads by every announcement, which needs no
+// catalog, and by the reports to the controller. A node that waits for a peer keeps exchanging, and so learns it.
+
+// IsLost reports whether this node has durably recorded that node is gone for good. It takes no lock, and does not allocate.
+func (m *Member) IsLost(node keyspace.NodeID) bool {
+	return containsID(m.config.Storage.GetAbsentNodes().GetLostNodeIds(), uint64(node))
+}
+
+// ListActiveNodes returns the address book in ID order, without the nodes that are lost, displaced at their address,
+// or dead and without replicas. It includes this node once it has an ID. The caller must not modify the elements.
+func (m *Member) ListActiveNodes() []*wire.Node {
+	self, absent := m.config.Storage.Identity().NodeId, m.config.Storage.GetAbsentNodes()
+	return slices.DeleteFunc(m.config.Router.ListNodes(), func(node *wire.Node) bool {
+		return node.Id != self &&
+			(node.Address == m.config.Address || containsID(absent.GetLostNodeIds(), node.Id) || containsID(absent.GetInactiveNodeIds(), node.Id))
+	})
+}
+
+// AddLostNodes makes Run store ids as lost and pass them on. It does not block.
+func (m *Member) AddLostNodes(ids []uint64) {
+	m.mutex.Lock()
+	isNews := slices.ContainsFunc(ids, func(id uint64) bool { return !containsID(m.lostIDs, id) })
+	if isNews {
+		m.lostIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.lostIDs, ids))))
+	}
+	m.mutex.Unlock()
+	if isNews {
+		m.absenceChanged.notify()
+	}
+}
+
+// LearnAbsentNodes takes the controller's record, and keeps references into it. It does not block.
+func (m *Member) LearnAbsentNodes(absent *wire.AbsentNodes) {
+	m.AddLostNodes(absent.LostNodeIds)
+	m.mutex.Lock()
+	m.inactiveIDs = absent.InactiveNodeIds
+	m.mutex.Unlock()
+	m.absenceChanged.notify()
+}
+
+// saveAbsentNodes stores each change of the two sets, until ctx is done or the disk fails.
+func (m *Member) saveAbsentNodes(ctx context.Context) error {
+	for storage := m.config.Storage; ; {
+		m.mutex.Lock()
+		current := &wire.AbsentNodes{ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs, InactiveNodeIds: m.inactiveIDs}
+		m.mutex.Unlock()
+		addedIDs := slices.DeleteFunc(slices.Clone(current.LostNodeIds), func(id uint64) bool { return m.IsLost(keyspace.NodeID(id)) })
+		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, storage.GetAbsentNodes().GetInactiveNodeIds()) {
+			if err := storage.SaveAbsentNodes(current); err != nil {
+				return fmt.Errorf("save the IDs of the absent nodes: %w", err)
+			}
+		}
+		if len(addedIDs) > 0 {
+			m.config.Logger.Info("recorded nodes as lost", "lost_node_ids", addedIDs)
+			m.RequestRefresh()
+		}
+		if err := m.absenceChanged.wait(ctx, time.Hour); err != nil {
+			return err
+		}
+	}
+}
+
+func containsID(sorted []uint64, id uint64) bool {
+	_, isFound := slices.BinarySearch(sorted, id)
+	return isFound
+}
