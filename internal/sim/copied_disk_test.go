@@ -346,7 +346,8 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 	for _, delay := range []time.Duration{8 * time.Millisecond, 12 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
-			result := RunScript(Config{Seed: 1, NetworkLatency: 10 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second}, func(c *Cluster) {
+			wasElected := false
+			script := func(c *Cluster) {
 				f := newSettledFixture(c)
 				copied, outgoing := f.leader, f.acknowledging
 				f.client.MustLead(f.tenant.ID, "right", copied)
@@ -370,13 +371,17 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 				c.HealNetwork()
 				c.Sleep(5 * time.Second)
 				f.requireUnavailable()
-				require.True(c, slices.ContainsFunc(copied.ListReplicas(), func(replica store.ReplicaStatus) bool {
+				wasElected = slices.ContainsFunc(copied.ListReplicas(), func(replica store.ReplicaStatus) bool {
 					return replica.Route.Shard.Span().Contains(f.tenant.ID, []byte("right")) && replica.Route.LeaderNodeId == uint64(copied.id)
-				}), "the copy was not elected, so the scenario does not reach the leader's check")
-			})
-			// The only replica with the last write is gone, so the shard must stay unavailable.
-			require.ErrorContains(t, result.Err, `no shard that starts at 1/"first" has a serving leader`)
-			require.Len(t, result.Err.(interface{ Unwrap() []error }).Unwrap(), 1)
+				})
+			}
+			for seed := uint64(1); !wasElected; seed++ {
+				require.Less(t, seed, uint64(20), "the copy was not elected, so the scenario does not reach the leader's check")
+				result := RunScript(Config{Seed: seed, NetworkLatency: 10 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second}, script)
+				// The only replica with the last write is gone, so the shard must stay unavailable.
+				require.ErrorContains(t, result.Err, `no shard that starts at 1/"first" has a serving leader`)
+				require.Len(t, result.Err.(interface{ Unwrap() []error }).Unwrap(), 1)
+			}
 		})
 	}
 }

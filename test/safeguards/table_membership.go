@@ -1,0 +1,9 @@
+package main
+
+// membershipSafeguards keep a node ID, and its data, for as long as a shard needs them.
+var membershipSafeguards = []safeguard{
+	{
+		name: "S3-displaced-node-returns", guard: inSimulation("TestMajorityReturnsAfterBootingWithoutItsVolumes"), expected: `gave up ID \d+ for \d+, although its disk was intact`,
+		edits: []edit{{"internal/catalog/nodes.go", "previous.Retired, previous.Displaced = true, true", "previous.Retired = true"}},
+	},
+}
