@@ -35,7 +35,7 @@ func (c *Client) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 	return convertSlice(snapshots, convertSnapshot), wrapError(ctx, err)
 }
 
-// CreateSnapshot is [Client.CreateSnapshot] for this tenant only.
+// CreateSnapshot is [Client.CreateSnapshot] for this tenant only. With [At] it also holds a tenant that was deleted since.
 func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, options ...ReadOption) (Snapshot, error) {
 	snapshot, err := t.handle.CreateSnapshot(ctx, ttl, mergeReadOptions(options).At)
 	return Snapshot(snapshot), wrapError(ctx, err)

@@ -72,9 +72,10 @@ func newTenantDeleteCommand() *cobra.Command {
 func newTenantListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List tenants by name", Args: requireArguments}
 	flags := addClientFlags(command, defaultTimeout)
+	at := addTimestampFlag(command, "at", "list the tenants that existed at this timestamp")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
-			listed, err := cluster.ListTenants(ctx)
+			listed, err := cluster.ListTenants(ctx, listAtOption(*at)...)
 			if err != nil {
 				return err
 			}

@@ -19,7 +19,7 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 	}
 	// Only a held timestamp is read from followers, so that the result does not depend on which replica lags.
 	var replicas client.ReadOption
-	hold, err := j.holdTenant(ctx, tenant, oldest)
+	hold, err := j.StartHold(ctx, tenant, oldest, HoldTTL)
 	switch {
 	case err == nil:
 		defer hold.Release()
@@ -61,15 +61,4 @@ func writeUntilDone(ctx context.Context, output io.Writer, data []byte) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-// holdTenant holds the whole cluster for a deleted tenant, which can have no new snapshot of its own.
-func (j Job) holdTenant(ctx context.Context, tenant *client.Tenant, at client.Timestamp) (*Hold, error) {
-	hold, err := j.StartHold(ctx, tenant, at, HoldTTL)
-	if errors.Is(err, client.ErrTenantNotFound) && at != 0 {
-		if hold, clusterErr := j.StartHold(ctx, j.Cluster, at, HoldTTL); clusterErr == nil {
-			return hold, nil
-		}
-	}
-	return hold, err
 }

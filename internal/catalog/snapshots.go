@@ -70,7 +70,14 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, requ
 		}
 		return max(after, at), 0, cmp.Or(err, c.checkAfterRestore(ctx, at))
 	}
-	item, readAt, err := c.readItem(ctx, makeIDKey(tenantPrefix, request.TenantId), 0, after)
+	tenantKey := makeIDKey(tenantPrefix, request.TenantId)
+	item, readAt, err := c.readItem(ctx, tenantKey, 0, after)
+	if item == nil && err == nil && at != 0 { // A deleted tenant can be held for as long as it can be read.
+		item, _, err = c.readItem(ctx, tenantKey, at, 0)
+		if item != nil {
+			return max(readAt, at), request.TenantId, nil
+		}
+	}
 	if item == nil {
 		return 0, 0, cmp.Or(err, describeMissingTenant(request.TenantId))
 	}
@@ -96,13 +103,13 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, requ
 // checkSnapshot reports why stored cannot be created.
 func (t *transaction) checkSnapshot(stored *wire.SnapshotRecord) error {
 	snapshot := stored.Snapshot
-	if snapshot.TenantId != 0 && t.getCommittedItem(makeIDKey(tenantPrefix, snapshot.TenantId)) == nil {
-		return describeMissingTenant(snapshot.TenantId)
-	}
 	if t.root.SnapshotCount >= maxSnapshotCount {
 		return wire.Errorf(wire.Code_CODE_OVERLOADED, "%d snapshots exist, which is the limit", t.root.SnapshotCount)
 	}
 	if snapshot.Timestamp == uint64(t.readAt) {
+		if snapshot.TenantId != 0 && t.getCommittedItem(makeIDKey(tenantPrefix, snapshot.TenantId)) == nil {
+			return describeMissingTenant(snapshot.TenantId)
+		}
 		return nil
 	}
 	safePoint, _ := getRecord[wire.SafePoint](t, safePointKey)

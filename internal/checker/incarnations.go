@@ -85,7 +85,7 @@ func (t *tenant) checkTenantNotFound(r *history.Record) {
 	case r.At != 0 && r.At < t.creation.Timestamp:
 	case t.firstDeletion == nil || t.options.precedes(r.Returned, t.firstDeletion.Invoked):
 		t.results.violate(Cleanup, "a tenant was not found before any deletion of its ID began", t.creation, r)
-	case r.Kind.IsRead() && r.At != 0 && t.deletion != nil && r.At < t.deletion.Timestamp:
+	case r.At != 0 && t.deletion != nil && r.At < t.deletion.Timestamp:
 		t.results.violate(Cleanup, fmt.Sprintf("a tenant was not found at timestamp %d, between its created_at and deleted_at", r.At),
 			t.creation, t.deletion, r)
 	}

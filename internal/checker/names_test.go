@@ -31,6 +31,11 @@ func TestNameRules(t *testing.T) {
 			fail(get, wire.Code_CODE_TENANT_NOT_FOUND)
 			return func() { get.At++ }
 		}},
+		{"deleted tenant gets no snapshot within its lifetime", cleanup, func(b *builder) func() {
+			snapshot := b.createSnapshotAt(b.deleteTenant().Timestamp)
+			fail(snapshot, wire.Code_CODE_TENANT_NOT_FOUND)
+			return func() { snapshot.At-- }
+		}},
 		{"changes by name are refused by the predecessor's watermark", cleanup, func(b *builder) func() {
 			deletion := b.deleteTenant()
 			b.createTenant()

@@ -45,9 +45,14 @@ func (s *Session) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 	return s.listSnapshots(ctx, allTenants)
 }
 
-// CreateSnapshot holds the tenant at timestamp at, or at a fresh one (T9), for ttl.
+// CreateSnapshot holds the tenant at timestamp at, or at a fresh one (T9), for ttl. It may have been deleted since at.
 func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
 	tenant, err := t.resolveID(ctx)
+	if at.IsSet && wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND {
+		var deleted TenantInfo
+		deleted, _, err = t.resolveName(ctx, at.Encode(), 0)
+		tenant = deleted.ID
+	}
 	if err != nil {
 		return Snapshot{}, err
 	}

@@ -27,9 +27,9 @@ func (s *grpcService) GetTenant(ctx context.Context, request *pb.GetTenantReques
 	})
 }
 
-func (s *grpcService) ListTenants(ctx context.Context, _ *pb.ListTenantsRequest) (*pb.ListTenantsResponse, error) {
+func (s *grpcService) ListTenants(ctx context.Context, request *pb.ListTenantsRequest) (*pb.ListTenantsResponse, error) {
 	return serveCall(ctx, s, 0, func(ctx context.Context, session *kv.Session) (*pb.ListTenantsResponse, error) {
-		tenants, err := session.ListTenants(ctx)
+		tenants, err := session.ListTenantsAt(ctx, decodeOptionalTimestamp(request.At))
 		response := &pb.ListTenantsResponse{}
 		for _, info := range tenants {
 			response.Tenants = append(response.Tenants, encodeTenant(info))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -27,10 +28,11 @@ func decodeGetTenant(in *input) operation {
 	}
 }
 
-func decodeListTenants(*input) operation {
+func decodeListTenants(in *input) operation {
+	at := in.parseTimestamp("at", in.query.Get("at"))
 	return func(ctx context.Context, session *kv.Session) (response, error) {
-		tenants, err := session.ListTenants(ctx)
-		return response{timestamp: session.Timestamp(), document: apijson.NewTenantList(tenants)}, err
+		tenants, err := session.ListTenantsAt(ctx, at)
+		return response{timestamp: cmp.Or(at.Value, session.Timestamp()), document: apijson.NewTenantList(tenants)}, err
 	}
 }
 

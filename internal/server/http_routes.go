@@ -59,7 +59,7 @@ func listAPIRoutes(config *Config) []route {
 		{method: "POST", pattern: tenant + "/multi-get", access: auth.AccessRead, decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: "/v1/tenants", decode: decodeCreateTenant, maxBodyBytes: maxDocumentBytes},
-		{method: "GET", pattern: "/v1/tenants", access: auth.AccessReadAll, decode: decodeListTenants},
+		{method: "GET", pattern: "/v1/tenants", access: auth.AccessReadAll, decode: decodeListTenants, parameters: []string{"at"}},
 		{method: "GET", pattern: tenant, access: auth.AccessRead, decode: decodeGetTenant, parameters: pinned},
 		{method: "DELETE", pattern: tenant, decode: decodeDeleteTenant, parameters: []string{"id", "tenant_id"}},
 		{method: "POST", pattern: tenant + "/snapshots", access: auth.AccessRead, decode: decodeCreateSnapshot, parameters: pinned, maxBodyBytes: maxDocumentBytes},

@@ -42,6 +42,9 @@ func (w *worker) useStaleName() {
 	}
 	successor := w.client.OpenTenant(byName.Name)
 	clients[0].Write(byName, key, write)
+	if w.drawBool(0.3) { // As an export renews its snapshot.
+		w.client.CreateSnapshot(predecessor, time.Second, predecessor.CreatedAt)
+	}
 	if successor.ID == 0 {
 		return
 	}

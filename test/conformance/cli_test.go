@@ -91,6 +91,10 @@ func testCLIAdministration(t *testing.T, cli commandLine) {
 	written := cli.readJSON(t, "put -t admin k old")["timestamp"].(string)
 	require.Greater(t, parseDecimal(t, cli.readJSON(t, "tenant delete admin")["deleted_at"]), parseDecimal(t, written))
 	require.Equal(t, "old", cli.readText(t, "get -t admin k --at", written))
+	require.Equal(t, []object{tenant}, cli.readJSON(t, "tenant list --at "+written).getList(t, "tenants"))
+	snapshot := cli.readJSON(t, "snapshot create -t admin --at "+written)
+	require.Equal(t, tenant["id"], snapshot["tenant_id"])
+	cli.readText(t, "snapshot delete", snapshot["id"].(string))
 }
 
 func testCLIKeys(t *testing.T, cli commandLine) {

@@ -119,6 +119,10 @@ func testGRPCAdministration(t *testing.T, api pb.DriftproofClient, cluster *loca
 
 	require.Greater(t, invoke(t, api.DeleteTenant, &pb.DeleteTenantRequest{Name: "admin", Id: tenant.Id}).DeletedAt, tenant.CreatedAt)
 	require.Empty(t, invoke(t, api.ListTenants, &pb.ListTenantsRequest{}).Tenants)
+	requireEqualMessage(t, &pb.ListTenantsResponse{Tenants: []*pb.Tenant{tenant}}, invoke(t, api.ListTenants, &pb.ListTenantsRequest{At: &tenant.CreatedAt}))
+	snapshot := invoke(t, api.CreateSnapshot, &pb.CreateSnapshotRequest{Tenant: "admin", Ttl: "1h", At: &tenant.CreatedAt})
+	require.Equal(t, tenant.Id, snapshot.TenantId)
+	invoke(t, api.DeleteSnapshot, &pb.DeleteSnapshotRequest{Id: snapshot.Id})
 }
 
 func testGRPCData(t *testing.T, api pb.DriftproofClient) {

@@ -27,6 +27,8 @@ func TestHTTP(t *testing.T) {
 	}{
 		{"tenants", testHTTPTenants},
 		{"tenant re-creation", testHTTPTenantRecreation},
+		{"repeat after a re-creation", testHTTPRepeatAfterRecreation},
+		{"deleted tenant at a timestamp", testHTTPDeletedTenantAtTimestamp},
 		{"versions", testHTTPVersions},
 		{"conditions and idempotency", testHTTPConditions},
 		{"explicit zero and reused idempotency key", testHTTPExplicitZeroAndReusedIdempotencyKey},

@@ -131,7 +131,12 @@ func TestSlowExportOutlastsRetention(t *testing.T) {
 	require.EqualError(t, command.Wait(), "exit status 1", "a truncated export fails")
 }
 
-func TestHoldOutlastsItsTTL(t *testing.T) {
+func TestHoldOutlastsItsTTL(t *testing.T) { checkHoldRenewal(t, func(*fixture, *client.Tenant) {}) }
+
+func TestHoldOutlastsItsTenant(t *testing.T) { checkHoldRenewal(t, (*fixture).deleteTenant) }
+
+// checkHoldRenewal calls change during a hold, and reads at the hold after its first snapshot has expired.
+func checkHoldRenewal(t *testing.T, change func(*fixture, *client.Tenant)) {
 	t.Parallel()
 	f := startFixture(t, fastCleanup)
 	tenant, ttl := f.createTenant("acme", "key", "old"), 2*time.Second
@@ -140,10 +145,14 @@ func TestHoldOutlastsItsTTL(t *testing.T) {
 	hold, err := job.StartHold(t.Context(), tenant, 0, ttl)
 	require.NoError(t, err)
 	f.put(tenant, "key", "new")
+	change(f, tenant)
 	require.Eventually(t, func() bool {
 		status, err := f.store.Status(t.Context())
 		return err == nil && status.SafePoint > hold.Timestamp.Add(2*ttl)
 	}, waitTimeout, pollInterval)
+	watermark, err := tenant.Watermark(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, hold.Timestamp, watermark.SafePoint)
 	require.Equal(t, map[string]string{"key": "old"}, f.readTenant(tenant, client.At(hold.Timestamp)))
 	hold.Release()
 	require.Empty(t, f.listSnapshots())

@@ -277,7 +277,9 @@ func (x *GetTenantRequest) GetAfter() uint64 {
 }
 
 type ListTenantsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lists the tenants that existed at this timestamp, those deleted since included. Unset for the current ones.
+	At            *uint64 `protobuf:"varint,1,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
 	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListTenantsRequest) GetAt() uint64 {
+	if x != nil && x.At != nil {
+		return *x.At
+	}
+	return 0
 }
 
 type ListTenantsResponse struct {
@@ -1942,6 +1951,7 @@ type CreateSnapshotRequest struct {
 	// Required. A number with a unit of ms, s, m or h, such as "90s" or "1h30m".
 	Ttl string `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Unset for a fresh timestamp, which covers every write acknowledged before the call began.
+	// The tenant may have been deleted since.
 	At            *uint64 `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2014,7 +2024,7 @@ func (x *CreateSnapshotRequest) GetAt() uint64 {
 
 type DeleteSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same as when the snapshot was created.
+	// The same as when the snapshot was created. Empty releases any snapshot, a deleted tenant's too.
 	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantId      uint64 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
@@ -2847,8 +2857,10 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x10GetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\x14\n" +
-	"\x12ListTenantsRequest\"F\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"0\n" +
+	"\x12ListTenantsRequest\x12\x13\n" +
+	"\x02at\x18\x01 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
+	"\x03_at\"F\n" +
 	"\x13ListTenantsResponse\x12/\n" +
 	"\atenants\x18\x01 \x03(\v2\x15.driftproof.v1.TenantR\atenants\"O\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
@@ -3192,6 +3204,7 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	if File_api_driftproof_v1_driftproof_proto != nil {
 		return
 	}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[10].OneofWrappers = []any{}

@@ -64,7 +64,7 @@ type DriftproofClient interface {
 	CreateTenant(ctx context.Context, in *CreateTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
 	// Returns the tenant that has the name now.
 	GetTenant(ctx context.Context, in *GetTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
-	// Lists the current tenants in name order.
+	// Lists the tenants in name order.
 	ListTenants(ctx context.Context, in *ListTenantsRequest, opts ...grpc.CallOption) (*ListTenantsResponse, error)
 	// Deletes a tenant with its data and frees its name.
 	DeleteTenant(ctx context.Context, in *DeleteTenantRequest, opts ...grpc.CallOption) (*DeleteTenantResponse, error)
@@ -296,7 +296,7 @@ type DriftproofServer interface {
 	CreateTenant(context.Context, *CreateTenantRequest) (*Tenant, error)
 	// Returns the tenant that has the name now.
 	GetTenant(context.Context, *GetTenantRequest) (*Tenant, error)
-	// Lists the current tenants in name order.
+	// Lists the tenants in name order.
 	ListTenants(context.Context, *ListTenantsRequest) (*ListTenantsResponse, error)
 	// Deletes a tenant with its data and frees its name.
 	DeleteTenant(context.Context, *DeleteTenantRequest) (*DeleteTenantResponse, error)
