@@ -113,11 +113,9 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 	return flags
 }
 
-func (f *writeFlags) listOptions(command *cobra.Command) ([]client.WriteOption, error) {
+func (f *writeFlags) listOptions() ([]client.WriteOption, error) {
 	options := []client.WriteOption{client.IdempotencyKey(f.idempotencyKey)}
 	switch {
-	case f.idempotencyKey == "" && command.Flags().Changed("idempotency-key"):
-		return nil, errors.New("--idempotency-key is empty")
 	case f.ifAbsent && *f.ifMatch != 0:
 		return nil, errors.New("--if-match and --if-absent contradict each other")
 	case f.ifAbsent:

@@ -59,6 +59,9 @@ func readValue(command *cobra.Command, arguments []string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the value: %w", err)
 	}
+	if len(value) == 0 && len(arguments) == 0 && !file.Changed {
+		return nil, errors.New(`no value: VALUE is absent and standard input is empty; give "" or - to write an empty value`)
+	}
 	if len(value) > client.MaxValueBytes {
 		return nil, fmt.Errorf("%w: the value has more than %d bytes", client.ErrTooLarge, client.MaxValueBytes)
 	}
@@ -83,7 +86,7 @@ func runWrite(command *cobra.Command, flags *writeFlags, keyText string, write w
 	if err != nil {
 		return err
 	}
-	options, err := flags.listOptions(command)
+	options, err := flags.listOptions()
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. A second one has its default effect.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	root := newRootCommand()
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return validateFlags(command, os.Args[1:]) }
+	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "driftproof:", err)
 		os.Exit(1)
 	}

@@ -102,6 +102,9 @@ type readPageFunction func(ctx context.Context, tenant *client.Tenant, limit int
 
 // printPages prints each page while it reads the next, so at most two are in memory.
 func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPage readPageFunction) error {
+	if f.limit == 0 && command.Flags().Changed("limit") {
+		return errors.New("--limit is 0, expected a positive number; omit it for no limit")
+	}
 	return f.runOnTenant(command, *f.at, func(_ context.Context, cluster *connection, tenant *client.Tenant) error {
 		remaining := math.MaxInt
 		if f.limit > 0 {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -87,10 +89,13 @@ func admitBeforeDecoding(handler grpc.MethodHandler, budget *MemoryBudget) grpc.
 		defer memory.release()
 		return handler(service, kv.WithReservation(ctx, memory), func(message any) error {
 			request := validatedRequest{generatedMessage: message.(generatedMessage), memory: memory}
-			if err := decode(&request); err != nil || request.err == nil {
+			if err := decode(&request); err != nil {
 				return err
 			}
-			return convertToGRPCError(request.err)
+			if err := cmp.Or(request.err, validateCall(ctx, message.(proto.Message))); err != nil {
+				return convertToGRPCError(err)
+			}
+			return nil
 		}, interceptor)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
 )
 
@@ -60,11 +61,11 @@ func (in *input) bindSnapshotScope(run func(context.Context, snapshotScope) (res
 
 func decodeCreateSnapshot(in *input) operation {
 	var body struct {
-		TTL string `json:"ttl"`
-		At  string `json:"at"`
+		TTL string                       `json:"ttl"`
+		At  optionalField[hlc.Timestamp] `json:"at"`
 	}
 	in.decodeBody(&body)
-	at := in.parseTimestamp("at", body.At)
+	at := kv.OptionalTimestamp(body.At)
 	return in.bindSnapshotScope(func(ctx context.Context, scope snapshotScope) (response, error) {
 		snapshot, err := createSnapshot(ctx, scope, body.TTL, at)
 		return response{status: http.StatusCreated, timestamp: snapshot.Timestamp, document: apijson.NewSnapshot(snapshot)}, err

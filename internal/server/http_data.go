@@ -38,12 +38,12 @@ func decodeWriteBatch(in *input) operation {
 		in.failf("header %s does not apply to a batch; set idempotency_key in each write", idempotencyHeader)
 	}
 	type element struct {
-		Key            []byte         `json:"key"`
-		Value          []byte         `json:"value"`
-		IsDelete       bool           `json:"delete"`
-		IfMatch        *hlc.Timestamp `json:"if_match"`
-		IfAbsent       bool           `json:"if_absent"`
-		IdempotencyKey string         `json:"idempotency_key"`
+		Key            []byte                       `json:"key"`
+		Value          []byte                       `json:"value"`
+		IsDelete       bool                         `json:"delete"`
+		IfMatch        optionalField[hlc.Timestamp] `json:"if_match"`
+		IfAbsent       optionalField[bool]          `json:"if_absent"`
+		IdempotencyKey optionalField[string]        `json:"idempotency_key"`
 	}
 	var body struct {
 		Writes batchArray[element] `json:"writes"`
@@ -51,10 +51,17 @@ func decodeWriteBatch(in *input) operation {
 	in.decodeBody(&body)
 	in.requireBatch("writes", len(body.Writes))
 	var writes []kv.Write
-	for _, decoded := range body.Writes {
+	for index, decoded := range body.Writes {
+		// A write without a key gets an error as its own result.
+		if decoded.Value == nil && !decoded.IsDelete && len(decoded.Key) > 0 {
+			in.failf(`request body: writes[%d] has no value; give "value", which may be "", or "delete": true`, index)
+		}
+		if decoded.IdempotencyKey.IsSet && decoded.IdempotencyKey.Value == "" {
+			in.failf("request body: field writes[%d].idempotency_key is empty; give it a value or omit it", index)
+		}
 		writes = append(writes, kv.Write{
 			Key: decoded.Key, Value: decoded.Value, IsDelete: decoded.IsDelete,
-			IfMatch: decodeOptionalTimestamp((*uint64)(decoded.IfMatch)), IfAbsent: decoded.IfAbsent, IdempotencyKey: decoded.IdempotencyKey,
+			IfMatch: kv.OptionalTimestamp(decoded.IfMatch), IfAbsent: decoded.IfAbsent.Value, IdempotencyKey: decoded.IdempotencyKey.Value,
 		})
 	}
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {

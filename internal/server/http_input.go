@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"net/http"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	timestampHeader   = "Driftproof-Timestamp"
-	afterHeader       = "Driftproof-After"
+	headerPrefix      = "Driftproof-"
+	timestampHeader   = headerPrefix + "Timestamp"
+	afterHeader       = headerPrefix + "After"
 	idempotencyHeader = "Idempotency-Key"
 	ifMatchHeader     = "If-Match"
 	ifNoneMatchHeader = "If-None-Match"
@@ -28,6 +30,20 @@ const (
 var restrictedHeaders = []string{
 	ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
 }
+
+// emptyValueParameters count as absent when they are empty, which changes neither the timestamp of a read nor its guarantees.
+var emptyValueParameters = []string{"prefix", "start", "end", "page_token", "limit", "timeout", "allow_follower"}
+
+// misspelledHeaders maps common variants of the API's request headers to their names.
+var misspelledHeaders = func() map[string]string {
+	names := map[string]string{"If-Absent": ifNoneMatchHeader}
+	for _, name := range []string{afterHeader, idempotencyHeader, ifMatchHeader, ifNoneMatchHeader} {
+		for _, variant := range []string{"X-" + name, strings.ReplaceAll(name, "-", "_"), strings.ReplaceAll(name, "-", "")} {
+			names[http.CanonicalHeaderKey(variant)] = name
+		}
+	}
+	return names
+}()
 
 // input is a request's path variables, query, headers and body. Its getters return a zero value for
 // malformed input and keep the first failure in err, which the caller checks before acting.
@@ -52,17 +68,29 @@ func parseInput(request *http.Request, route *route, variables pathVariables) *i
 				strings.Join(slices.Concat(route.parameters, []string{"timeout"}), ", "))
 		} else if count := len(query[name]); count > 1 {
 			in.failf("query parameter %s is given %d times, expected once", name, count)
+		} else if query.Get(name) == "" && !slices.Contains(emptyValueParameters, name) {
+			in.failf("query parameter %s is empty, expected a value", name)
 		}
 	}
 	if strings.Contains(route.pattern, tenantVariable) {
 		in.fail(wire.ValidateTenantName(variables.tenant))
 	}
-	for _, name := range restrictedHeaders {
-		if len(request.Header[name]) > 0 && !slices.Contains(route.headers, name) {
+	in.validateHeaders(route)
+	return in
+}
+
+// validateHeaders refuses the headers that cannot be ignored without changing what the request means.
+func (in *input) validateHeaders(route *route) {
+	for name, values := range in.header {
+		switch expected, isMisspelled := misspelledHeaders[name]; {
+		case isMisspelled || (strings.HasPrefix(name, headerPrefix) && name != afterHeader):
+			in.failf("unknown header %.64q, expected %s", name, cmp.Or(expected, afterHeader))
+		case slices.Contains(restrictedHeaders, name) && !slices.Contains(route.headers, name):
 			in.failf("%s %s does not support the %s header", route.method, route.pattern, name)
+		case name == "Content-Encoding" && route.maxBodyBytes > 0 && !slices.Equal(values, []string{"identity"}):
+			in.failf("header %s is %.64q, but a body is never decoded; omit the header to store the bytes as they are", name, values[0])
 		}
 	}
-	return in
 }
 
 func (in *input) fail(err error) {

@@ -33,6 +33,20 @@ func (in *input) decodeBody(target any) {
 	}
 }
 
+// optionalField may be absent, but not null: that is what a caller's unset variable becomes, and it would select the default.
+type optionalField[T any] struct {
+	Value T
+	IsSet bool
+}
+
+func (f *optionalField[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	f.IsSet = decoder.PeekKind() != 'n'
+	if err := json.UnmarshalDecode(decoder, &f.Value); err != nil || f.IsSet {
+		return err
+	}
+	return wire.InvalidArgumentf("request body: field %s is null; give it a value or omit it", formatField(decoder.StackPointer()))
+}
+
 // batchArray is a JSON array that is refused at its first element beyond the limit, before it takes up memory.
 type batchArray[T any] []T
 

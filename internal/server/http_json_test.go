@@ -14,7 +14,7 @@ import (
 func TestBatchErrorsNameTheField(t *testing.T) {
 	handler := NewHTTPHandler(newUninitializedConfig())
 	for _, test := range []struct{ body, code, message string }{
-		{` {"writes":[{"key":"a2V5\na2V5","if_match":null}]} `, "unavailable", ""},
+		{` {"writes":[{"key":"a2V5\na2V5","delete":true,"value":null}]} `, "unavailable", ""},
 		{`{"writes":[{}` + strings.Repeat(`,{}`, 999) + `]}`, "unavailable", ""},
 		{`{"writes":[{}` + strings.Repeat(`,{}`, 1000) + `]}`, "too_large", "limit of 1000"},
 		{`[]`, "invalid_argument", "a JSON object with the fields writes"},

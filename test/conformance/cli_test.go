@@ -65,6 +65,7 @@ func TestCLI(t *testing.T) {
 	t.Run("keys", func(t *testing.T) { testCLIKeys(t, cli) })
 	t.Run("scan", func(t *testing.T) { testCLIScan(t, cli) })
 	t.Run("bad input", func(t *testing.T) { testCLIBadInput(t, cli) })
+	t.Run("ambiguous input", func(t *testing.T) { testCLIAmbiguousInput(t, cli) })
 	t.Run("cluster check", func(t *testing.T) { testCLIClusterCheck(t, cli) })
 }
 
@@ -198,6 +199,36 @@ func testCLIBadInput(t *testing.T, cli commandLine) {
 		require.Empty(t, result.stdout, line)
 		require.Contains(t, result.stderr, messagePart, line)
 		require.NotContains(t, result.stderr, "Usage:", line)
+	}
+	require.Equal(t, before, dumpState(t, cli.http, path))
+}
+
+// Each line is what an unset shell variable, or a flag that a wrapper script also sets, turns a valid command into.
+func testCLIAmbiguousInput(t *testing.T, cli commandLine) {
+	path, _ := cli.http.createTenant(t, "unset")
+	cli.readText(t, "put -t unset k original --idempotency-key=--if-absent")
+	cli.readText(t, "put -t unset empty -")
+	require.Len(t, cli.readJSON(t, "scan -t unset -t unset --prefix= --start= --end= --page-token= -o table").getList(t, "items"), 2)
+	before := dumpState(t, cli.http, path)
+	for line, messagePart := range map[string]string{
+		"get -t unset k --at=":                           "--at",
+		"get -t unset k --at -1ms --at -2ms":             "--at is given twice",
+		"put -t other -t unset k v":                      "--tenant is given twice",
+		"put -t unset k v --endpoints=":                  "--endpoints is empty",
+		"put -t unset k v --token=":                      "--token is empty",
+		"put -t unset k v --token-file=":                 "--token-file is empty",
+		"put -t unset k v --ca-file=":                    "--ca-file is empty",
+		"put -t unset k v --idempotency-key --if-absent": "--idempotency-key has no value",
+		"put -t unset k":                                 "standard input is empty",
+		"scan -t unset --prefix --at=-1ms":               "--prefix has no value",
+		"scan -t unset --limit 0":                        "--limit is 0",
+		"export -t unset --since=":                       "--since",
+	} {
+		t.Run(line, func(t *testing.T) {
+			result := cli.run(t, "", line)
+			require.Equal(t, 1, result.exitCode)
+			require.Contains(t, result.stderr, messagePart)
+		})
 	}
 	require.Equal(t, before, dumpState(t, cli.http, path))
 }

@@ -9,14 +9,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
@@ -170,6 +173,12 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 	path, _ := api.createTenant(t, name)
 	api.send(t, "PUT", path+"/keys/k", "original", "Idempotency-Key", "used").requireWrite(t)
 	before, key := dumpState(t, api, path), []byte("k")
+	extendedWrite := &pb.Write{Key: key}
+	extendedWrite.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	for _, header := range []string{"idempotency-key", "if-match", "if-none-match", "driftproof-after"} {
+		_, err := pb.NewDriftproofClient(connection).Put(metadata.AppendToOutgoingContext(t.Context(), header, "1"), &pb.PutRequest{Tenant: name, Key: key})
+		assert.ErrorContains(t, err, "invalid_argument: metadata "+header)
+	}
 	for _, test := range []struct {
 		method  string
 		request proto.Message
@@ -192,6 +201,8 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 		{"Put", &pb.Tenant{Name: name, Deleting: true}, codes.InvalidArgument, invalid}, // Field 4 has another wire type.
 		{"Put", &pb.PutRequest{Tenant: name, Key: key, IdempotencyKey: "used"}, codes.InvalidArgument, invalid},
 		{"Delete", &pb.DeleteRequest{Tenant: name, Key: key, IdempotencyKey: "used"}, codes.InvalidArgument, invalid},
+		{"Delete", &pb.PutRequest{Tenant: name, Key: key, Value: key}, codes.InvalidArgument, invalid}, // Field 5 is unknown.
+		{"WriteBatch", &pb.WriteBatchRequest{Tenant: name, Writes: []*pb.Write{extendedWrite}}, codes.InvalidArgument, invalid},
 		{"Get", &pb.GetRequest{Tenant: name, Key: key, Consistency: 9}, codes.InvalidArgument, invalid},
 		{"Get", &pb.GetRequest{Tenant: name, Key: key, At: new(uint64(math.MaxUint64))}, codes.OutOfRange, "future_timestamp"},
 		{"MultiGet", &pb.MultiGetRequest{Tenant: name}, codes.InvalidArgument, invalid},

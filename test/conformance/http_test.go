@@ -105,7 +105,7 @@ func testHTTPVersions(t *testing.T, api *httpClient) {
 	require.Greater(t, second, after)
 	api.send(t, "DELETE", path+"/keys/absent", "").requireWrite(t)
 
-	for _, query := range []string{"", "?at=&consistency=", "?consistency=lease", "?consistency=quorum"} {
+	for _, query := range []string{"", "?allow_follower=", "?consistency=lease", "?consistency=quorum"} {
 		response := api.send(t, "GET", key+query, "", "Driftproof-After", formatDecimal(second))
 		response.requireValue(t, "")
 		require.Equal(t, fmt.Sprintf(`"%d"`, second), response.header.Get("ETag"))
@@ -218,7 +218,7 @@ func testHTTPValues(t *testing.T, api *httpClient) {
 
 func testHTTPScan(t *testing.T, api *httpClient) {
 	path, _ := api.createTenant(t, "scan")
-	require.Empty(t, api.readPages(t, path+"/keys?prefix=&start=&end=&at=&limit="))
+	require.Empty(t, api.readPages(t, path+"/keys?prefix=&start=&end=&limit=&timeout=&allow_follower="))
 	for _, key := range []string{"a", "b1", "b2", "b3", "c"} {
 		api.send(t, "PUT", path+"/keys/"+key, "").requireWrite(t)
 	}
@@ -255,7 +255,7 @@ func testHTTPBatches(t *testing.T, api *httpClient) {
 	path, _ := api.createTenant(t, "batches")
 	response := api.send(t, "POST", path+"/write-batch", `{"writes": [
 		{"key": "YQ==", "value": "MQ==", "if_absent": true}, {"key": "YQ==", "value": "Mg==", "if_match": "7"},
-		{"key": "Yg==", "idempotency_key": "i"}, {"key": "Yw==", "delete": true}, {"key": ""}]}`)
+		{"key": "Yg==", "value": "", "idempotency_key": "i"}, {"key": "Yw==", "delete": true}, {"key": ""}]}`)
 	results := response.requireJSON(t, 200).getList(t, "results")
 	require.Len(t, results, 5)
 	for index, code := range []any{nil, "condition_failed", nil, nil, "invalid_argument"} {
