@@ -41,3 +41,9 @@ func (c *Client) GetCatalogInfo(ctx context.Context, options ...ReadOption) (Cat
 func (c *Client) CommitRestoreStep(ctx context.Context, step *wire.RestoreRequest) error {
 	return wrapError(ctx, c.session.CommitRestoreStep(ctx, step))
 }
+
+// ChangeTenantReservation serves the restore of one tenant. Its argument is internal and may change.
+func (c *Client) ChangeTenantReservation(ctx context.Context, request *wire.TenantReservationRequest) (TenantInfo, error) {
+	info, err := c.session.ChangeTenantReservation(ctx, request)
+	return TenantInfo(info), wrapError(ctx, err)
+}

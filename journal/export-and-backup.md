@@ -61,3 +61,15 @@ Export is three times slower than backup. The guess was JSON encoding, but that 
 An export waits for one 1 MiB page at a time, because each page's start is known only from the previous one, while a backup can read several
 shards at once. For 388 MiB, spreading the pages over the replicas took 3.08, 3.10 and 2.77 s, and one zone 3.09, 2.45 and 2.63 s.
 Ordered output in constant memory leaves little to read ahead, so this gap remains.
+
+## Restoring one tenant
+
+A deleted tenant's ID is fenced for good, so the restored one needs a new ID.
+
+| Option | Result |
+| --- | --- |
+| Create the tenant, then write (reasoned) | Clients see partial data, the restore overwrites their writes, and a killed run looks complete |
+| Write under a temporary name, then rename (reasoned) | A cached name is valid until its ID is fenced, so the temporary name would keep reaching the tenant |
+| Write to an ID without a name, then publish (chosen) | The data of a killed run would have no owner, so the ID is reserved as a deletion that is not due yet |
+
+The run renews that deadline. If it passes, the existing steps of a deletion fence the ID, which also stops the writes of a paused run.

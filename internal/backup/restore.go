@@ -30,19 +30,30 @@ type Source struct {
 
 // Open reads the manifest and selects backup number, or the newest if that is 0.
 func Open(directory string, number int) (*Source, error) {
+	entries, err := readEntries(directory)
+	if err != nil {
+		return nil, err
+	}
+	return selectSource(directory, entries, number)
+}
+
+func readEntries(directory string) ([]entry, error) {
 	entries, err := readManifest(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no complete backup: %w", directory, err)
 	}
-	if err != nil {
-		return nil, err
-	}
+	return entries, err
+}
+
+func selectSource(directory string, entries []entry, number int) (*Source, error) {
 	chain, err := selectChain(entries, number)
 	if err != nil {
 		return nil, err
 	}
 	return &Source{Summary: chain[len(chain)-1].Summary, directory: directory, chain: chain}, nil
 }
+
+func (s *Source) getEntry() entry { return s.chain[len(s.chain)-1] }
 
 func listFiles(chain []entry) (files []fileEntry) {
 	for _, backup := range chain {
@@ -73,6 +84,11 @@ func (s *Source) Verify(ctx context.Context) error {
 	})
 }
 
+func (s *Source) verifyWithProgress(ctx context.Context, progress *bulk.Progress) error {
+	progress.Printf("Verifying backup %d, taken at %s", s.Number, s.Timestamp.Time().Format(time.RFC3339))
+	return s.Verify(ctx)
+}
+
 // Restore verifies the backup and writes it to a cluster that has never had a tenant.
 // The tenants get their names after all data is written.
 func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
@@ -81,7 +97,7 @@ func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
 		return fmt.Errorf("%w\nNothing was written", err)
 	}
 	run := restoreRun{job: job, id: []byte(rand.Text())}
-	err = run.commitStep(ctx, &wire.RestoreRequest{BackupTimestamp: uint64(s.Timestamp), LastTenantId: uint64(s.chain[len(s.chain)-1].LastTenantID)})
+	err = run.commitStep(ctx, &wire.RestoreRequest{BackupTimestamp: uint64(s.Timestamp), LastTenantId: uint64(s.getEntry().LastTenantID)})
 	if errors.Is(err, client.ErrFutureTimestamp) {
 		return fmt.Errorf("%w\nThe cluster's clocks are behind the backup's time, %s. Correct them, or repeat the restore after that time. Nothing was written",
 			err, s.Timestamp.Time().Format(time.RFC3339))
@@ -109,7 +125,7 @@ func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
 
 // applySettings follows publishNames, because only a named tenant can have a limit.
 func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.RestoreRequest_Name) error {
-	backup := s.chain[len(s.chain)-1]
+	backup := s.getEntry()
 	if backup.Retention != 0 {
 		if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetRetention(ctx, backup.Retention) }); err != nil {
 			return err
@@ -117,13 +133,20 @@ func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.
 	}
 	for _, tenant := range names {
 		id := client.TenantID(tenant.TenantId)
-		if rate, isLimited := backup.TenantLimits[id]; isLimited {
-			if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, id, rate) }); err != nil {
-				return fmt.Errorf("tenant %s: %w", tenant.Name, err)
-			}
+		if err := s.applyLimit(ctx, job, id, id); err != nil {
+			return fmt.Errorf("tenant %s: %w", tenant.Name, err)
 		}
 	}
 	return nil
+}
+
+// applyLimit gives tenant targetID the rate limit that storedID has in the backup, if any.
+func (s *Source) applyLimit(ctx context.Context, job bulk.Job, storedID, targetID client.TenantID) error {
+	rate, isLimited := s.getEntry().TenantLimits[storedID]
+	if !isLimited {
+		return nil
+	}
+	return job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, targetID, rate) })
 }
 
 // prepareRestore makes every check that writes nothing, and returns the tenants.
@@ -136,11 +159,10 @@ func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wir
 	case info.LastTenantID != 0:
 		return nil, fmt.Errorf("the cluster is not empty: it has issued tenant IDs up to %d. Restore needs a new cluster that has never had a tenant", info.LastTenantID)
 	}
-	job.Progress.Printf("Verifying backup %d, taken at %s", s.Number, s.Timestamp.Time().Format(time.RFC3339))
-	if err := s.Verify(ctx); err != nil {
+	if err := s.verifyWithProgress(ctx, job.Progress); err != nil {
 		return nil, err
 	}
-	tenants, err := readTenants(ctx, s.directory, s.chain[len(s.chain)-1])
+	tenants, err := readTenants(ctx, s.directory, s.getEntry())
 	for _, id := range slices.Sorted(maps.Keys(tenants)) {
 		names = append(names, &wire.RestoreRequest_Name{TenantId: uint64(id), Name: tenants[id].name})
 	}
@@ -150,7 +172,7 @@ func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wir
 // findReusedIDs returns, for each tenant of the newest backup whose ID has another name in an earlier one, the number of
 // the last such backup. Only a chain without checksums can have any.
 func (s *Source) findReusedIDs(ctx context.Context, progress *bulk.Progress) (map[client.TenantID]int, error) {
-	selected, lastNumbers := s.chain[len(s.chain)-1], map[client.TenantID]int{}
+	selected, lastNumbers := s.getEntry(), map[client.TenantID]int{}
 	if selected.ChecksumVersion != 0 {
 		return lastNumbers, nil
 	}
@@ -181,7 +203,7 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 		return err
 	}
 	for _, backup := range s.chain {
-		job.Progress.Printf("Writing backup %d: %s", backup.Number, backup.Totals)
+		job.Progress.Printf("Writing backup %d, which has %s in all", backup.Number, backup.Totals)
 		writer := job.StartWriter(ctx)
 		err := s.readFiles(ctx, backup.DataFiles, func(page *wire.BackupPage) error {
 			id := client.TenantID(page.TenantId)

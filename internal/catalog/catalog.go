@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,7 @@ type Config struct {
 	Router  *router.Router
 	Runtime task.Runtime
 	Clock   hlc.Clock
+	Logger  *slog.Logger
 	// Retention is the initial wire.Settings.RetentionNs. Only the first controller stores its own.
 	Retention time.Duration
 	// GCInterval is the running time between advances of the safe point.

@@ -98,11 +98,13 @@ func (c *Catalog) commitDeletion(ctx context.Context, id keyspace.TenantID, mark
 }
 
 // announceDeletion performs step 4.
-func (c *Catalog) announceDeletion(ctx context.Context, id keyspace.TenantID, deletedAt hlc.Timestamp) error {
+func (c *Catalog) announceDeletion(ctx context.Context, id keyspace.TenantID, name string, deletedAt hlc.Timestamp) error {
 	fence := &wire.Request{Operation: wire.Operation_OPERATION_FENCE, DeletedAt: uint64(deletedAt)}
 	if err := c.config.Router.VisitShards(ctx, keyspace.TenantSpan(id), fence, func(*wire.Response) {}); err != nil {
 		return fmt.Errorf("announcing the deletion of tenant %d: %w", id, err)
 	}
+	// The record outlasts this line, so a change of controller can repeat the line but not skip it.
+	c.config.Logger.Info("a tenant was deleted", "tenant", name, "tenant_id", uint64(id), "deleted_at", deletedAt.String())
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		t.delete(makeIDKey(deletionPrefix, uint64(id)))
 		return nil
@@ -126,9 +128,12 @@ func (c *Catalog) ResumeDeletions(ctx context.Context) error {
 		ctx, cancel := c.config.Router.WithDefaultTimeout(ctx)
 		defer cancel()
 		id, version := keyspace.TenantID(deletions[index].TenantId), hlc.Timestamp(items[index].Timestamp)
-		if deletions[index].Committed {
-			errs[index] = c.announceDeletion(ctx, id, version)
-		} else {
+		switch deletion := deletions[index]; {
+		case deletion.DueRunningNs != 0:
+			errs[index] = c.expireReservation(ctx, id)
+		case deletion.Committed:
+			errs[index] = c.announceDeletion(ctx, id, deletion.Name, version)
+		default:
 			errs[index] = c.commitDeletion(ctx, id, version)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 
 func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 	return catalog.Acquire(f.ctx, catalog.Config{
-		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.clock,
+		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
 		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew,
 	}, term, f.plan)
 }

@@ -32,6 +32,7 @@ type resultKind string
 
 const (
 	resultCreateTenant   resultKind = "create-tenant/"
+	resultReserveTenant  resultKind = "reserve-tenant/"
 	resultDeleteTenant   resultKind = "delete-tenant/"
 	resultCreateSnapshot resultKind = "create-snapshot/"
 	resultDeleteSnapshot resultKind = "delete-snapshot/"

@@ -26,8 +26,7 @@ func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) 
 		}
 		// A refusal is stored too: a delayed attempt must not create the tenant once the name is free.
 		result = &wire.ResultRecord{}
-		// A name that this transaction frees is still taken, so that created_at > the predecessor's deleted_at.
-		if t.getCommittedItem(nameKey) == nil && t.getItem(nameKey) == nil {
+		if t.isNameFree(name) {
 			t.root.LastTenantId++
 			result.Tenant = &wire.Tenant{Id: t.root.LastTenantId, Name: name}
 			t.putTenant(result.Tenant)
@@ -39,10 +38,15 @@ func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) 
 	case err != nil:
 		return nil, err
 	case result.Tenant == nil:
-		return nil, wire.Errorf(wire.Code_CODE_TENANT_EXISTS, "tenant %q already exists", name)
+		return nil, describeExistingTenant(name)
 	}
 	result.Tenant.CreatedAt = uint64(cmp.Or(resultVersion, committedAt))
 	return result.Tenant, nil
+}
+
+// isNameFree is false for a name that this transaction frees, so that created_at > the predecessor's deleted_at.
+func (t *transaction) isNameFree(name string) bool {
+	return t.getCommittedItem(namePrefix+name) == nil && t.getItem(namePrefix+name) == nil
 }
 
 func (t *transaction) putTenant(tenant *wire.Tenant) {
@@ -117,6 +121,10 @@ func decodeTenant(item *wire.Item) (*wire.Tenant, error) {
 	}
 	tenant.CreatedAt = cmp.Or(tenant.CreatedAt, item.Timestamp)
 	return tenant, nil
+}
+
+func describeExistingTenant(name string) error {
+	return wire.Errorf(wire.Code_CODE_TENANT_EXISTS, "tenant %q already exists", name)
 }
 
 func describeMissingTenant(id uint64) error {

@@ -80,6 +80,9 @@ func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest
 	case *wire.ControlRequest_CreateTenant:
 		tenant, err := s.catalog.CreateTenant(ctx, origin, operation.CreateTenant.Name)
 		return &wire.ControlResponse{Tenant: tenant, Timestamp: tenant.GetCreatedAt()}, err
+	case *wire.ControlRequest_TenantReservation:
+		tenant, err := s.catalog.ChangeReservation(ctx, origin, operation.TenantReservation)
+		return &wire.ControlResponse{Tenant: tenant, Timestamp: tenant.GetCreatedAt()}, err
 	case *wire.ControlRequest_DeleteTenant:
 		deletedAt, err := s.catalog.DeleteTenant(ctx, origin, keyspace.TenantID(operation.DeleteTenant.Id), operation.DeleteTenant.Name)
 		return &wire.ControlResponse{Timestamp: uint64(deletedAt)}, err

@@ -43,7 +43,7 @@ type session struct {
 // startSession takes over the catalog. No other controller commits afterwards, so what it loads stays current.
 func startSession(ctx context.Context, config Config, term uint64) (*session, error) {
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
-		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock,
+		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger,
 		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew,
 	}, term, config.Plan)
 	if err != nil {

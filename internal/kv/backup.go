@@ -21,6 +21,12 @@ func (s *Session) CommitRestoreStep(ctx context.Context, step *wire.RestoreReque
 	return err
 }
 
+// ChangeTenantReservation commits request above every write that the session has made.
+func (s *Session) ChangeTenantReservation(ctx context.Context, request *wire.TenantReservationRequest) (TenantInfo, error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_TenantReservation{TenantReservation: request}})
+	return decodeTenant(response.GetTenant()), err
+}
+
 // SplitScan returns queries that cover the pinned tenant in key order, one for each of its shards in the cached directory.
 func (t *Tenant) SplitScan() []ScanQuery {
 	parts := t.session.db.router.SplitByShard(keyspace.TenantSpan(t.pinnedID))

@@ -350,6 +350,70 @@ func (x *RestoreState) GetIsComplete() bool {
 	return false
 }
 
+// TenantReservationRequest reserves, renews, ends or publishes a tenant ID that has no name.
+type TenantReservationRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 reserves a new ID.
+	TenantId uint64 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The running time after which the ID's data is deleted. 0 begins the deletion now.
+	TtlMs int64 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// If not empty, the ID becomes a tenant of this name instead.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantReservationRequest) Reset() {
+	*x = TenantReservationRequest{}
+	mi := &file_internal_wire_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantReservationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantReservationRequest) ProtoMessage() {}
+
+func (x *TenantReservationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantReservationRequest.ProtoReflect.Descriptor instead.
+func (*TenantReservationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TenantReservationRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TenantReservationRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *TenantReservationRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type RestoreRequest_Name struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
@@ -360,7 +424,7 @@ type RestoreRequest_Name struct {
 
 func (x *RestoreRequest_Name) Reset() {
 	*x = RestoreRequest_Name{}
-	mi := &file_internal_wire_backup_proto_msgTypes[5]
+	mi := &file_internal_wire_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +436,7 @@ func (x *RestoreRequest_Name) String() string {
 func (*RestoreRequest_Name) ProtoMessage() {}
 
 func (x *RestoreRequest_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[5]
+	mi := &file_internal_wire_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +498,11 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12\x1b\n" +
 	"\tnext_step\x18\x02 \x01(\x04R\bnextStep\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isCompleteB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"isComplete\"b\n" +
+	"\x18TenantReservationRequest\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04nameB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_backup_proto_rawDescOnce sync.Once
@@ -448,19 +516,20 @@ func file_internal_wire_backup_proto_rawDescGZIP() []byte {
 	return file_internal_wire_backup_proto_rawDescData
 }
 
-var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_backup_proto_goTypes = []any{
-	(*BackupPage)(nil),            // 0: driftproof.internal.v1.BackupPage
-	(*GetCatalogInfoRequest)(nil), // 1: driftproof.internal.v1.GetCatalogInfoRequest
-	(*CatalogInfo)(nil),           // 2: driftproof.internal.v1.CatalogInfo
-	(*RestoreRequest)(nil),        // 3: driftproof.internal.v1.RestoreRequest
-	(*RestoreState)(nil),          // 4: driftproof.internal.v1.RestoreState
-	(*RestoreRequest_Name)(nil),   // 5: driftproof.internal.v1.RestoreRequest.Name
-	(*Item)(nil),                  // 6: driftproof.internal.v1.Item
+	(*BackupPage)(nil),               // 0: driftproof.internal.v1.BackupPage
+	(*GetCatalogInfoRequest)(nil),    // 1: driftproof.internal.v1.GetCatalogInfoRequest
+	(*CatalogInfo)(nil),              // 2: driftproof.internal.v1.CatalogInfo
+	(*RestoreRequest)(nil),           // 3: driftproof.internal.v1.RestoreRequest
+	(*RestoreState)(nil),             // 4: driftproof.internal.v1.RestoreState
+	(*TenantReservationRequest)(nil), // 5: driftproof.internal.v1.TenantReservationRequest
+	(*RestoreRequest_Name)(nil),      // 6: driftproof.internal.v1.RestoreRequest.Name
+	(*Item)(nil),                     // 7: driftproof.internal.v1.Item
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
-	6, // 0: driftproof.internal.v1.BackupPage.items:type_name -> driftproof.internal.v1.Item
-	5, // 1: driftproof.internal.v1.RestoreRequest.names:type_name -> driftproof.internal.v1.RestoreRequest.Name
+	7, // 0: driftproof.internal.v1.BackupPage.items:type_name -> driftproof.internal.v1.Item
+	6, // 1: driftproof.internal.v1.RestoreRequest.names:type_name -> driftproof.internal.v1.RestoreRequest.Name
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -480,7 +549,7 @@ func file_internal_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_backup_proto_rawDesc), len(file_internal_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,7 @@ type ControlRequest struct {
 	//	*ControlRequest_LegacyReportBatch
 	//	*ControlRequest_GetCatalogInfo
 	//	*ControlRequest_Restore
+	//	*ControlRequest_TenantReservation
 	//	*ControlRequest_GetSettings
 	//	*ControlRequest_ChangeSettings
 	Operation     isControlRequest_Operation `protobuf_oneof:"operation"`
@@ -352,6 +353,15 @@ func (x *ControlRequest) GetRestore() *RestoreRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetTenantReservation() *TenantReservationRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_TenantReservation); ok {
+			return x.TenantReservation
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetGetSettings() *GetSettingsRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetSettings); ok {
@@ -477,6 +487,11 @@ type ControlRequest_Restore struct {
 	Restore *RestoreRequest `protobuf:"bytes,41,opt,name=restore,proto3,oneof"`
 }
 
+type ControlRequest_TenantReservation struct {
+	// -> tenant, timestamp (created_at); or CODE_TENANT_EXISTS or CODE_TENANT_NOT_FOUND. It needs a request_id.
+	TenantReservation *TenantReservationRequest `protobuf:"bytes,42,opt,name=tenant_reservation,json=tenantReservation,proto3,oneof"`
+}
+
 type ControlRequest_GetSettings struct {
 	// -> settings.
 	GetSettings *GetSettingsRequest `protobuf:"bytes,50,opt,name=get_settings,json=getSettings,proto3,oneof"`
@@ -528,6 +543,8 @@ func (*ControlRequest_LegacyReportBatch) isControlRequest_Operation() {}
 func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
 
 func (*ControlRequest_Restore) isControlRequest_Operation() {}
+
+func (*ControlRequest_TenantReservation) isControlRequest_Operation() {}
 
 func (*ControlRequest_GetSettings) isControlRequest_Operation() {}
 
@@ -2853,7 +2870,9 @@ type DeletionRecord struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The name is free. The timestamp of this version of the record is deleted_at.
-	Committed     bool `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed bool `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	// If not 0, the deletion has not begun: the ID is reserved, without a name, until this CatalogRoot.running_ns.
+	DueRunningNs  int64 `protobuf:"varint,40,opt,name=due_running_ns,json=dueRunningNs,proto3" json:"due_running_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2914,6 +2933,13 @@ func (x *DeletionRecord) GetCommitted() bool {
 		return x.Committed
 	}
 	return false
+}
+
+func (x *DeletionRecord) GetDueRunningNs() int64 {
+	if x != nil {
+		return x.DueRunningNs
+	}
+	return 0
 }
 
 // ResultRecord answers the repeats of one request. The timestamp of its version is the commit's.
@@ -3390,7 +3416,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x88\x0e\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xeb\x0e\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3420,7 +3446,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rlegacy_report\x18\x0e \x01(\fH\x00R\flegacyReport\x120\n" +
 	"\x13legacy_report_batch\x18\x11 \x01(\fH\x00R\x11legacyReportBatch\x12Y\n" +
 	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
-	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12O\n" +
+	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12a\n" +
+	"\x12tenant_reservation\x18* \x01(\v20.driftproof.internal.v1.TenantReservationRequestH\x00R\x11tenantReservation\x12O\n" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettingsB\v\n" +
 	"\toperation\"\xd6\b\n" +
@@ -3628,13 +3655,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\x12>\n" +
 	"\arestore\x18( \x01(\v2$.driftproof.internal.v1.RestoreStateR\arestore\x12\"\n" +
 	"\rlast_shard_id\x18\r \x01(\x04R\vlastShardId\x121\n" +
-	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardId\"~\n" +
+	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardId\"\xa4\x01\n" +
 	"\x0eDeletionRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1c\n" +
-	"\tcommitted\x18\x04 \x01(\bR\tcommitted\"\x84\x01\n" +
+	"\tcommitted\x18\x04 \x01(\bR\tcommitted\x12$\n" +
+	"\x0edue_running_ns\x18( \x01(\x03R\fdueRunningNs\"\x84\x01\n" +
 	"\fResultRecord\x126\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x12<\n" +
 	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\"\xa2\x01\n" +
@@ -3727,22 +3755,23 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
 	(*GetCatalogInfoRequest)(nil),      // 42: driftproof.internal.v1.GetCatalogInfoRequest
 	(*RestoreRequest)(nil),             // 43: driftproof.internal.v1.RestoreRequest
-	(*GetSettingsRequest)(nil),         // 44: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 45: driftproof.internal.v1.ChangeSettingsRequest
-	(*Directory)(nil),                  // 46: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 47: driftproof.internal.v1.ClusterVersion
-	(*CatalogInfo)(nil),                // 48: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 49: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 50: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 51: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 52: driftproof.internal.v1.ClusterHealth
-	(*Route)(nil),                      // 53: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 54: driftproof.internal.v1.Descriptor
-	(*NodeMetrics)(nil),                // 55: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 56: driftproof.internal.v1.TenantRate
-	(*AbsentNodes)(nil),                // 57: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 58: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 59: driftproof.internal.v1.Code
+	(*TenantReservationRequest)(nil),   // 44: driftproof.internal.v1.TenantReservationRequest
+	(*GetSettingsRequest)(nil),         // 45: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 46: driftproof.internal.v1.ChangeSettingsRequest
+	(*Directory)(nil),                  // 47: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 48: driftproof.internal.v1.ClusterVersion
+	(*CatalogInfo)(nil),                // 49: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 50: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 51: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 52: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 53: driftproof.internal.v1.ClusterHealth
+	(*Route)(nil),                      // 54: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 55: driftproof.internal.v1.Descriptor
+	(*NodeMetrics)(nil),                // 56: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 57: driftproof.internal.v1.TenantRate
+	(*AbsentNodes)(nil),                // 58: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 59: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 60: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3763,72 +3792,73 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	41, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
 	42, // 16: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
 	43, // 17: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	44, // 18: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	45, // 19: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	3,  // 20: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 21: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 22: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 23: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 24: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	46, // 25: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	47, // 26: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	27, // 27: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	48, // 28: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	3,  // 29: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
-	16, // 30: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 31: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29, // 32: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	49, // 33: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
-	0,  // 34: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 35: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	50, // 36: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 37: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	47, // 38: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	51, // 39: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
-	18, // 40: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	47, // 41: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	52, // 42: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	50, // 43: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	53, // 44: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 45: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	50, // 46: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 47: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	54, // 48: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 49: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	47, // 50: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	55, // 51: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	56, // 52: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 53: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 54: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	46, // 55: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 56: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	54, // 57: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	47, // 58: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	57, // 59: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	49, // 60: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	56, // 61: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 62: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 63: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	53, // 64: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	50, // 65: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	54, // 66: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	47, // 67: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	47, // 68: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	58, // 69: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 70: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 71: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 72: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 73: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	50, // 74: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 75: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 76: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	59, // 77: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 78: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	44, // 18: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
+	45, // 19: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	46, // 20: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	3,  // 21: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 22: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 23: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 24: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 25: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	47, // 26: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	48, // 27: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	27, // 28: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	49, // 29: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	3,  // 30: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
+	16, // 31: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 32: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	29, // 33: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	50, // 34: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 35: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 36: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	51, // 37: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 38: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	48, // 39: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	52, // 40: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 41: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	48, // 42: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	53, // 43: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	51, // 44: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	54, // 45: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 46: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	51, // 47: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 48: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	55, // 49: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 50: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	48, // 51: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	56, // 52: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	57, // 53: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 54: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 55: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	47, // 56: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 57: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	55, // 58: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	48, // 59: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	58, // 60: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	50, // 61: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	57, // 62: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 63: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 64: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	54, // 65: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	51, // 66: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	55, // 67: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	48, // 68: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	48, // 69: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	59, // 70: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 71: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 72: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 73: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 74: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	51, // 75: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 76: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 77: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	60, // 78: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 79: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3864,6 +3894,7 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_LegacyReportBatch)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),
 		(*ControlRequest_Restore)(nil),
+		(*ControlRequest_TenantReservation)(nil),
 		(*ControlRequest_GetSettings)(nil),
 		(*ControlRequest_ChangeSettings)(nil),
 	}

@@ -250,6 +250,15 @@ func (m *ControlRequest_Restore) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_TenantReservation) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_TenantReservation)(nil)
+	}
+	r := new(ControlRequest_TenantReservation)
+	r.TenantReservation = m.TenantReservation.CloneVT()
+	return r
+}
+
 func (m *ControlRequest_GetSettings) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_GetSettings)(nil)
@@ -1046,6 +1055,7 @@ func (m *DeletionRecord) CloneVT() *DeletionRecord {
 	r.TenantId = m.TenantId
 	r.Name = m.Name
 	r.Committed = m.Committed
+	r.DueRunningNs = m.DueRunningNs
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1572,6 +1582,27 @@ func (m *ControlRequest_Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ControlRequest_TenantReservation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_TenantReservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TenantReservation != nil {
+		size, err := m.TenantReservation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3978,6 +4009,13 @@ func (m *DeletionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueRunningNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueRunningNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Committed {
 		i--
 		if m.Committed {
@@ -4599,6 +4637,18 @@ func (m *ControlRequest_Restore) SizeVT() (n int) {
 	_ = l
 	if m.Restore != nil {
 		l = m.Restore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *ControlRequest_TenantReservation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TenantReservation != nil {
+		l = m.TenantReservation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5554,6 +5604,9 @@ func (m *DeletionRecord) SizeVT() (n int) {
 	if m.Committed {
 		n += 2
 	}
+	if m.DueRunningNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueRunningNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6436,6 +6489,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &ControlRequest_Restore{Restore: v}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantReservation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_TenantReservation); ok {
+				if err := oneof.TenantReservation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TenantReservationRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_TenantReservation{TenantReservation: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -12310,6 +12404,25 @@ func (m *DeletionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Committed = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueRunningNs", wireType)
+			}
+			m.DueRunningNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueRunningNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13861,6 +13974,47 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &ControlRequest_Restore{Restore: v}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantReservation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_TenantReservation); ok {
+				if err := oneof.TenantReservation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TenantReservationRequest{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_TenantReservation{TenantReservation: v}
 			}
 			iNdEx = postIndex
 		case 50:
@@ -19771,6 +19925,25 @@ func (m *DeletionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Committed = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueRunningNs", wireType)
+			}
+			m.DueRunningNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueRunningNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
