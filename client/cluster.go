@@ -19,6 +19,10 @@ type Status struct {
 	// SafePoint is the cluster's: reads at or above it are permitted.
 	SafePoint Timestamp
 	Health    Health
+	// RecoveryWaits is in node ID order.
+	RecoveryWaits []RecoveryWait
+	// IsCatalogUnavailable is set if only the nodes and the shards are known. SafePoint, the versions and the measurements are then zero.
+	IsCatalogUnavailable bool
 }
 
 // NodeStatus describes one node.
@@ -31,14 +35,14 @@ type NodeStatus struct {
 	ClockOffset               time.Duration
 	IsClockHealthy            bool
 	ReplicaCount, LeaderCount int
-	// IsRetired is set once another data directory has taken over the address.
+	// IsRetired is set if the node is lost, or another data directory has taken over its address.
 	IsRetired bool
 	Mode      NodeMode
 	// Health is zero unless the node is live.
 	Health NodeHealth
 }
 
-// Status returns the state of the nodes and shards.
+// Status returns the state of the nodes and shards. While the catalog is unavailable it fails, unless shards wait after a restart.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	status, err := c.session.Status(ctx)
 	if err != nil {
@@ -51,6 +55,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		UnavailableShardCount:     int(status.GetUnavailableShardCount()),
 		UnderReplicatedShardCount: int(status.GetUnderReplicatedShardCount()),
 		SafePoint:                 Timestamp(status.GetSafePoint()),
+		RecoveryWaits:             convertSlice(status.GetRecoveryWaits(), convertRecoveryWait),
+		IsCatalogUnavailable:      status.GetCatalogUnavailable(),
 		Health:                    convertHealth(status.GetHealth()),
 	}, nil
 }

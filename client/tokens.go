@@ -74,11 +74,15 @@ type Revocation struct {
 	UnconfirmedNodes []UnconfirmedNode
 }
 
-// UnconfirmedNode is a node that was down, unreachable or too slow to confirm a revocation.
+// UnconfirmedNode is a node that was down, unreachable or too slow to confirm a revocation or the loss of a node.
 type UnconfirmedNode struct {
 	ID uint64
 	// Address is its gRPC address.
 	Address string
+}
+
+func convertUnconfirmedNode(node *wire.Node) UnconfirmedNode {
+	return UnconfirmedNode{ID: node.Id, Address: node.Address}
 }
 
 // RevokeTokenAndConfirm revokes a token, and waits at most 4 seconds for the nodes to confirm that.
@@ -88,8 +92,7 @@ func (c *Client) RevokeTokenAndConfirm(ctx context.Context, id uint64) (Revocati
 	if err != nil {
 		return Revocation{}, err
 	}
-	convertNode := func(node *wire.Node) UnconfirmedNode { return UnconfirmedNode{ID: node.Id, Address: node.Address} }
-	return Revocation{Token: convertToken(response.Tokens[0]), UnconfirmedNodes: convertSlice(response.UnconfirmedNodes, convertNode)}, nil
+	return Revocation{Token: convertToken(response.Tokens[0]), UnconfirmedNodes: convertSlice(response.UnconfirmedNodes, convertUnconfirmedNode)}, nil
 }
 
 // RevokeToken is [Client.RevokeTokenAndConfirm] without the list of unconfirmed nodes.

@@ -14,7 +14,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
 		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand(),
-		newClusterSetRetentionCommand())
+		newClusterDeclareLostCommand(), newClusterSetRetentionCommand())
 	command.SuggestFor = []string{"status", "drain", "decommission"}
 	return command
 }
@@ -41,6 +41,8 @@ func newStatusDocument(status client.Status) apijson.Status {
 		ShardCount:                uint64(status.ShardCount),
 		UnavailableShardCount:     uint64(status.UnavailableShardCount),
 		UnderReplicatedShardCount: uint64(status.UnderReplicatedShardCount),
+		RecoveryWaits:             newRecoveryWaitDocuments(status.RecoveryWaits),
+		IsCatalogUnavailable:      status.IsCatalogUnavailable,
 		SafePoint:                 status.SafePoint,
 	}
 	for index, node := range status.Nodes {
@@ -60,6 +62,7 @@ func formatStatus(status client.Status) table {
 		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
 	}
 	rows = append(rows, formatHealth(status)...)
+	rows = append(rows, formatRecoveryWaits(status.RecoveryWaits)...)
 	rows.addRow()
 	rows.addRow("ID", "ADDRESS", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADERS", "CLOCK_OFFSET", "SKEW_BOUND", "HEADROOM", "REQUESTS/S")
 	for _, node := range status.Nodes {

@@ -79,6 +79,9 @@ func formatHealth(status client.Status) table {
 		{"Watermark:", formatPosition(health.Watermark) + ", held back by " + formatText(health.WatermarkCause)},
 		{"Garbage:", fmt.Sprintf("%d writes await a sweep, over all replicas", health.GarbageWriteCount)},
 	}
+	if status.IsCatalogUnavailable {
+		rows = nil
+	}
 	if health.OverloadedRate > 0 {
 		rows.addRow("Overloaded:", fmt.Sprintf("%.0f/s refused", health.OverloadedRate))
 	}
@@ -102,6 +105,9 @@ func formatHealth(status client.Status) table {
 func formatMeasurements(node client.NodeStatus) []string {
 	if !node.IsLive {
 		return []string{"-", "-", "-", "-"}
+	}
+	if node.Health == (client.NodeHealth{}) {
+		return []string{node.ClockOffset.String(), "-", "-", "-"}
 	}
 	headroom := "-"
 	if node.LeaderCount > 0 {

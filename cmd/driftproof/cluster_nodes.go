@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,10 +50,11 @@ func newNodeModeCommand(use, summary string, mode client.NodeMode, modeName stri
 		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
 			startCtx, cancel := context.WithTimeout(ctx, defaultTimeout)
 			defer cancel()
-			id, err := findNodeID(startCtx, cluster.Client, arguments[0])
+			ids, err := findNodeIDs(startCtx, cluster.Client, arguments)
 			if err != nil {
 				return err
 			}
+			id := ids[0]
 			progress, err := cluster.SetNodeMode(startCtx, id, mode)
 			if err != nil {
 				return err
@@ -72,18 +74,30 @@ func newNodeModeCommand(use, summary string, mode client.NodeMode, modeName stri
 	return command
 }
 
-// findNodeID returns name if it is a number, and otherwise the ID of the newest node with that address.
-func findNodeID(ctx context.Context, cluster *client.Client, name string) (id uint64, err error) {
+func findNodeIDs(ctx context.Context, cluster *client.Client, names []string) (ids []uint64, err error) {
+	getStatus := sync.OnceValues(func() (client.Status, error) { return cluster.Status(ctx) })
+	ids = make([]uint64, len(names))
+	for index, name := range names {
+		if ids[index], err = findNodeID(name, getStatus); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+// findNodeID returns name if it is a number, and otherwise the ID of the newest node with that address, preferably one that is not retired.
+func findNodeID(name string, getStatus func() (client.Status, error)) (id uint64, err error) {
 	if id, err := strconv.ParseUint(name, 10, 64); err == nil {
 		return id, nil
 	}
-	status, err := cluster.Status(ctx)
+	status, err := getStatus()
 	if err != nil {
 		return 0, err
 	}
+	isRetired := true
 	for _, node := range status.Nodes {
-		if node.Address == name {
-			id = node.ID
+		if node.Address == name && (isRetired || !node.IsRetired) {
+			id, isRetired = node.ID, node.IsRetired
 		}
 	}
 	if id == 0 {

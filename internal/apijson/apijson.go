@@ -225,12 +225,14 @@ func newNode(status *wire.NodeStatus) Node {
 
 // Status is the state of the cluster.
 type Status struct {
-	ClusterID                 string        `json:"cluster_id"`
-	Nodes                     []Node        `json:"nodes"`
-	ShardCount                uint64        `json:"shard_count"`
-	UnavailableShardCount     uint64        `json:"unavailable_shard_count"`
-	UnderReplicatedShardCount uint64        `json:"under_replicated_shard_count"`
-	SafePoint                 hlc.Timestamp `json:"safe_point"`
+	ClusterID                 string         `json:"cluster_id"`
+	Nodes                     []Node         `json:"nodes"`
+	ShardCount                uint64         `json:"shard_count"`
+	UnavailableShardCount     uint64         `json:"unavailable_shard_count"`
+	UnderReplicatedShardCount uint64         `json:"under_replicated_shard_count"`
+	SafePoint                 hlc.Timestamp  `json:"safe_point"`
+	RecoveryWaits             []RecoveryWait `json:"recovery_waits"`
+	IsCatalogUnavailable      bool           `json:"catalog_unavailable"`
 }
 
 // NewStatus converts status.
@@ -242,5 +244,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		UnavailableShardCount:     status.GetUnavailableShardCount(),
 		UnderReplicatedShardCount: status.GetUnderReplicatedShardCount(),
 		SafePoint:                 hlc.Timestamp(status.GetSafePoint()),
+		RecoveryWaits:             convertAll(status.GetRecoveryWaits(), newRecoveryWait),
+		IsCatalogUnavailable:      status.GetCatalogUnavailable(),
 	}
 }

@@ -85,8 +85,10 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 		if access = AccessWrite; request.TenantId == uint64(keyspace.CatalogTenant) {
 			access = AccessNode
 		}
-	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_TOKEN_SYNC:
+	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_TOKEN_SYNC, wire.Operation_OPERATION_INSPECT_NODE:
 		access = AccessNode
+	case wire.Operation_OPERATION_SURVEY_STATUS:
+		access = AccessMonitor
 	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY:
 		access = AccessAuthenticated
 	case wire.Operation_OPERATION_CONTROL:

@@ -288,6 +288,7 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	}
 	a.limiter.addDemands(report, a.config.Runtime.Now())
 	a.addServedShards(report, replicas)
+	report.WaitingReplicas = listWaitingReplicas(replicas)
 	report.LostNodeIds, report.NeedsSeedsToGrow = a.listUnstoredLostNodes(), a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
 	if a.config.VersionGate != nil {
 		report.ClusterVersion = wire.EncodeClusterVersion(a.config.VersionGate())

@@ -101,7 +101,8 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{
 		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull,
-		Metrics: report.Metrics, NeedsSeedsToGrow: report.NeedsSeedsToGrow, ClusterVersion: report.ClusterVersion,
+		NeedsSeedsToGrow: report.NeedsSeedsToGrow, WaitingReplicas: report.WaitingReplicas,
+		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
 	}
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	if report.BaseSequence == 0 {

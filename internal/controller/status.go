@@ -30,7 +30,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
-	status.UnavailableShardCount = uint64(c.countGaps())
+	status.UnavailableShardCount, status.RecoveryWaits = uint64(c.countGaps()), c.listRecoveryWaits(now)
 	leaderCounts := map[uint64]uint64{}
 	for _, shard := range c.shards {
 		if c.isServing(shard, now) {

@@ -103,10 +103,7 @@ func (s *Session) callController(ctx context.Context, request *wire.ControlReque
 
 // Status returns the controller's view of the cluster.
 func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
-	response, err := s.db.router.Control(ctx, &wire.ControlRequest{
-		Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}},
-	})
-	return response.GetStatus(), err
+	return s.getStatus(ctx, &wire.GetStatusRequest{})
 }
 
 // OptionalTimestamp distinguishes an explicit timestamp, even 0, from none. The zero value is none.

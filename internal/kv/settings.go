@@ -20,8 +20,5 @@ func (s *Session) ChangeSettings(ctx context.Context, change *wire.ChangeSetting
 
 // GetStatusWithHistory is Status with the traffic of the last minutes.
 func (s *Session) GetStatusWithHistory(ctx context.Context) (*wire.ClusterStatus, error) {
-	response, err := s.db.router.Control(ctx, &wire.ControlRequest{
-		Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{IncludeHistory: true}},
-	})
-	return response.GetStatus(), err
+	return s.getStatus(ctx, &wire.GetStatusRequest{IncludeHistory: true})
 }

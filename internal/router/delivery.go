@@ -42,13 +42,13 @@ const (
 func classifyOperation(operation wire.Operation) retryClass {
 	switch operation {
 	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
-		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_CHECKSUM,
+		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_CHECKSUM, wire.Operation_OPERATION_SURVEY_STATUS,
 		wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_PING, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		return classReadOnly
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
 		return classDeduplicated
 	case wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_CHANGE_REPLICAS,
-		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL,
+		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL, wire.Operation_OPERATION_DECLARE_LOST,
 		wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE, wire.Operation_OPERATION_TOKEN:
 		return classIdempotent
 	default:
@@ -128,6 +128,10 @@ func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response 
 		d.router.refresher.start(minRefreshInterval)
 		return nil, false
 	}
+	return d.attemptAt(ctx, address)
+}
+
+func (d *delivery) attemptAt(ctx context.Context, address string) (response *wire.Response, isFinal bool) {
 	if d.receipt != nil {
 		d.receipt.address = address
 	}
@@ -145,7 +149,7 @@ func (d *delivery) attempt(ctx context.Context, node keyspace.NodeID) (response 
 		d.isUnresolved = true
 		d.receipt.addCandidate(keyspace.ShardID(request.ShardId))
 		if d.class == classUnrepeatable {
-			return wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN, "no response from node %d: %v", node, err), true
+			return wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN, "no response from the node at %s: %v", address, err), true
 		}
 		return nil, false
 	}

@@ -73,13 +73,19 @@ func (r *refresher) getLastError() error {
 	return r.lastError
 }
 
-func (r *refresher) fetchFromAnyNode() error {
+// listAddresses returns the seeds, and then the other cached nodes.
+func (r *refresher) listAddresses() []string {
 	addresses := slices.Clone(r.config.Seeds)
 	for _, node := range r.cache.listNodes() {
 		if !slices.Contains(r.config.Seeds, node.Address) {
 			addresses = append(addresses, node.Address)
 		}
 	}
+	return addresses
+}
+
+func (r *refresher) fetchFromAnyNode() error {
+	addresses := r.listAddresses()
 	err := errors.New("no node address is known")
 	for range min(len(addresses), maxRefreshAttempts) {
 		r.nextIndex++

@@ -103,6 +103,12 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 			UnderReplicatedShardCount: uint32(status.GetUnderReplicatedShardCount()),
 			SafePoint:                 status.GetSafePoint(),
 		}
+		response.CatalogUnavailable = status.GetCatalogUnavailable()
+		for _, wait := range status.GetRecoveryWaits() {
+			response.RecoveryWaits = append(response.RecoveryWaits, &pb.RecoveryWait{
+				NodeId: wait.NodeId, Address: wait.Address, ShardIds: wait.ShardIds, Remedy: wait.Remedy, Command: wait.Command,
+			})
+		}
 		for _, report := range status.GetNodes() {
 			node := report.GetNode()
 			response.Nodes = append(response.Nodes, &pb.Node{

@@ -64,6 +64,7 @@ var allFaults = []action[*swarm]{
 	{"full disk", 1, (*swarm).fillDisk},
 	{"clock step inside the bound", 1, (*swarm).stepClockInsideBound},
 	{"clock step beyond the bound", 2, (*swarm).stepClockBeyondBound},
+	{"node declared lost", 1, (*swarm).declareNodeLost},
 	{"unmounted volume", 1, (*swarm).bootWithoutVolumes},
 	{"wiped disk", 1, (*swarm).wipeDisk},
 	{"rolled-back disk", 2, (*swarm).rollBackDisk},

@@ -89,6 +89,10 @@ type ReplicaStatus struct {
 	IsMerging bool
 	// RequestCount counts the requests that the replica has taken as leader since it was opened.
 	RequestCount uint64
+	// IsRecovering is set while the replica takes no part in Raft, because its disk is not confirmed after a restart.
+	IsRecovering bool
+	// AwaitedNodes are the silent members that a recovering replica waits for. A sole voter whose node is not standalone lists its own node.
+	AwaitedNodes []keyspace.NodeID
 }
 
 func describeReplica(replica *shard.Replica) ReplicaStatus {

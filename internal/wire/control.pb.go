@@ -1694,8 +1694,12 @@ type ClusterStatus struct {
 	SafePoint                 uint64          `protobuf:"fixed64,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	ClusterVersion            *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Health                    *ClusterHealth  `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// In node_id order.
+	RecoveryWaits []*RecoveryWait `protobuf:"bytes,80,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
+	// The status comes from OPERATION_SURVEY_STATUS, and holds only the nodes and the shards.
+	CatalogUnavailable bool `protobuf:"varint,81,opt,name=catalog_unavailable,json=catalogUnavailable,proto3" json:"catalog_unavailable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1782,6 +1786,20 @@ func (x *ClusterStatus) GetHealth() *ClusterHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetRecoveryWaits() []*RecoveryWait {
+	if x != nil {
+		return x.RecoveryWaits
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetCatalogUnavailable() bool {
+	if x != nil {
+		return x.CatalogUnavailable
+	}
+	return false
 }
 
 // JoinRequest is idempotent by node.disk_token. It fails with CODE_PERMISSION_DENIED if that token is retired for good,
@@ -2062,8 +2080,9 @@ type NodeReport struct {
 	// The IDs that the node knows to be lost, and that no ReportResponse.absent_nodes has listed.
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The node is or has been a shard's sole voter, and its --join names no other node.
-	NeedsSeedsToGrow bool         `protobuf:"varint,81,opt,name=needs_seeds_to_grow,json=needsSeedsToGrow,proto3" json:"needs_seeds_to_grow,omitempty"`
-	Metrics          *NodeMetrics `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	NeedsSeedsToGrow bool              `protobuf:"varint,81,opt,name=needs_seeds_to_grow,json=needsSeedsToGrow,proto3" json:"needs_seeds_to_grow,omitempty"`
+	WaitingReplicas  []*WaitingReplica `protobuf:"bytes,82,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
+	Metrics          *NodeMetrics      `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// The version of the Settings that the node has.
 	SettingsVersion uint64 `protobuf:"varint,51,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// The recent rate of requests to this node, admitted or not, of each limited tenant that has any.
@@ -2205,6 +2224,13 @@ func (x *NodeReport) GetNeedsSeedsToGrow() bool {
 		return x.NeedsSeedsToGrow
 	}
 	return false
+}
+
+func (x *NodeReport) GetWaitingReplicas() []*WaitingReplica {
+	if x != nil {
+		return x.WaitingReplicas
+	}
+	return nil
 }
 
 func (x *NodeReport) GetMetrics() *NodeMetrics {
@@ -3538,7 +3564,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\aretired\x18\a \x01(\bR\aretired\x124\n" +
 	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12:\n" +
-	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\"\xb1\x03\n" +
+	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\"\xaf\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -3550,7 +3576,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x06 \x01(\x06R\tsafePoint\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12=\n" +
-	"\x06health\x18\a \x01(\v2%.driftproof.internal.v1.ClusterHealthR\x06health\"?\n" +
+	"\x06health\x18\a \x01(\v2%.driftproof.internal.v1.ClusterHealthR\x06health\x12K\n" +
+	"\x0erecovery_waits\x18P \x03(\v2$.driftproof.internal.v1.RecoveryWaitR\rrecoveryWaits\x12/\n" +
+	"\x13catalog_unavailable\x18Q \x01(\bR\x12catalogUnavailable\"?\n" +
 	"\vJoinRequest\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"\x91\x01\n" +
 	"\x10DirectoryVersion\x12\x14\n" +
@@ -3568,7 +3596,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\x95\a\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xe8\a\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3586,7 +3614,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x11stopped_shard_ids\x18\v \x03(\x04R\x0fstoppedShardIds\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\"\n" +
 	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12-\n" +
-	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12=\n" +
+	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12Q\n" +
+	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12=\n" +
 	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
 	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
 	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"A\n" +
@@ -3765,13 +3794,15 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*Node)(nil),                       // 51: driftproof.internal.v1.Node
 	(*NodeHealth)(nil),                 // 52: driftproof.internal.v1.NodeHealth
 	(*ClusterHealth)(nil),              // 53: driftproof.internal.v1.ClusterHealth
-	(*Route)(nil),                      // 54: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 55: driftproof.internal.v1.Descriptor
-	(*NodeMetrics)(nil),                // 56: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 57: driftproof.internal.v1.TenantRate
-	(*AbsentNodes)(nil),                // 58: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 59: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 60: driftproof.internal.v1.Code
+	(*RecoveryWait)(nil),               // 54: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 55: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 56: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 57: driftproof.internal.v1.WaitingReplica
+	(*NodeMetrics)(nil),                // 58: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 59: driftproof.internal.v1.TenantRate
+	(*AbsentNodes)(nil),                // 60: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 61: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 62: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3818,47 +3849,49 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	18, // 41: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
 	48, // 42: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
 	53, // 43: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	51, // 44: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	54, // 45: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 46: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	51, // 47: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 48: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	55, // 49: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 50: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	48, // 51: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	56, // 52: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	57, // 53: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 54: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 55: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	47, // 56: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 57: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	55, // 58: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	48, // 59: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	58, // 60: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	50, // 61: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	57, // 62: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 63: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 64: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	54, // 65: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	51, // 66: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	55, // 67: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	48, // 68: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	48, // 69: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	59, // 70: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 71: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 72: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 73: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 74: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	51, // 75: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 76: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 77: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	60, // 78: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 79: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	54, // 44: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	51, // 45: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	55, // 46: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 47: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	51, // 48: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 49: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	56, // 50: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 51: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	48, // 52: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	57, // 53: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	58, // 54: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	59, // 55: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 56: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 57: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	47, // 58: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 59: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	56, // 60: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	48, // 61: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	60, // 62: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	50, // 63: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	59, // 64: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 65: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 66: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	55, // 67: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	51, // 68: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	56, // 69: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	48, // 70: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	48, // 71: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	61, // 72: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 73: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 74: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 75: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 76: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	51, // 77: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 78: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 79: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	62, // 80: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 81: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

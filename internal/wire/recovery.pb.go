@@ -86,6 +86,138 @@ func (x *AbsentNodes) GetInactiveNodeIds() []uint64 {
 	return nil
 }
 
+// WaitingReplica is a restarted replica that needs the answer of a silent member. A sole voter awaits its own node.
+type WaitingReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	AwaitedNodeId uint64                 `protobuf:"varint,2,opt,name=awaited_node_id,json=awaitedNodeId,proto3" json:"awaited_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingReplica) Reset() {
+	*x = WaitingReplica{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingReplica) ProtoMessage() {}
+
+func (x *WaitingReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingReplica.ProtoReflect.Descriptor instead.
+func (*WaitingReplica) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WaitingReplica) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *WaitingReplica) GetAwaitedNodeId() uint64 {
+	if x != nil {
+		return x.AwaitedNodeId
+	}
+	return 0
+}
+
+// RecoveryWait lists the unavailable shards that have a WaitingReplica for one node.
+type RecoveryWait struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// In ascending order.
+	ShardIds []uint64 `protobuf:"varint,3,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	Remedy   string   `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The command line that declares the node lost, or empty if that would be refused.
+	Command       string `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryWait) Reset() {
+	*x = RecoveryWait{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryWait) ProtoMessage() {}
+
+func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
+func (*RecoveryWait) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecoveryWait) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RecoveryWait) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RecoveryWait) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *RecoveryWait) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *RecoveryWait) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
 var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
@@ -95,7 +227,16 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12*\n" +
-	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIdsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\"S\n" +
+	"\x0eWaitingReplica\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
+	"\x0fawaited_node_id\x18\x02 \x01(\x04R\rawaitedNodeId\"\x90\x01\n" +
+	"\fRecoveryWait\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x18\n" +
+	"\acommand\x18\x05 \x01(\tR\acommandB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_recovery_proto_rawDescOnce sync.Once
@@ -109,9 +250,11 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_wire_recovery_proto_rawDescData
 }
 
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_recovery_proto_goTypes = []any{
-	(*AbsentNodes)(nil), // 0: driftproof.internal.v1.AbsentNodes
+	(*AbsentNodes)(nil),    // 0: driftproof.internal.v1.AbsentNodes
+	(*WaitingReplica)(nil), // 1: driftproof.internal.v1.WaitingReplica
+	(*RecoveryWait)(nil),   // 2: driftproof.internal.v1.RecoveryWait
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -132,7 +275,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,13 @@ const (
 	Operation_OPERATION_SCAN_APPLIED_CATALOG Operation = 33
 	// Between the nodes of a secured cluster. value: TokenSyncRequest -> value: TokenSyncResponse.
 	Operation_OPERATION_TOKEN_SYNC Operation = 48
+	// To any node. It durably records the lost IDs, and describes itself: every replica, and every ID that it knows to be lost.
+	// value: AbsentNodes -> value: NodeReport.
+	Operation_OPERATION_INSPECT_NODE Operation = 80
+	// To any node, which inspects all others. -> value: ClusterStatus, empty unless the catalog is unavailable and a shard waits after a restart.
+	Operation_OPERATION_SURVEY_STATUS Operation = 81
+	// To any node, which inspects all others. value: AbsentNodes -> value: Directory of the nodes that have not confirmed; or CODE_CONDITION_FAILED.
+	Operation_OPERATION_DECLARE_LOST Operation = 82
 )
 
 // Enum value maps for Operation.
@@ -101,6 +108,9 @@ var (
 		32: "OPERATION_TOKEN",
 		33: "OPERATION_SCAN_APPLIED_CATALOG",
 		48: "OPERATION_TOKEN_SYNC",
+		80: "OPERATION_INSPECT_NODE",
+		81: "OPERATION_SURVEY_STATUS",
+		82: "OPERATION_DECLARE_LOST",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":          0,
@@ -123,6 +133,9 @@ var (
 		"OPERATION_TOKEN":                32,
 		"OPERATION_SCAN_APPLIED_CATALOG": 33,
 		"OPERATION_TOKEN_SYNC":           48,
+		"OPERATION_INSPECT_NODE":         80,
+		"OPERATION_SURVEY_STATUS":        81,
+		"OPERATION_DECLARE_LOST":         82,
 	}
 )
 
@@ -1319,7 +1332,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xf2\x03\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xc7\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1341,7 +1354,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fOPERATION_MERGE\x10\x10\x12\x13\n" +
 	"\x0fOPERATION_TOKEN\x10 \x12\"\n" +
 	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!\x12\x18\n" +
-	"\x14OPERATION_TOKEN_SYNC\x100*J\n" +
+	"\x14OPERATION_TOKEN_SYNC\x100\x12\x1a\n" +
+	"\x16OPERATION_INSPECT_NODE\x10P\x12\x1b\n" +
+	"\x17OPERATION_SURVEY_STATUS\x10Q\x12\x1a\n" +
+	"\x16OPERATION_DECLARE_LOST\x10R*J\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +

@@ -88,3 +88,17 @@ func TestDashboardOfLargeCluster(t *testing.T) {
 	defer server.Close()
 	runBrowser(t, "large", server.URL)
 }
+
+func TestDashboardWhileTheCatalogWaits(t *testing.T) {
+	t.Parallel()
+	status := makeLargeStatus()
+	status.CatalogUnavailable, status.Health = true, &wire.ClusterHealth{}
+	for id := uint64(1); id <= 200; id++ {
+		status.RecoveryWaits = append(status.RecoveryWaits, &wire.RecoveryWait{
+			NodeId: id, Address: markup, ShardIds: []uint64{1, 77}, Remedy: "Start it", Command: wire.FormatDeclareLostCommand(id),
+		})
+	}
+	server := httptest.NewServer(dashboard.NewHandler(func(context.Context) (*wire.ClusterStatus, error) { return status, nil }))
+	defer server.Close()
+	runBrowser(t, "waiting", server.URL)
+}

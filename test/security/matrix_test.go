@@ -94,6 +94,7 @@ var namedAudiences = map[string]audience{
 	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders,
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
+	"OPERATION_INSPECT_NODE": nodes, "OPERATION_SURVEY_STATUS": monitors,
 	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers,
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 

@@ -2710,9 +2710,13 @@ type GetStatusResponse struct {
 	UnderReplicatedShardCount uint32 `protobuf:"varint,4,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	ClusterId                 string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Reads at or above it are permitted in every tenant.
-	SafePoint     uint64 `protobuf:"varint,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SafePoint uint64 `protobuf:"varint,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// In node_id order.
+	RecoveryWaits []*RecoveryWait `protobuf:"bytes,20,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
+	// Shards wait after a restart and the catalog is unavailable, so only the nodes and the shards are known.
+	CatalogUnavailable bool `protobuf:"varint,21,opt,name=catalog_unavailable,json=catalogUnavailable,proto3" json:"catalog_unavailable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2787,6 +2791,99 @@ func (x *GetStatusResponse) GetSafePoint() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetRecoveryWaits() []*RecoveryWait {
+	if x != nil {
+		return x.RecoveryWaits
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCatalogUnavailable() bool {
+	if x != nil {
+		return x.CatalogUnavailable
+	}
+	return false
+}
+
+// RecoveryWait is a node whose answer unavailable shards need after a restart.
+type RecoveryWait struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeId   uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	ShardIds []uint64               `protobuf:"varint,3,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// What ends the wait, in English.
+	Remedy string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The command line that declares the node lost, or empty if that would be refused.
+	Command       string `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryWait) Reset() {
+	*x = RecoveryWait{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryWait) ProtoMessage() {}
+
+func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
+func (*RecoveryWait) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RecoveryWait) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RecoveryWait) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RecoveryWait) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *RecoveryWait) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *RecoveryWait) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
 type RevokeTokenResponse_UnconfirmedNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2798,7 +2895,7 @@ type RevokeTokenResponse_UnconfirmedNode struct {
 
 func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
 	*x = RevokeTokenResponse_UnconfirmedNode{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2907,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
 func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
 
 func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3144,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fleader_count\x18\t \x01(\rR\vleaderCount\x12\x18\n" +
 	"\aretired\x18\n" +
 	" \x01(\bR\aretired\x12\x12\n" +
-	"\x04mode\x18\v \x01(\tR\x04mode\"\x96\x02\n" +
+	"\x04mode\x18\v \x01(\tR\x04mode\"\x8b\x03\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3057,7 +3154,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x06 \x01(\x04R\tsafePoint*Y\n" +
+	"safe_point\x18\x06 \x01(\x04R\tsafePoint\x12B\n" +
+	"\x0erecovery_waits\x18\x14 \x03(\v2\x1b.driftproof.v1.RecoveryWaitR\rrecoveryWaits\x12/\n" +
+	"\x13catalog_unavailable\x18\x15 \x01(\bR\x12catalogUnavailable\"\x90\x01\n" +
+	"\fRecoveryWait\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\x12\x18\n" +
+	"\acommand\x18\x05 \x01(\tR\acommand*Y\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
@@ -3097,7 +3202,7 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Consistency)(0),                            // 0: driftproof.v1.Consistency
 	(*Tenant)(nil),                              // 1: driftproof.v1.Tenant
@@ -3140,7 +3245,8 @@ var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                    // 38: driftproof.v1.GetStatusRequest
 	(*Node)(nil),                                // 39: driftproof.v1.Node
 	(*GetStatusResponse)(nil),                   // 40: driftproof.v1.GetStatusResponse
-	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 41: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	(*RecoveryWait)(nil),                        // 41: driftproof.v1.RecoveryWait
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 42: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
@@ -3154,49 +3260,50 @@ var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 8: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
 	24, // 9: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
 	26, // 10: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	41, // 11: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	42, // 11: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 	39, // 12: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	2,  // 13: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 14: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 15: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 16: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	8,  // 17: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	9,  // 18: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	12, // 19: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	15, // 20: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	17, // 21: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	20, // 22: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	23, // 23: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	27, // 24: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	28, // 25: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	30, // 26: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	32, // 27: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	34, // 28: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	38, // 29: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	36, // 30: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
-	1,  // 31: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 32: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 33: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 34: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	10, // 35: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	10, // 36: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	14, // 37: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	16, // 38: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	19, // 39: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	22, // 40: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	25, // 41: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	26, // 42: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	29, // 43: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	31, // 44: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	33, // 45: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	35, // 46: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	40, // 47: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	37, // 48: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
-	31, // [31:49] is the sub-list for method output_type
-	13, // [13:31] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	41, // 13: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
+	2,  // 14: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	3,  // 15: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	4,  // 16: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	6,  // 17: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	8,  // 18: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	9,  // 19: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	12, // 20: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	15, // 21: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	17, // 22: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	20, // 23: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	23, // 24: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	27, // 25: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	28, // 26: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	30, // 27: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	32, // 28: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	34, // 29: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	38, // 30: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	36, // 31: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	1,  // 32: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	1,  // 33: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	5,  // 34: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	7,  // 35: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	10, // 36: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	10, // 37: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	14, // 38: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	16, // 39: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	19, // 40: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	22, // 41: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	25, // 42: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	26, // 43: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	29, // 44: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	31, // 45: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	33, // 46: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	35, // 47: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	40, // 48: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	37, // 49: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	32, // [32:50] is the sub-list for method output_type
+	14, // [14:32] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }
@@ -3219,7 +3326,7 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

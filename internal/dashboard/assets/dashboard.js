@@ -15,13 +15,23 @@ function renderVerdict(style, verdict, problems) {
   replaceContent("problems", problems.map(([problemStyle, text]) => createElement("li", { class: problemStyle }, text)));
 }
 
+// Returns one problem for each of the first awaited nodes.
+function describeRecoveryWaits(waits) {
+  const problems = waits.slice(0, MAX_SHARD_ROW_COUNT).map(({ nodeId, address, shardIds, remedy, command }) => {
+    const shards = shardIds.slice(0, MAX_SHARD_ROW_COUNT).join(", ") + (shardIds.length > MAX_SHARD_ROW_COUNT ? ", …" : "");
+    return `Waiting for node ${nodeId} at ${address}: ${formatQuantity(shardIds.length, "shard")} (${shards}). ${remedy}${command && `: ${command}`}`;
+  });
+  if (waits.length > problems.length) problems.push(`Waiting for ${formatQuantity(waits.length - problems.length, "more node")}: see driftproof cluster status`);
+  return problems.map((text) => ["bad", text]);
+}
+
 function renderProblems(status, nodes) {
   const countNodes = (state) => nodes.filter((node) => node.state === state).length;
   const findings = [
     [status.unavailableShardCount, "shard", "unavailable"], [status.underReplicatedShardCount, "shard", "under-replicated"],
     [countNodes("down"), "node", "down"], [countNodes("clock skew"), "node", "beyond the clock bound"], [countNodes("disk full"), "node", "out of disk space"],
   ].filter(([count]) => count > 0).map(([count, noun, state]) => `${formatQuantity(count, noun)} ${state}`);
-  const problems = status.health.warnings.map((warning) => ["warning", warning]);
+  const problems = [...describeRecoveryWaits(status.recoveryWaits), ...status.health.warnings.map((warning) => ["warning", warning])];
   const style = status.unavailableShardCount > 0 ? "bad" : findings.length + problems.length > 0 ? "warning" : "good";
   if (findings.length > 0) problems.unshift([style, findings.join(", ")]);
   renderVerdict(style, { bad: "Shards unavailable", warning: "Degraded", good: "Healthy" }[style], problems);
@@ -97,8 +107,10 @@ async function refreshStatus() {
   try {
     const response = await fetch(`${location.origin}/dashboard/status`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`HTTP ${response.status}: ${await response.text()}`);
-    renderStatus(await response.json());
-    main.classList.remove("stale");
+    const status = await response.json();
+    if (status.catalogUnavailable) renderProblems(status, status.nodes.map(convertNode));
+    else renderStatus(status);
+    main.classList.toggle("stale", status.catalogUnavailable);
   } catch (error) {
     main.classList.add("stale");
     renderVerdict("bad", "No status", [["bad", `This node cannot get the cluster's status. Any figures below are old. ${error.message}`]]);

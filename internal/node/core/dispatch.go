@@ -58,6 +58,7 @@ func (n *Node) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 func isNodeRequest(request *wire.Request) bool {
 	switch request.Operation {
 	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_CONTROL,
+		wire.Operation_OPERATION_INSPECT_NODE, wire.Operation_OPERATION_SURVEY_STATUS, wire.Operation_OPERATION_DECLARE_LOST,
 		wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		return true
 	default:
@@ -73,6 +74,16 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return n.handleControl(current, request) })
 	case wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return current.scanAppliedCatalog(request) })
+	case wire.Operation_OPERATION_INSPECT_NODE:
+		if current == nil {
+			respond(setRequestID(encodeResult(n.describeProcess(), nil), request))
+			return
+		}
+		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return encodeResult(current.handleInspection(request)) })
+	case wire.Operation_OPERATION_SURVEY_STATUS:
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.getSurveyStatus()) })
+	case wire.Operation_OPERATION_DECLARE_LOST:
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.declareLost(request)) })
 	default:
 		respond(&wire.Response{Id: request.Id})
 	}

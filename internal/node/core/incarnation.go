@@ -46,6 +46,7 @@ type incarnation struct {
 	// emptyNodeID is a quarantined ID that holds no replica any more, or 0.
 	emptyNodeID    atomic.Uint64
 	directoryCache directoryCache
+	surveyCache    surveyCache
 	// learnedVersion is the controller's cluster version until it is saved, or nil.
 	learnedVersion atomic.Pointer[wire.ClusterVersion]
 }

@@ -26,6 +26,12 @@ const scenarios = {
     await waitForText(page, "#figures", /Least ceiling headroom[\d,]+ ms/);
   },
 
+  async waiting(page) {
+    await waitForText(page, "#verdict", "Shards unavailable");
+    await waitForText(page, "#problems", `Waiting for node 3 at ${MARKUP}: 2 shards (1, 77). Start it: driftproof cluster declare-lost 3`);
+    await waitForText(page, "#problems", "Waiting for 190 more nodes");
+  },
+
   async large(page, errors) {
     await waitForText(page, "#problems", "1 shard unavailable, 58 shards under-replicated, 3 nodes down, 1 node beyond the clock bound");
     assert.equal(await page.locator("#zones button").count(), 600);

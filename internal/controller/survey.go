@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Survey is the cluster as one node has found it by asking every other one. It needs no catalog.
+type Survey struct {
+	cluster *cluster
+	takenAt time.Time
+}
+
+// AddStoreState completes a node's answer to a survey.
+func AddStoreState(report *wire.NodeReport, store Store) {
+	offset, isHealthy := store.ClockStatus()
+	replicas := store.ListReplicas()
+	report.ClockOffsetMs, report.ClockHealthy, report.WaitingReplicas = offset.Milliseconds(), isHealthy, listWaitingReplicas(replicas)
+	for _, replica := range replicas {
+		if replica.IsLeader && replica.IsServing {
+			report.Serving = append(report.Serving, &wire.ShardReport{Route: replica.Route})
+		} else {
+			report.Unconfirmed = append(report.Unconfirmed, replica.Route.Shard)
+		}
+	}
+}
+
+// NewSurvey takes the address book, and for each of its nodes the answer or nil.
+func NewSurvey(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *Survey {
+	stored, isLost := storedState{clusterID: clusterID}, map[uint64]bool{}
+	for _, report := range reports {
+		for _, id := range report.GetLostNodeIds() {
+			isLost[id] = true
+		}
+	}
+	for _, node := range nodes {
+		stored.nodes = append(stored.nodes, &wire.NodeRecord{Node: node, Retired: isLost[node.Id], Lost: isLost[node.Id]})
+	}
+	c := newCluster(Config{}, stored, now)
+	for index, report := range reports {
+		if report != nil {
+			c.recordReport(c.nodesByID[keyspace.NodeID(nodes[index].Id)], report, now)
+			for _, descriptor := range report.Unconfirmed {
+				c.mergeDescriptor(descriptor, now)
+			}
+		}
+	}
+	return &Survey{cluster: c, takenAt: now}
+}
+
+// GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart.
+func (s *Survey) GetStatus() *wire.ClusterStatus {
+	c := s.cluster
+	status := c.getStatus(s.takenAt)
+	if shard := c.shardsByID[keyspace.CatalogShard]; len(status.RecoveryWaits) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
+		return nil
+	}
+	status.CatalogUnavailable, status.Health = true, &wire.ClusterHealth{
+		Warnings: []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
+	}
+	status.Health.UnavailableShards, _, _ = c.listNotableShards(s.takenAt)
+	return status
+}
+
+// CheckLoss returns an error unless each of ids is lost already, or is silent and is not needed for any shard's majority.
+func (s *Survey) CheckLoss(ids []uint64) error {
+	findBlocker := s.cluster.newLossCheck(s.takenAt)
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		entry := s.cluster.nodesByID[keyspace.NodeID(id)]
+		if entry == nil && s.cluster.replicaCounts[keyspace.NodeID(id)] == 0 {
+			return wire.InvalidArgumentf("no node has ID %d", id)
+		}
+		if blocker := findBlocker(keyspace.NodeID(id)); blocker != "" && (entry == nil || !entry.isLost) {
+			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d cannot be declared lost, because %s", id, blocker)
+		}
+	}
+	return nil
+}

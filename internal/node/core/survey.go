@@ -1,0 +1,152 @@
+package core
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/controller"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// inspectionTimeout is the silence after which a survey counts a node as down.
+	inspectionTimeout = 1500 * time.Millisecond
+	// surveyLifetime is how long after its start one survey answers all requests for the status.
+	surveyLifetime   = inspectionTimeout
+	lossPollInterval = 5 * time.Millisecond
+)
+
+// surveyCache makes the cost of the status independent of the number of clients.
+type surveyCache struct {
+	mutex  sync.Mutex
+	latest *statusSurvey
+}
+
+type statusSurvey struct {
+	expiresAt time.Time
+	finished  task.Signal
+	// status is written before finished is set.
+	status *wire.ClusterStatus
+}
+
+func encodeResult(result interface{ MarshalVT() ([]byte, error) }, err error) *wire.Response {
+	var value []byte
+	if err == nil {
+		value, err = result.MarshalVT()
+	}
+	if err != nil {
+		return wire.ErrorResponse(err)
+	}
+	return &wire.Response{Value: value}
+}
+
+func decodeLostNodes(request *wire.Request) ([]uint64, error) {
+	absent := &wire.AbsentNodes{}
+	if err := absent.UnmarshalVT(request.Value); err != nil {
+		return nil, wire.InvalidArgumentf("decoding the node IDs: %v", err)
+	}
+	if len(absent.LostNodeIds) > membership.MaxNodeCount {
+		return nil, wire.InvalidArgumentf("the request has %d node IDs; the limit is %d", len(absent.LostNodeIds), membership.MaxNodeCount)
+	}
+	return absent.LostNodeIds, nil
+}
+
+// describeProcess is the whole answer to OPERATION_INSPECT_NODE while the store is not open.
+func (n *Node) describeProcess() *wire.NodeReport {
+	return &wire.NodeReport{Node: n.member.DescribeSelf(), LostNodeIds: n.directory.GetAbsentNodes().GetLostNodeIds()}
+}
+
+// removeLost returns those of ids that this node has not durably recorded as lost.
+func (n *Node) removeLost(ids []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return n.member.IsLost(keyspace.NodeID(id)) })
+}
+
+// handleInspection executes OPERATION_INSPECT_NODE.
+func (c *incarnation) handleInspection(request *wire.Request) (*wire.NodeReport, error) {
+	ids, err := decodeLostNodes(request)
+	if err != nil {
+		return nil, err
+	}
+	runtime := c.node.config.Runtime
+	ctx, cancel := runtime.WithTimeout(c.tasks.ctx, inspectionTimeout)
+	defer cancel()
+	for c.node.member.AddLostNodes(ids); len(c.node.removeLost(ids)) > 0; {
+		if err := runtime.Sleep(ctx, lossPollInterval); err != nil {
+			return nil, err
+		}
+	}
+	report := c.node.describeProcess()
+	controller.AddStoreState(report, c.store)
+	return report, nil
+}
+
+// inspectNodes makes each node record lostIDs, and returns its answer, or nil if no process answers under its ID.
+func (c *incarnation) inspectNodes(nodes []*wire.Node, lostIDs []uint64) []*wire.NodeReport {
+	config := &c.node.config
+	ctx, cancel := config.Runtime.WithTimeout(c.tasks.ctx, inspectionTimeout)
+	defer cancel()
+	value, reports := encodeResult(&wire.AbsentNodes{LostNodeIds: lostIDs}, nil).Value, make([]*wire.NodeReport, len(nodes))
+	task.RunParallel(config.Runtime, len(nodes), len(nodes), func(index int) {
+		id, report := nodes[index].Id, &wire.NodeReport{}
+		response, err := config.Caller.Call(ctx, nodes[index].Address, &wire.Request{
+			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: value, TimeoutMs: uint32(inspectionTimeout.Milliseconds()),
+		})
+		if err == nil && report.UnmarshalVT(response.Value) == nil && report.Node.GetId() == id {
+			reports[index] = report
+		}
+	})
+	return reports
+}
+
+func (c *incarnation) takeSurvey() *controller.Survey {
+	nodes := c.node.router.ListNodes()
+	return controller.NewSurvey(c.node.ClusterID(), nodes, c.inspectNodes(nodes, nil), c.node.config.Runtime.Now())
+}
+
+// getSurveyStatus executes OPERATION_SURVEY_STATUS.
+func (c *incarnation) getSurveyStatus() (*wire.ClusterStatus, error) {
+	cache, runtime := &c.surveyCache, c.node.config.Runtime
+	cache.mutex.Lock()
+	isDue := cache.latest == nil || runtime.Now().After(cache.latest.expiresAt)
+	if isDue {
+		cache.latest = &statusSurvey{expiresAt: runtime.Now().Add(surveyLifetime), finished: runtime.NewSignal()}
+	}
+	survey := cache.latest
+	cache.mutex.Unlock()
+	if isDue {
+		survey.status = c.takeSurvey().GetStatus()
+		survey.finished.Set()
+	}
+	if err := survey.finished.Wait(c.tasks.ctx); err != nil {
+		return nil, err
+	}
+	return survey.status, nil
+}
+
+// declareLost executes OPERATION_DECLARE_LOST.
+func (c *incarnation) declareLost(request *wire.Request) (*wire.Directory, error) {
+	ids, err := decodeLostNodes(request)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, wire.InvalidArgumentf("the request has no node ID")
+	}
+	if err := c.takeSurvey().CheckLoss(c.node.removeLost(ids)); err != nil {
+		return nil, err
+	}
+	c.logger.Warn("an operator declares nodes lost", "lost_node_ids", ids)
+	c.node.member.AddLostNodes(ids)
+	nodes := slices.DeleteFunc(c.node.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
+	unconfirmed := &wire.Directory{}
+	for index, report := range c.inspectNodes(nodes, ids) {
+		if slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(report.GetLostNodeIds(), id) }) {
+			unconfirmed.Nodes = append(unconfirmed.Nodes, nodes[index])
+		}
+	}
+	return unconfirmed, nil
+}
