@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -10,6 +11,9 @@ import (
 
 // maxControlBytes bounds the control request of a token, which is decoded before it is authorized.
 const maxControlBytes = 1 << 20
+
+// tenantTokenField sets is_tenant_token when it is appended to an encoded wire.ControlRequest: the last value of a field counts.
+var tenantTokenField, _ = (&wire.ControlRequest{IsTenantToken: true}).MarshalVT() // A bool cannot fail to encode.
 
 // guard authorizes the requests of one stream of package batchconn.
 type guard struct {
@@ -50,6 +54,7 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_DIRECTORY:
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
+			request.Value = slices.Concat(request.Value, tenantTokenField)
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterControl))
 		default:
 			permitted = append(permitted, request)

@@ -13,12 +13,14 @@ import (
 // resultLifetime is how long a repeat of a request gets the first result. It is far longer than a client retries.
 const resultLifetime = 10 * time.Minute
 
-// Origin describes the client request behind a change.
+// Origin describes the client request behind a change or a read.
 type Origin struct {
 	// Request is the same in every attempt.
 	Request keyspace.RequestID
 	// After is the session timestamp. The change commits above it.
 	After hlc.Timestamp
+	// IsTenantToken limits the request to the tenant ID that it names.
+	IsTenantToken bool
 }
 
 // ExpireResults deletes the results of requests that are resultLifetime older than the safe point,

@@ -97,12 +97,12 @@ func (t *transaction) sampleRetention() hlc.Timestamp {
 	return min(expired, now.Add(-retention))
 }
 
-// expireSnapshots deletes the expired snapshots and returns the others.
+// expireSnapshots deletes as many expired snapshots as t takes, and returns the others.
 func (t *transaction) expireSnapshots() []*wire.SnapshotRecord {
 	var remaining []*wire.SnapshotRecord
 	for _, stored := range t.listSnapshots() {
-		if t.hasExpired(stored) {
-			t.deleteSnapshot(stored.Snapshot.Id)
+		if t.hasExpired(stored) && !t.isFull() {
+			t.deleteSnapshot(stored)
 		} else {
 			remaining = append(remaining, stored)
 		}

@@ -151,7 +151,7 @@ func TestInvalidSnapshotsAreRefused(t *testing.T) {
 		}
 		_, err := f.createSnapshot(tenant.Id+1, time.Hour, 0)
 		requireCode(f, wire.Code_CODE_TENANT_NOT_FOUND, err)
-		snapshots, _, err := f.catalog.ListSnapshots(f.ctx, 0, 0)
+		snapshots, _, err := f.catalog.ListSnapshots(f.ctx, catalog.Origin{}, 0)
 		require.NoError(f, err)
 		require.Empty(f, snapshots)
 	})

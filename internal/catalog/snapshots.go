@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -10,19 +11,13 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// maxSnapshotCount bounds the holds that every node receives, and the size of a transaction that expires them all.
-	maxSnapshotCount = 16384
-	maxSnapshotTTL   = 10 * 365 * 24 * time.Hour
-)
-
 // CreateSnapshot keeps reads at one timestamp permitted until the TTL has elapsed (G1).
 func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (*wire.Snapshot, error) {
-	if request.TtlMs <= 0 || request.TtlMs > maxSnapshotTTL.Milliseconds() {
-		return nil, wire.InvalidArgumentf("snapshot ttl is %d ms; it must be from 1ms to %v", request.TtlMs, maxSnapshotTTL)
+	if err := validateSnapshotTTL(origin, request.TtlMs); err != nil {
+		return nil, err
 	}
 	// A failure here is reported only if the request is not a repeat of one that succeeded.
-	lowerBound, heldTenant, prepareErr := c.prepareSnapshot(ctx, origin.After, request)
+	lowerBound, heldTenant, prepareErr := c.prepareSnapshot(ctx, origin, request)
 	if prepareErr != nil && ctx.Err() != nil {
 		return nil, prepareErr
 	}
@@ -43,15 +38,16 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).
 				ExpiresAt: uint64(min(t.clock.Timestamp(), t.readAt.Add(c.config.MaxClockSkew)).Add(ttl)),
 			},
-			HeldTenantId: heldTenant, ExpiresRunningNs: t.root.RunningNs + int64(ttl),
+			HeldTenantId: heldTenant, ExpiresRunningNs: t.root.RunningNs + int64(ttl), IsFromTenantToken: origin.IsTenantToken,
 		}
 		if err := t.checkSnapshot(stored); err != nil {
 			return err
 		}
+		if err := t.addSnapshot(stored); err != nil {
+			return err
+		}
 		t.root.LastSnapshotId++
-		t.root.SnapshotCount++
 		result = &wire.ResultRecord{Snapshot: stored.Snapshot}
-		t.put(makeIDKey(snapshotPrefix, stored.Snapshot.Id), stored)
 		t.put(resultKey, result)
 		return nil
 	}, resultKey)
@@ -62,21 +58,17 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 }
 
 // prepareSnapshot returns the timestamp that the snapshot's transaction must read above, and the tenant to hold.
-func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, heldTenant uint64, err error) {
-	at := hlc.Timestamp(request.At)
+func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, heldTenant uint64, err error) {
+	at, after := hlc.Timestamp(request.At), origin.After
 	if request.TenantId == 0 {
 		if at == 0 && !request.AfterIsFresh {
 			after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), after)
 		}
 		return max(after, at), 0, cmp.Or(err, c.checkAfterRestore(ctx, at))
 	}
-	tenantKey := makeIDKey(tenantPrefix, request.TenantId)
-	item, readAt, err := c.readItem(ctx, tenantKey, 0, after)
-	if item == nil && err == nil && at != 0 { // A deleted tenant can be held for as long as it can be read.
-		item, _, err = c.readItem(ctx, tenantKey, at, 0)
-		if item != nil {
-			return max(readAt, at), request.TenantId, nil
-		}
+	item, readAt, err := c.readItem(ctx, makeIDKey(tenantPrefix, request.TenantId), 0, after)
+	if item == nil && err == nil && at != 0 {
+		return max(readAt, at), request.TenantId, c.checkDeletedTenant(ctx, origin, request, readAt)
 	}
 	if item == nil {
 		return 0, 0, cmp.Or(err, describeMissingTenant(request.TenantId))
@@ -97,15 +89,37 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, after hlc.Timestamp, requ
 	if owner == nil { // No shard could be held, so reads at the snapshot would later be below_watermark.
 		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
 	}
+	if origin.IsTenantToken && owner.Id != request.TenantId {
+		return 0, 0, describeAbsenceAtSnapshot(request)
+	}
 	return max(readAt, at), owner.Id, nil
+}
+
+// checkDeletedTenant reports why request cannot hold its tenant, which no longer exists at timestamp now.
+func (c *Catalog) checkDeletedTenant(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest, now hlc.Timestamp) error {
+	tenantKey, at := makeIDKey(tenantPrefix, request.TenantId), hlc.Timestamp(request.At)
+	if item, _, err := c.readItem(ctx, tenantKey, at, 0); item == nil {
+		return cmp.Or(err, describeAbsenceAtSnapshot(request))
+	}
+	if !origin.IsTenantToken {
+		return nil
+	}
+	// Without this bound, renewals by a token would keep a deleted tenant's data for ever.
+	earliestDeletion := now.Add(time.Duration(request.TtlMs)*time.Millisecond - maxTokenSnapshotTTL)
+	if item, _, err := c.readItem(ctx, tenantKey, max(at, earliestDeletion), 0); item == nil {
+		return cmp.Or(err, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
+			"tenant %d has been deleted, and a snapshot by its token must expire within %v of the deletion", request.TenantId, maxTokenSnapshotTTL))
+	}
+	return nil
+}
+
+func describeAbsenceAtSnapshot(request *wire.CreateSnapshotRequest) error {
+	return wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant has ID %d at snapshot timestamp %d", request.TenantId, request.At)
 }
 
 // checkSnapshot reports why stored cannot be created.
 func (t *transaction) checkSnapshot(stored *wire.SnapshotRecord) error {
 	snapshot := stored.Snapshot
-	if t.root.SnapshotCount >= maxSnapshotCount {
-		return wire.Errorf(wire.Code_CODE_OVERLOADED, "%d snapshots exist, which is the limit", t.root.SnapshotCount)
-	}
 	if snapshot.Timestamp == uint64(t.readAt) {
 		if snapshot.TenantId != 0 && t.getCommittedItem(makeIDKey(tenantPrefix, snapshot.TenantId)) == nil {
 			return describeMissingTenant(snapshot.TenantId)
@@ -136,11 +150,10 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 		switch {
 		case stored == nil || t.hasExpired(stored):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "no snapshot has ID %d", request.Id)
-		// A request for the whole cluster releases any snapshot: a deleted tenant's has no other address.
-		case request.TenantId != 0 && stored.Snapshot.TenantId != request.TenantId:
+		case !isInScope(stored, origin, request.TenantId):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
 		}
-		t.deleteSnapshot(request.Id)
+		t.deleteSnapshot(stored)
 		t.put(resultKey, &wire.ResultRecord{})
 		return nil
 	}, snapshotKey, resultKey)
@@ -150,9 +163,9 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 	return cmp.Or(resultVersion, committedAt), nil
 }
 
-// ListSnapshots returns the unexpired snapshots of tenant, or all if tenant is 0, and the read timestamp.
-func (c *Catalog) ListSnapshots(ctx context.Context, tenant keyspace.TenantID, after hlc.Timestamp) ([]*wire.Snapshot, hlc.Timestamp, error) {
-	if err := c.raiseHighWater(ctx, after); err != nil {
+// ListSnapshots returns the unexpired snapshots of tenant, or all if tenant is 0, in ID order, and the read timestamp.
+func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keyspace.TenantID) ([]*wire.Snapshot, hlc.Timestamp, error) {
+	if err := c.raiseHighWater(ctx, origin.After); err != nil {
 		return nil, 0, err
 	}
 	t, err := c.beginTransaction(ctx)
@@ -161,19 +174,21 @@ func (c *Catalog) ListSnapshots(ctx context.Context, tenant keyspace.TenantID, a
 	}
 	var snapshots []*wire.Snapshot
 	for _, stored := range t.listSnapshots() {
-		if (tenant == 0 || stored.Snapshot.TenantId == uint64(tenant)) && !t.hasExpired(stored) {
+		if isInScope(stored, origin, uint64(tenant)) && !t.hasExpired(stored) {
 			snapshots = append(snapshots, stored.Snapshot)
 		}
 	}
+	slices.SortFunc(snapshots, func(a, b *wire.Snapshot) int { return cmp.Compare(a.Id, b.Id) })
 	return snapshots, t.readAt, t.err
+}
+
+// isInScope reports whether a request for tenant reaches stored. One for the whole cluster reaches every snapshot, because a
+// deleted tenant has no name. A tenant's token reaches none that holds a predecessor, even if it was created through the tenant.
+func isInScope(stored *wire.SnapshotRecord, origin Origin, tenant uint64) bool {
+	return (tenant == 0 || stored.Snapshot.TenantId == tenant) && (!origin.IsTenantToken || stored.HeldTenantId == tenant)
 }
 
 // hasExpired requires the TTL to have elapsed by the running time, and by every clock within the skew bound.
 func (t *transaction) hasExpired(stored *wire.SnapshotRecord) bool {
 	return t.root.RunningNs >= stored.ExpiresRunningNs && t.getSlowestClock() >= hlc.Timestamp(stored.Snapshot.ExpiresAt)
-}
-
-func (t *transaction) deleteSnapshot(id uint64) {
-	t.root.SnapshotCount--
-	t.delete(makeIDKey(snapshotPrefix, id))
 }

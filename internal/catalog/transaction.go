@@ -37,6 +37,8 @@ type transaction struct {
 	// stepsByKey indexes steps.
 	stepsByKey map[string]*wire.TransactionStep
 	byteCount  int
+	// changedSnapshots is nil until a snapshot is written or deleted.
+	changedSnapshots *snapshotCache
 	// isDirty is set by a write, and by an update that changes only the root.
 	isDirty bool
 	// err is the first failed read. After it, reads find nothing and commit fails.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -220,7 +221,7 @@ func (s *session) refreshRecords(ctx context.Context) error {
 	if _, err := s.readSettings(ctx); err != nil {
 		return err
 	}
-	snapshots, _, err := s.catalog.ListSnapshots(ctx, 0, 0)
+	snapshots, _, err := s.catalog.ListSnapshots(ctx, catalog.Origin{}, 0)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		page, err := s.catalog.ListTenants(ctx, operation.ListTenants.StartName, hlc.Timestamp(operation.ListTenants.At), after)
 		return &wire.ControlResponse{Tenants: page.Tenants, ResumeName: page.ResumeName, Timestamp: uint64(page.Timestamp)}, err
 	case *wire.ControlRequest_ListSnapshots:
-		snapshots, readAt, err := s.catalog.ListSnapshots(ctx, keyspace.TenantID(operation.ListSnapshots.TenantId), after)
+		snapshots, readAt, err := s.catalog.ListSnapshots(ctx, decodeOrigin(request), keyspace.TenantID(operation.ListSnapshots.TenantId))
 		return &wire.ControlResponse{Snapshots: snapshots, Timestamp: uint64(readAt)}, err
 	case *wire.ControlRequest_GetSafePoint:
 		return s.getSafePoint(ctx, keyspace.TenantID(operation.GetSafePoint.TenantId), after)
@@ -69,9 +69,14 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	}
 }
 
+// decodeOrigin leaves out the request ID.
+func decodeOrigin(request *wire.ControlRequest) catalog.Origin {
+	return catalog.Origin{After: hlc.Timestamp(request.After), IsTenantToken: request.IsTenantToken}
+}
+
 // handleChange executes the operations that are deduplicated by request ID.
 func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
-	origin := catalog.Origin{After: hlc.Timestamp(request.After)}
+	origin := decodeOrigin(request)
 	if len(request.RequestId) != len(origin.Request) {
 		return nil, wire.InvalidArgumentf("request_id has %d bytes; it must have %d", len(request.RequestId), len(origin.Request))
 	}

@@ -95,7 +95,7 @@ func (s *Session) Observe(timestamp hlc.Timestamp) {
 
 // callController sends request above the session's timestamp, and observes the response's.
 func (s *Session) callController(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
-	request.After = uint64(s.Timestamp())
+	request.After, request.IsTenantToken = uint64(s.Timestamp()), s.scope.ID != 0
 	response, err := s.db.router.Control(ctx, request)
 	s.Observe(hlc.Timestamp(response.GetTimestamp()))
 	return response, err

@@ -82,6 +82,8 @@ type ControlRequest struct {
 	After uint64 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
 	// 16 bytes, the same in every attempt. Required to create or delete a tenant or a snapshot: a repeat returns the first result.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The caller has a token for one tenant ID. The node that authenticated the caller sets it.
+	IsTenantToken bool `protobuf:"varint,97,opt,name=is_tenant_token,json=isTenantToken,proto3" json:"is_tenant_token,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*ControlRequest_CreateTenant
@@ -155,6 +157,13 @@ func (x *ControlRequest) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *ControlRequest) GetIsTenantToken() bool {
+	if x != nil {
+		return x.IsTenantToken
+	}
+	return false
 }
 
 func (x *ControlRequest) GetOperation() isControlRequest_Operation {
@@ -2737,7 +2746,6 @@ type CatalogRoot struct {
 	LastTenantId   uint64 `protobuf:"varint,9,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
 	LastNodeId     uint64 `protobuf:"varint,10,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
 	LastSnapshotId uint64 `protobuf:"varint,11,opt,name=last_snapshot_id,json=lastSnapshotId,proto3" json:"last_snapshot_id,omitempty"`
-	SnapshotCount  uint64 `protobuf:"varint,12,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	// Unset unless a restore has begun.
 	Restore     *RestoreState `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
 	LastShardId uint64        `protobuf:"varint,13,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
@@ -2857,13 +2865,6 @@ func (x *CatalogRoot) GetLastNodeId() uint64 {
 func (x *CatalogRoot) GetLastSnapshotId() uint64 {
 	if x != nil {
 		return x.LastSnapshotId
-	}
-	return 0
-}
-
-func (x *CatalogRoot) GetSnapshotCount() uint64 {
-	if x != nil {
-		return x.SnapshotCount
 	}
 	return 0
 }
@@ -3029,8 +3030,10 @@ type SnapshotRecord struct {
 	HeldTenantId uint64 `protobuf:"varint,2,opt,name=held_tenant_id,json=heldTenantId,proto3" json:"held_tenant_id,omitempty"`
 	// The CatalogRoot.running_ns at which the TTL has elapsed.
 	ExpiresRunningNs int64 `protobuf:"varint,3,opt,name=expires_running_ns,json=expiresRunningNs,proto3" json:"expires_running_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Selects the limit that the snapshot counts toward.
+	IsFromTenantToken bool `protobuf:"varint,10,opt,name=is_from_tenant_token,json=isFromTenantToken,proto3" json:"is_from_tenant_token,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotRecord) Reset() {
@@ -3082,6 +3085,13 @@ func (x *SnapshotRecord) GetExpiresRunningNs() int64 {
 		return x.ExpiresRunningNs
 	}
 	return 0
+}
+
+func (x *SnapshotRecord) GetIsFromTenantToken() bool {
+	if x != nil {
+		return x.IsFromTenantToken
+	}
+	return false
 }
 
 // RetentionSamples are in running_ns order. Their timestamps do not decrease.
@@ -3442,11 +3452,12 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xeb\x0e\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x93\x0f\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\fR\trequestId\x12R\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x12&\n" +
+	"\x0fis_tenant_token\x18a \x01(\bR\risTenantToken\x12R\n" +
 	"\rcreate_tenant\x18\x03 \x01(\v2+.driftproof.internal.v1.CreateTenantRequestH\x00R\fcreateTenant\x12R\n" +
 	"\rdelete_tenant\x18\x04 \x01(\v2+.driftproof.internal.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12U\n" +
 	"\x0eresolve_tenant\x18\x05 \x01(\v2,.driftproof.internal.v1.ResolveTenantRequestH\x00R\rresolveTenant\x12O\n" +
@@ -3663,7 +3674,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12:\n" +
 	"\x06shards\x18\x03 \x03(\v2\".driftproof.internal.v1.DescriptorR\x06shards\x12O\n" +
-	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xfe\x04\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\xdd\x04\n" +
 	"\vCatalogRoot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12\x1d\n" +
@@ -3680,11 +3691,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\flast_node_id\x18\n" +
 	" \x01(\x04R\n" +
 	"lastNodeId\x12(\n" +
-	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12%\n" +
-	"\x0esnapshot_count\x18\f \x01(\x04R\rsnapshotCount\x12>\n" +
+	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12>\n" +
 	"\arestore\x18( \x01(\v2$.driftproof.internal.v1.RestoreStateR\arestore\x12\"\n" +
 	"\rlast_shard_id\x18\r \x01(\x04R\vlastShardId\x121\n" +
-	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardId\"\xa4\x01\n" +
+	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardIdJ\x04\b\f\x10\r\"\xa4\x01\n" +
 	"\x0eDeletionRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -3694,11 +3704,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0edue_running_ns\x18( \x01(\x03R\fdueRunningNs\"\x84\x01\n" +
 	"\fResultRecord\x126\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x12<\n" +
-	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\"\xa2\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\"\xd3\x01\n" +
 	"\x0eSnapshotRecord\x12<\n" +
 	"\bsnapshot\x18\x01 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\x12$\n" +
 	"\x0eheld_tenant_id\x18\x02 \x01(\x04R\fheldTenantId\x12,\n" +
-	"\x12expires_running_ns\x18\x03 \x01(\x03R\x10expiresRunningNs\"\xa4\x01\n" +
+	"\x12expires_running_ns\x18\x03 \x01(\x03R\x10expiresRunningNs\x12/\n" +
+	"\x14is_from_tenant_token\x18\n" +
+	" \x01(\bR\x11isFromTenantToken\"\xa4\x01\n" +
 	"\x10RetentionSamples\x12I\n" +
 	"\asamples\x18\x01 \x03(\v2/.driftproof.internal.v1.RetentionSamples.SampleR\asamples\x1aE\n" +
 	"\x06Sample\x12\x1c\n" +

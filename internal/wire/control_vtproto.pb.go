@@ -28,6 +28,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 	}
 	r := new(ControlRequest)
 	r.After = m.After
+	r.IsTenantToken = m.IsTenantToken
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1047,7 +1048,6 @@ func (m *CatalogRoot) CloneVT() *CatalogRoot {
 	r.LastTenantId = m.LastTenantId
 	r.LastNodeId = m.LastNodeId
 	r.LastSnapshotId = m.LastSnapshotId
-	r.SnapshotCount = m.SnapshotCount
 	r.Restore = m.Restore.CloneVT()
 	r.LastShardId = m.LastShardId
 	r.LastInitialShardId = m.LastInitialShardId
@@ -1113,6 +1113,7 @@ func (m *SnapshotRecord) CloneVT() *SnapshotRecord {
 	r.Snapshot = m.Snapshot.CloneVT()
 	r.HeldTenantId = m.HeldTenantId
 	r.ExpiresRunningNs = m.ExpiresRunningNs
+	r.IsFromTenantToken = m.IsFromTenantToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1267,6 +1268,18 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsTenantToken {
+		i--
+		if m.IsTenantToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -3964,11 +3977,6 @@ func (m *CatalogRoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.SnapshotCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotCount))
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.LastSnapshotId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSnapshotId))
 		i--
@@ -4185,6 +4193,16 @@ func (m *SnapshotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFromTenantToken {
+		i--
+		if m.IsFromTenantToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ExpiresRunningNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresRunningNs))
@@ -4493,6 +4511,9 @@ func (m *ControlRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IsTenantToken {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5633,9 +5654,6 @@ func (m *CatalogRoot) SizeVT() (n int) {
 	if m.LastSnapshotId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSnapshotId))
 	}
-	if m.SnapshotCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotCount))
-	}
 	if m.LastShardId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastShardId))
 	}
@@ -5714,6 +5732,9 @@ func (m *SnapshotRecord) SizeVT() (n int) {
 	}
 	if m.ExpiresRunningNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresRunningNs))
+	}
+	if m.IsFromTenantToken {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6848,6 +6869,26 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_Upgrade{Upgrade: v}
 			}
 			iNdEx = postIndex
+		case 97:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTenantToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTenantToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12277,25 +12318,6 @@ func (m *CatalogRoot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCount", wireType)
-			}
-			m.SnapshotCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SnapshotCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastShardId", wireType)
@@ -12829,6 +12851,26 @@ func (m *SnapshotRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromTenantToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromTenantToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14421,6 +14463,26 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &ControlRequest_Upgrade{Upgrade: v}
 			}
 			iNdEx = postIndex
+		case 97:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTenantToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTenantToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19885,25 +19947,6 @@ func (m *CatalogRoot) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCount", wireType)
-			}
-			m.SnapshotCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SnapshotCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastShardId", wireType)
@@ -20438,6 +20481,26 @@ func (m *SnapshotRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromTenantToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromTenantToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -237,6 +237,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/router/delivery.go", "return !d.request.ChecksFenceFirst", "return true"}},
 	},
 	{
+		name: "N3-token-holds-own-id", guard: test{"test/security", "TestTokenManagesNoSnapshotOfAnotherIncarnation"}, expected: `to match "tenant_not_found"`,
+		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsTenantToken && owner.Id != request.TenantId", "false"}},
+	},
+	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,
 		edits: []edit{{"internal/shard/apply.go", "fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark", "fence.DeletedAt != 0"}},
 	},
