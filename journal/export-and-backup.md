@@ -73,3 +73,8 @@ A deleted tenant's ID is fenced for good, so the restored one needs a new ID.
 | Write to an ID without a name, then publish (chosen) | The data of a killed run would have no owner, so the ID is reserved as a deletion that is not due yet |
 
 The run renews that deadline. If it passes, the existing steps of a deletion fence the ID, which also stops the writes of a paused run.
+
+## Exporting all tenants
+
+One file for each tenant makes the file system the checkpoint: a file gets its name only when it is durable, so a resumed run skips those that exist.
+A checkpoint inside a file (reasoned) would save at most the 16 tenants in progress. One snapshot of the cluster replaces 9,000 snapshots of tenants.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func newRestoreCommand() *cobra.Command {
 	number := command.Flags().Int("number", 0, "which backup of DIR to restore, counting from 1 (default: the newest, or the newest that has --tenant)")
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's files and stop; needs no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if !tenantFlags.isGiven() && !command.Flags().Changed("as") {
+		if !tenantFlags.isGiven() && *targetName == "" {
 			source, err := backup.Open(arguments[0], *number)
 			if err != nil {
 				return err
@@ -72,11 +73,9 @@ func newRestoreCommand() *cobra.Command {
 		}
 		switch {
 		case tenantFlags.name == "":
-			return errors.New("--tenant is required to restore one tenant, and must not be empty")
+			return errors.New("--tenant is required to restore one tenant")
 		case command.Flags().Changed("tenant-id") && tenantFlags.id == 0:
 			return errors.New("--tenant-id is 0, expected at least 1")
-		case !command.Flags().Changed("as"):
-			*targetName = tenantFlags.name
 		}
 		source, err := backup.OpenTenant(command.Context(), arguments[0], *number, tenantFlags.name, client.TenantID(tenantFlags.id))
 		if err != nil {
@@ -85,7 +84,7 @@ func newRestoreCommand() *cobra.Command {
 		if *isVerifyOnly {
 			return flags.verifyBackup(command, source.Source)
 		}
-		return flags.restoreTenant(command, source, *targetName)
+		return flags.restoreTenant(command, source, cmp.Or(*targetName, tenantFlags.name))
 	}
 	return command
 }

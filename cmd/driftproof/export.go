@@ -35,6 +35,11 @@ func (f *tenantFlags) openTenantInJob(ctx context.Context, job bulk.Job, at clie
 	return bulk.Fetch(ctx, job, func(ctx context.Context) (*client.Tenant, error) { return f.openTenant(ctx, job.Cluster, at) })
 }
 
+func addIntervalFlags(command *cobra.Command) (at, since *client.Timestamp) {
+	return addTimestampFlag(command, "at", "timestamp to read at"),
+		addTimestampFlag(command, "since", "write only the net changes after this timestamp, deletes included")
+}
+
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export",
@@ -47,8 +52,7 @@ func newExportCommand() *cobra.Command {
 	flags, tenantFlags := addClientFlags(command, bulkTimeout), addTenantFlags(command, "name of the tenant (required)")
 	command.Flags().Lookup("output").Hidden = true // An export has one format.
 	flags.addZoneFlag(command)
-	at := addTimestampFlag(command, "at", "timestamp to read at")
-	since := addTimestampFlag(command, "since", "write only the net changes after this timestamp, deletes included")
+	at, since := addIntervalFlags(command)
 	command.PreRunE = func(*cobra.Command, []string) error { return tenantFlags.requireName() }
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// A closed pipe is then an error, after which the snapshot is released.

@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newTenantCommand(),
 		newSnapshotCommand(),
 		newExportCommand(),
+		newExportAllCommand(),
 		newImportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

@@ -55,7 +55,7 @@ func openBase(ctx context.Context, job bulk.Job, output *destination) (*incremen
 
 // checkCatalog establishes that each tenant ID means the same tenant in the base and in the cluster.
 func (b *incrementalBase) checkCatalog(ctx context.Context, job bulk.Job) error {
-	info, err := fetchCatalogInfo(ctx, job, client.At(b.Timestamp))
+	info, err := job.GetCatalogInfo(ctx, b.Timestamp)
 	if err == nil && info.Checksum != b.CatalogChecksum {
 		return b.describeDivergence("the catalog")
 	}
@@ -75,17 +75,4 @@ func (b *incrementalBase) checkTenants(tenants []*tenantCopy) error {
 func (b *incrementalBase) describeDivergence(subject string) error {
 	return fmt.Errorf("backup %d is not from this cluster's history: %s differs at its timestamp %d, as after a rollback of the data directories; "+
 		"use --full or another directory", b.Number, subject, b.Timestamp)
-}
-
-// releaseBaseSnapshot compares the timestamp too, because a rolled-back cluster issues snapshot IDs again.
-func releaseBaseSnapshot(ctx context.Context, job bulk.Job, base Summary) {
-	snapshots, err := bulk.Fetch(ctx, job, job.Cluster.ListSnapshots)
-	if err != nil {
-		job.Progress.Printf("warning: the snapshots were not listed, so snapshot %d stays until it expires: %v", base.BaseSnapshotID, err)
-	}
-	for _, snapshot := range snapshots {
-		if snapshot.ID == base.BaseSnapshotID && snapshot.Timestamp == base.Timestamp {
-			job.ReleaseSnapshot(ctx, job.Cluster, snapshot.ID)
-		}
-	}
 }

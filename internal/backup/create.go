@@ -39,7 +39,7 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 		return Summary{}, err
 	}
 	defer hold.Release()
-	info, err := fetchCatalogInfo(ctx, job, client.At(hold.Timestamp))
+	info, err := job.GetCatalogInfo(ctx, hold.Timestamp)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -83,16 +83,10 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 	if err := commitBackup(ctx, job, output, &backup, options.KeepBase); err != nil {
 		return Summary{}, err
 	}
-	if previous.BaseSnapshotID != 0 && previous.ClusterID == info.ClusterID {
-		releaseBaseSnapshot(ctx, job, previous.Summary)
+	if previous.ClusterID == info.ClusterID {
+		job.ReleaseRecordedSnapshot(ctx, previous.BaseSnapshotID, previous.Timestamp)
 	}
 	return backup.Summary, nil
-}
-
-func fetchCatalogInfo(ctx context.Context, job bulk.Job, options ...client.ReadOption) (client.CatalogInfo, error) {
-	return bulk.Fetch(ctx, job, func(ctx context.Context) (client.CatalogInfo, error) {
-		return job.Cluster.GetCatalogInfo(ctx, options...)
-	})
 }
 
 func commitBackup(ctx context.Context, job bulk.Job, output *destination, backup *entry, keepBase time.Duration) error {
@@ -124,9 +118,7 @@ type scanTask struct {
 
 // copyCluster writes the files of backup, and fills in the fields that describe them. base is nil for a full backup.
 func copyCluster(ctx context.Context, job bulk.Job, output *destination, base *incrementalBase, backup *entry) error {
-	infos, err := bulk.Fetch(ctx, job, func(ctx context.Context) ([]client.TenantInfo, error) {
-		return job.Cluster.ListTenants(ctx, client.At(backup.Timestamp))
-	})
+	infos, err := job.ListTenants(ctx, backup.Timestamp)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
+
+	"github.com/driftproof/driftproof/internal/bulk"
 )
 
 // destination is a locked directory that is receiving a backup.
@@ -25,10 +26,7 @@ type destination struct {
 
 // openDestination creates or locks the directory, and removes what an interrupted run left in it.
 func openDestination(path string) (*destination, error) {
-	if err := os.MkdirAll(path, directoryMode); err != nil {
-		return nil, err
-	}
-	lock, err := os.Open(path)
+	lock, err := bulk.LockDirectory(path)
 	if err != nil {
 		return nil, err
 	}
@@ -40,9 +38,6 @@ func openDestination(path string) (*destination, error) {
 }
 
 func (d *destination) prepare() (err error) {
-	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("cannot lock %s, which another backup may be writing to: %w", d.path, err)
-	}
 	if d.entries, err = readManifest(d.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -60,16 +55,16 @@ func (d *destination) prepare() (err error) {
 	} else if slices.Contains(names, d.subdirectory) {
 		return fmt.Errorf("%s exists, but no %s lists it; move it away or choose another directory", filepath.Join(d.path, d.subdirectory), manifestName)
 	}
-	if err := os.WriteFile(filepath.Join(d.path, d.pendingName), nil, fileMode); err != nil {
+	if err := os.WriteFile(filepath.Join(d.path, d.pendingName), nil, bulk.FileMode); err != nil {
 		return err
 	}
-	return os.Mkdir(filepath.Join(d.path, d.subdirectory), directoryMode)
+	return os.Mkdir(filepath.Join(d.path, d.subdirectory), bulk.DirectoryMode)
 }
 
 // commit adds backup, whose files are durable, to the manifest.
 func (d *destination) commit(backup entry) error {
-	err := errors.Join(syncPath(filepath.Join(d.path, d.subdirectory)), writeManifest(filepath.Join(d.path, d.pendingName), append(d.entries, backup)),
-		d.lock.Sync(), syncPath(filepath.Join(d.path, "..")))
+	err := errors.Join(bulk.SyncPath(filepath.Join(d.path, d.subdirectory)), writeManifest(filepath.Join(d.path, d.pendingName), append(d.entries, backup)),
+		d.lock.Sync(), bulk.SyncPath(filepath.Join(d.path, "..")))
 	if err != nil {
 		return err
 	}

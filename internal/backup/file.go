@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/bulk"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -45,7 +46,7 @@ type fileWriter struct {
 }
 
 func createFile(directory, path string) (*fileWriter, error) {
-	file, err := os.OpenFile(filepath.Join(directory, path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	file, err := os.OpenFile(filepath.Join(directory, path), os.O_WRONLY|os.O_CREATE|os.O_EXCL, bulk.FileMode)
 	if err != nil {
 		return nil, err
 	}

@@ -23,8 +23,6 @@ const (
 	// formatVersion identifies the manifest and the files that it lists.
 	formatVersion = 1
 	manifestName  = "manifest.json"
-	directoryMode = 0o700
-	fileMode      = 0o600
 )
 
 // Summary describes one backup of a directory.
@@ -107,18 +105,10 @@ func writeManifest(path string, entries []entry) error {
 		return err
 	}
 	data := fmt.Appendf(nil, `{"format_version": %d, "sha256": %q, "backups": %s}`, formatVersion, computeChecksum(backups), backups)
-	if err := os.WriteFile(path, data, fileMode); err != nil {
+	if err := os.WriteFile(path, data, bulk.FileMode); err != nil {
 		return err
 	}
-	return syncPath(path)
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return bulk.SyncPath(path)
 }
 
 // selectChain returns the backups that a restore of backup number applies, starting with a full one. 0 is the newest.

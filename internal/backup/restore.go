@@ -151,7 +151,7 @@ func (s *Source) applyLimit(ctx context.Context, job bulk.Job, storedID, targetI
 
 // prepareRestore makes every check that writes nothing, and returns the tenants.
 func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wire.RestoreRequest_Name, err error) {
-	switch info, err := fetchCatalogInfo(ctx, job); {
+	switch info, err := job.GetCatalogInfo(ctx, 0); {
 	case err != nil:
 		return nil, err
 	case info.IsRestoring:

@@ -31,21 +31,24 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 	default:
 		return 0, err
 	}
-	var encoder exportEncoder
-	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, []client.ReadOption{selectTimestamp(at), replicas},
-		func(items []client.Item) error {
-			return writeUntilDone(ctx, output, encoder.encodePage(items))
-		})
-	// After the end of ctx, an abandoned write may still use the encoder's buffer.
-	if ctx.Err() != nil {
-		err = cmp.Or(err, context.Cause(ctx))
-	} else {
-		err = cmp.Or(err, writeUntilDone(ctx, output, encoder.encodeLast(err == nil)))
-	}
+	timestamp, err := j.writeRecords(ctx, tenant, since, output, selectTimestamp(at), replicas)
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
 	}
-	return scanned.Timestamp, nil
+	return timestamp, nil
+}
+
+// writeRecords writes one export, and returns the timestamp read at.
+func (j Job) writeRecords(ctx context.Context, tenant *client.Tenant, since client.Timestamp, output io.Writer, options ...client.ReadOption) (client.Timestamp, error) {
+	var encoder exportEncoder
+	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, options, func(items []client.Item) error {
+		return writeUntilDone(ctx, output, encoder.encodePage(items))
+	})
+	// After the end of ctx, an abandoned write may still use the encoder's buffer.
+	if ctx.Err() != nil {
+		return 0, cmp.Or(err, context.Cause(ctx))
+	}
+	return scanned.Timestamp, cmp.Or(err, writeUntilDone(ctx, output, encoder.encodeLast(err == nil)))
 }
 
 // writeUntilDone abandons a write to a blocked pipe when ctx ends.

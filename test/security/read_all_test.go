@@ -34,6 +34,7 @@ func TestReadAllTokenExportsAndBacksUpEveryTenant(t *testing.T) {
 		_, body := f.sendHTTP(f.Nodes[0], credentials, "GET /v1/tenants/"+tenant.Name+"/keys/k?at="+at)
 		require.Equal(t, tenant.Name, body)
 	}
+	require.Contains(t, f.runCommand(credentials.Token, "export-all", t.TempDir(), "--at", at), "Exported 2 tenants")
 	require.NoError(t, billing.DeleteSnapshot(f.ctx, snapshot.ID))
 
 	directory := filepath.Join(t.TempDir(), "backup")

@@ -37,8 +37,8 @@ func TestRestoreOfOneTenant(t *testing.T) {
 		"-t acme --tenant-id 2": "and ID 2",
 		"-t acme --tenant-id 0": "--tenant-id is 0",
 		"-t acme --as a/b":      "invalid_argument",
-		"-t acme --as=":         "invalid_argument",
-		"--tenant=":             "--tenant is required",
+		"-t acme --as=":         "--as is empty",
+		"--tenant=":             "--tenant is empty",
 		"--as copy":             "--tenant is required",
 	} {
 		require.Contains(t, f.requireFailure("", append([]string{"restore", directory}, strings.Fields(arguments)...)...), expected, arguments)
