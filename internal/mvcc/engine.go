@@ -30,6 +30,7 @@ type Engine struct {
 	options       Options
 	pebbleOptions *pebble.Options
 
+	directory        string
 	stagingDirectory string
 	stagedFileCount  atomic.Uint64
 
@@ -46,6 +47,11 @@ type Engine struct {
 	// failure is set before failed is closed.
 	failure error
 	failed  chan struct{}
+	// rewriteCount counts the blob file rewrites in progress.
+	rewriteCount atomic.Int32
+	// suspended is closed after failed, by suspendBackgroundWork.
+	suspended   chan struct{}
+	suspendOnce sync.Once
 }
 
 // Open opens the engine in directory, and creates it if it does not exist.
@@ -53,7 +59,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	if options.MemoryBytes < 0 {
 		return nil, fmt.Errorf("storage engine: MemoryBytes is %d, and must not be negative", options.MemoryBytes)
 	}
-	e := &Engine{options: options.withDefaults(), failed: make(chan struct{})}
+	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
 	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
@@ -62,7 +68,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		if err = e.initialize(); err == nil {
 			return e, nil
 		}
-		err = errors.Join(err, e.db.Close())
+		err = errors.Join(err, e.closeDatabase())
 	}
 	return nil, fmt.Errorf("open the storage engine in %s: %w", directory, err)
 }
@@ -98,7 +104,25 @@ func (e *Engine) checkFormat() error {
 }
 
 // Close flushes and closes the engine. All Readers and Exports must be closed, and no call may be in progress.
-func (e *Engine) Close() error { return errors.Join(e.Flush(), e.db.Close()) }
+func (e *Engine) Close() error { return errors.Join(e.Flush(), e.closeDatabase()) }
+
+// closeDatabase leaves the directory locked until the process exits if background work is suspended, since Pebble waits for that.
+func (e *Engine) closeDatabase() error {
+	closed := make(chan error, 1)
+	go func() { closed <- e.db.Close() }()
+	select {
+	case err := <-closed:
+		return err
+	case <-e.suspended:
+		return e.failure
+	}
+}
+
+// suspendBackgroundWork never returns. Its caller is a goroutine of Pebble that holds no lock, and the engine has failed.
+func (e *Engine) suspendBackgroundWork() {
+	e.suspendOnce.Do(func() { close(e.suspended) })
+	select {}
+}
 
 // Flush makes every committed batch durable.
 func (e *Engine) Flush() error {
@@ -113,7 +137,7 @@ func (e *Engine) Flush() error {
 	if err != nil {
 		return e.fail(err)
 	}
-	// Pebble retries a failed flush without limit.
+	// A failed flush never ends.
 	select {
 	case <-flushed:
 	case <-e.failed:

@@ -70,7 +70,7 @@ func (o Options) getMemtableBytes() int64 {
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
 	options := &pebble.Options{
-		FS:                          &tableFS{e.options.FS, e.paceTableWrite},
+		FS:                          monitoredFS{&tableFS{e.options.FS, e.paceTableWrite}, e},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -88,9 +88,11 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 				e.space.unflushedBytes.Store(0)
 				e.backlog.flushing.Store(e.backlog.committed.Load())
 			},
-			FlushEnd:        func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
-			BackgroundError: func(err error) { _ = e.fail(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
+			FlushEnd:             func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
+			BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { e.rewriteCount.Add(1) },
+			BlobFileRewriteEnd:   e.finishRewrite,
+			BackgroundError:      func(err error) { _ = e.fail(err) },
+			DataCorruption:       func(info pebble.DataCorruptionInfo) { _ = e.fail(fmt.Errorf("file %s: %w", info.Path, info.Details)) },
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{
@@ -142,5 +144,6 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return: after a failed manifest write, Pebble would delete files that the manifest may name.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(l.engine.fail(fmt.Errorf(format, arguments...)))
+	_ = l.engine.fail(fmt.Errorf(format, arguments...))
+	panic(l.engine.getFailure())
 }

@@ -20,10 +20,14 @@ type tableFS struct {
 
 func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || (!strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob")) {
+	if err != nil || !isTableOrBlobFile(name) {
 		return file, err
 	}
 	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pace: func() { fs.pace(category) }}, nil
+}
+
+func isTableOrBlobFile(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, blobFileSuffix)
 }
 
 // tableFile is only appended to, by one goroutine at a time.

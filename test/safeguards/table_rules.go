@@ -282,6 +282,11 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/duplicate.go", " || record.Timestamp <= hlc.Timestamp(r.state.Watermark)", ""}},
 	},
 	{
+		name: "S6-no-background-retry", guard: test{"internal/mvcc", "TestDiskErrorInBackgroundWorkIsFatalAndNamesTheFile/pebble-memtable-flush_sync-sst"},
+		expected: `only a creation that races with the failure`,
+		edits:    []edit{{"internal/mvcc/monitored_fs.go", "m.engine.getFailure(); err != nil", "m.engine.getFailure(); false"}},
+	},
+	{
 		name: "G4-stale-sweep", guard: test{"internal/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
 		edits: []edit{{"internal/mvcc/sweep.go", "s.engine.garbage.find(s.shard) != s.index || ", ""}},
 	},

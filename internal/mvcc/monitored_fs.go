@@ -1,0 +1,120 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// monitoredFS fails the engine at the first disk error, with the file's name (S6). Pebble reports the errors of its
+// background work through different callbacks, through its log or not at all, and retries that work without limit.
+//
+// It covers the operations that occur after Open, whose own errors reach the caller.
+type monitoredFS struct {
+	vfs.FS
+	engine *Engine
+}
+
+// reportError returns err, and first fails the engine unless err is one that a healthy disk returns too.
+func (m monitoredFS) reportError(operation, path string, err error) error {
+	switch {
+	case err == nil, errors.Is(err, io.EOF), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return err
+	case errors.Is(err, syscall.ENOSPC) && strings.HasPrefix(path, m.engine.stagingDirectory):
+		return err // The import fails, and frees its space.
+	}
+	if _, hasPath := errors.AsType[*fs.PathError](err); !hasPath {
+		err = &fs.PathError{Op: operation, Path: path, Err: err}
+	}
+	_ = m.engine.fail(err)
+	return err
+}
+
+func (m monitoredFS) monitorFile(operation, path string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, m.reportError(operation, path, err)
+	}
+	monitored := monitoredFile{file, m, path}
+	if strings.HasSuffix(path, blobFileSuffix) {
+		return &blobFile{monitoredFile: monitored, footerOffset: -1}, nil
+	}
+	return &monitored, nil
+}
+
+// Create creates nothing after a failure. It then suspends a flush or a compaction, which Pebble would retry at once.
+func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := m.engine.getFailure(); err != nil {
+		if isTableOrBlobFile(path) && category != vfs.WriteCategoryUnspecified {
+			m.engine.suspendBackgroundWork()
+		}
+		return nil, err
+	}
+	file, err := m.FS.Create(path, category)
+	return m.monitorFile("create", path, file, err)
+}
+
+func (m monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := m.FS.Open(path, options...)
+	if errors.Is(err, fs.ErrNotExist) && strings.HasSuffix(path, blobFileSuffix) {
+		return nil, m.reportCorruption(path, err)
+	}
+	return m.monitorFile("open", path, file, err)
+}
+
+func (m monitoredFS) OpenDir(path string) (vfs.File, error) {
+	file, err := m.FS.OpenDir(path)
+	return m.monitorFile("open", path, file, err)
+}
+
+func (m monitoredFS) Remove(path string) error {
+	return m.reportError("remove", path, m.FS.Remove(path))
+}
+
+// Link reports only a device error. Pebble copies the file if the file system has no hard links.
+func (m monitoredFS) Link(oldPath, newPath string) error {
+	err := m.FS.Link(oldPath, newPath)
+	if errors.Is(err, syscall.EIO) {
+		return m.reportError(fmt.Sprintf("link %s to", newPath), oldPath, err)
+	}
+	return err
+}
+
+type monitoredFile struct {
+	vfs.File
+	fs   monitoredFS
+	path string
+}
+
+func (f *monitoredFile) Write(data []byte) (int, error) {
+	byteCount, err := f.File.Write(data)
+	return byteCount, f.fs.reportError("write", f.path, err)
+}
+
+func (f *monitoredFile) Sync() error     { return f.fs.reportError("sync", f.path, f.File.Sync()) }
+func (f *monitoredFile) SyncData() error { return f.fs.reportError("sync", f.path, f.File.SyncData()) }
+func (f *monitoredFile) Close() error    { return f.fs.reportError("close", f.path, f.File.Close()) }
+
+func (f *monitoredFile) SyncTo(length int64) (bool, error) {
+	isFullSync, err := f.File.SyncTo(length)
+	return isFullSync, f.fs.reportError("sync", f.path, err)
+}
+
+func (f *monitoredFile) Read(buffer []byte) (int, error) {
+	byteCount, err := f.File.Read(buffer)
+	return byteCount, f.fs.reportError("read", f.path, err)
+}
+
+func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := f.File.ReadAt(buffer, offset)
+	return byteCount, f.fs.reportError("read", f.path, err)
+}
+
+func (f *monitoredFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.fs.reportError("stat", f.path, err)
+}
