@@ -3,8 +3,6 @@ package hlc
 import (
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Reading is one simultaneous sample of a node's two clocks.
@@ -33,12 +31,3 @@ func NewSystemClock() *SystemClock { return &SystemClock{} }
 
 // SetOffset steps the wall clock to the operating system's time plus offset.
 func (c *SystemClock) SetOffset(offset time.Duration) { c.offset.Store(int64(offset)) }
-
-// Read implements Clock.
-func (c *SystemClock) Read() Reading {
-	var monotonic unix.Timespec
-	if err := readMonotonic(&monotonic); err != nil {
-		panic("read the monotonic clock: " + err.Error())
-	}
-	return Reading{Wall: time.Duration(time.Now().UnixNano() + c.offset.Load()), Monotonic: time.Duration(monotonic.Nano())}
-}
