@@ -22,7 +22,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -66,9 +65,11 @@ func ParseTimestamp(text string) (Timestamp, error) { return hlc.Parse(text) }
 
 // Client is a connection to one cluster and one session. It is safe for concurrent use.
 type Client struct {
-	pool    *batchconn.Pool
+	pool    *rotatingPool
 	router  *router.Router
 	session *kv.Session
+	// stopTasks ends the periodic reads of the directory and of the token file.
+	stopTasks context.CancelFunc
 }
 
 // ConnectOption configures [Connect].
@@ -82,6 +83,7 @@ type connectConfig struct {
 }
 
 // WithCAFile selects TLS, and trusts only the certificate authorities in a PEM file, such as the cluster's ca.crt.
+// The client reads it again for each new connection, and keeps the last valid content.
 func WithCAFile(path string) ConnectOption {
 	return func(config *connectConfig) { config.credentials.CAFile = path }
 }
@@ -96,7 +98,8 @@ func WithToken(token string) ConnectOption {
 	return func(config *connectConfig) { config.credentials.Token = token }
 }
 
-// WithTokenFile is [WithToken] with the content of a file, which [Connect] reads once.
+// WithTokenFile is [WithToken] with the content of a file. The client reads it again every 2 seconds and
+// whenever its token is refused, and keeps the last well-formed content.
 func WithTokenFile(path string) ConnectOption {
 	return func(config *connectConfig) { config.credentials.TokenFile = path }
 }
@@ -132,21 +135,33 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 	} else if err != nil {
 		return nil, wire.InvalidArgumentf("%v", err)
 	}
-	credentials.TLS = cmp.Or(config.tls, credentials.TLS)
+	if config.tls != nil {
+		credentials.TLS, credentials.CAFile = config.tls, ""
+	}
 	var shardRouter *router.Router
-	dialer := credentials.NewDialer()
-	dialer.Connect = config.dial
-	pool := batchconn.NewPool(batchconn.Config{Dialer: dialer, GetClusterID: func() string { return shardRouter.GetClusterID() }})
+	pool := newRotatingPool(credentials, func(credentials auth.Credentials) *batchconn.Pool {
+		dialer := credentials.NewDialer()
+		dialer.Connect = config.dial
+		return batchconn.NewPool(batchconn.Config{Dialer: dialer, GetClusterID: func() string { return shardRouter.GetClusterID() }})
+	}, func() { shardRouter.ClearRoutes() })
 	shardRouter = router.New(router.Config{Caller: pool, Runtime: task.System{}, Seeds: endpoints, Zone: config.zone})
 	if err := shardRouter.Refresh(ctx); err != nil {
-		pool.Close()
+		pool.close()
 		return nil, wrapError(ctx, err)
 	}
-	return &Client{pool: pool, router: shardRouter, session: kv.New(shardRouter, task.System{}).NewSession(0)}, nil
+	tasks, stopTasks := context.WithCancel(context.Background())
+	go shardRouter.RefreshPeriodically(tasks)
+	if credentials.TokenFile != "" {
+		go pool.watchTokenFile(tasks)
+	}
+	return &Client{pool: pool, stopTasks: stopTasks, router: shardRouter, session: kv.New(shardRouter, task.System{}).NewSession(0)}, nil
 }
 
 // Close ends the connections. Outstanding and later calls fail.
-func (c *Client) Close() { c.pool.Close() }
+func (c *Client) Close() {
+	c.stopTasks()
+	c.pool.close()
+}
 
 // SessionTimestamp returns the highest timestamp that the client has seen.
 func (c *Client) SessionTimestamp() Timestamp { return c.session.Timestamp() }

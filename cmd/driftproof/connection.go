@@ -45,7 +45,7 @@ func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Cont
 	}
 	connectCtx, cancelConnect := context.WithTimeout(command.Context(), min(*f.timeout, defaultTimeout))
 	defer cancelConnect()
-	cluster, err := client.Connect(connectCtx, addresses, client.WithTLS(credentials.TLS), client.WithToken(credentials.Token), client.WithZone(f.zone))
+	cluster, err := client.Connect(connectCtx, addresses, append(listCredentialOptions(credentials), client.WithZone(f.zone))...)
 	if errors.Is(err, client.ErrUnauthenticated) {
 		return fmt.Errorf("%w\nGive a token of this cluster with --token-file, $%s or $%s", err, tokenFileVariable, tokenVariable)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/auth"
 )
 
@@ -35,4 +36,16 @@ func (f *credentialFlags) loadCredentials() (auth.Credentials, error) {
 		source.Token, source.TokenFile, source.CertDirectory = os.Getenv(tokenVariable), os.Getenv(tokenFileVariable), os.Getenv(certDirectoryVariable)
 	}
 	return source.Load()
+}
+
+// listCredentialOptions passes files by their paths, so that a long export or backup follows their changes.
+func listCredentialOptions(credentials auth.Credentials) []client.ConnectOption {
+	authority, token := client.WithTLS(credentials.TLS), client.WithToken(credentials.Token)
+	if credentials.CAFile != "" {
+		authority = client.WithCAFile(credentials.CAFile)
+	}
+	if credentials.TokenFile != "" {
+		token = client.WithTokenFile(credentials.TokenFile)
+	}
+	return []client.ConnectOption{authority, token}
 }

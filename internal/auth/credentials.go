@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,8 @@ type Credentials struct {
 	// TLS may be nil with a Token, which then selects the system's CAs. A token is never sent in plaintext.
 	TLS   *tls.Config
 	Token string
+	// CAFile and TokenFile are empty unless TLS and Token can be reloaded from them.
+	CAFile, TokenFile string
 }
 
 // CredentialSource names a client's credentials. Any field may be empty.
@@ -44,20 +47,47 @@ func (s CredentialSource) Load() (loaded Credentials, err error) {
 	if s.CertDirectory != "" {
 		loaded.TLS, err = certs.LoadNodeConfig(s.CertDirectory)
 	} else if s.CAFile != "" {
+		loaded.CAFile = findReloadablePath(s.CAFile)
 		loaded.TLS, err = certs.LoadClientConfig(s.CAFile)
 	}
 	if err != nil || (s.Token == "" && s.TokenFile == "") {
 		return loaded, err
 	}
 	if s.Token == "" {
+		loaded.TokenFile = findReloadablePath(s.TokenFile)
+	}
+	loaded.Token, err = s.loadToken()
+	return loaded, err
+}
+
+func (s CredentialSource) loadToken() (string, error) {
+	if s.Token == "" {
 		data, err := os.ReadFile(s.TokenFile)
 		if err != nil {
-			return loaded, fmt.Errorf("read the token file: %w", err)
+			return "", fmt.Errorf("read the token file: %w", err)
 		}
 		s.Token = strings.TrimPrefix(string(data), "\ufeff")
 	}
-	loaded.Token = strings.TrimSpace(s.Token)
-	return loaded, ValidateSecret(loaded.Token)
+	token := strings.TrimSpace(s.Token)
+	return token, ValidateSecret(token)
+}
+
+// findReloadablePath returns "" unless path is a regular file: a pipe can be read only once. The result
+// is absolute, so that a change of the working directory selects no other file.
+func findReloadablePath(path string) string {
+	if status, err := os.Stat(path); err != nil || !status.Mode().IsRegular() {
+		return ""
+	}
+	absolute, _ := filepath.Abs(path) // The result is empty after an error.
+	return absolute
+}
+
+// ReloadToken returns c with the present content of its TokenFile, if it has one.
+func (c Credentials) ReloadToken() (_ Credentials, err error) {
+	if c.TokenFile != "" {
+		c.Token, err = CredentialSource{TokenFile: c.TokenFile}.loadToken()
+	}
+	return c, err
 }
 
 // IsSecure reports whether connections use TLS.
@@ -74,9 +104,11 @@ func (c Credentials) DialOptions() (options []grpc.DialOption) {
 	return options
 }
 
-// NewDialer is DialOptions for streams.
+// NewDialer is DialOptions for streams. It reads CAFile again for each connection.
 func (c Credentials) NewDialer() (dialer framing.Dialer) {
-	if c.IsSecure() {
+	if c.CAFile != "" {
+		dialer.Credentials = certs.NewClientCredentials(c.TLS, c.CAFile)
+	} else if c.IsSecure() {
 		dialer.Credentials = credentials.NewTLS(c.TLS)
 	}
 	if c.Token != "" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/task"
@@ -21,6 +22,12 @@ const (
 	directoryTimeout = 2 * time.Second
 	// maxRefreshAttempts is the most nodes that one refresh asks.
 	maxRefreshAttempts = 4
+
+	// A larger cluster takes longer to replace, and its directory costs more. The period of RefreshPeriodically is
+	// therefore the longest of minRefreshPeriod, refreshPeriodPerNode for each node, and a second for each refreshBytesPerSecond.
+	minRefreshPeriod      = 2 * time.Second
+	refreshPeriodPerNode  = 250 * time.Millisecond
+	refreshBytesPerSecond = 4 << 10
 )
 
 // refresh is one fetch of the directory, shared by all requests that wait for it.
@@ -36,6 +43,8 @@ type refresher struct {
 	cache  *cache
 	// nextIndex selects the address to ask. Only the running refresh uses it.
 	nextIndex uint64
+	// period is a time.Duration that follows the size of the last directory. It is 0 after a failure.
+	period atomic.Int64
 
 	mutex      sync.Mutex
 	running    *refresh
@@ -46,6 +55,28 @@ type refresher struct {
 func newRefresher(config Config, cache *cache) *refresher {
 	config.Seeds = slices.Clone(config.Seeds)
 	return &refresher{config: config, cache: cache, nextIndex: config.Runtime.Uint64()}
+}
+
+// RefreshPeriodically fetches the directory until ctx is done, so that a router without requests
+// learns of new nodes before all the nodes that it knows are gone.
+func (r *Router) RefreshPeriodically(ctx context.Context) {
+	for {
+		period := max(time.Duration(r.refresher.period.Load()), minRefreshPeriod)
+		if r.runtime.Sleep(ctx, period-task.RandomDuration(r.runtime, period/4)) != nil {
+			return
+		}
+		if started := r.refresher.start(minRefreshInterval); started != nil {
+			_ = started.finished.Wait(ctx) // Sleep reports a cancellation.
+		}
+	}
+}
+
+// ClearRoutes empties the cache except for the nodes, so that the next request fetches the directory.
+func (r *Router) ClearRoutes() {
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	r.cache.writable.Clear(false)
+	r.cache.routes.Store(r.cache.writable.Clone())
 }
 
 // start returns the running refresh or starts one. It returns nil if the last one finished less than interval ago.
@@ -95,6 +126,7 @@ func (r *refresher) fetchFromAnyNode() error {
 		}
 		err = fmt.Errorf("node at %s: %w", address, err)
 	}
+	r.period.Store(0)
 	return err
 }
 
@@ -113,5 +145,6 @@ func (r *refresher) fetchDirectory(address string) error {
 	if err := directory.UnmarshalVT(response.Value); err != nil {
 		return fmt.Errorf("decoding the directory: %w", err)
 	}
+	r.period.Store(int64(max(time.Duration(len(directory.Nodes))*refreshPeriodPerNode, time.Duration(len(response.Value))*time.Second/refreshBytesPerSecond)))
 	return r.cache.mergeDirectory(directory)
 }

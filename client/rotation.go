@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const tokenReloadInterval = 2 * time.Second
+
+var errTokenChanged = errors.New("the connection was closed because the token file has changed")
+
+// rotatingPool is a router.Caller that follows a token file. A node authenticates a connection
+// once, so a new token needs a new pool. The router retries the calls that were in progress.
+type rotatingPool struct {
+	openPool func(auth.Credentials) *batchconn.Pool
+	// clearRoutes follows each change, because a node clips its routes to the tenant of the token.
+	clearRoutes func()
+	// current is replaced under mutex, and never once isClosed is set.
+	current  atomic.Pointer[authenticatedPool]
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+type authenticatedPool struct {
+	*batchconn.Pool
+	credentials auth.Credentials
+}
+
+func newRotatingPool(credentials auth.Credentials, openPool func(auth.Credentials) *batchconn.Pool, clearRoutes func()) *rotatingPool {
+	p := &rotatingPool{openPool: openPool, clearRoutes: clearRoutes}
+	p.current.Store(&authenticatedPool{openPool(credentials), credentials})
+	return p
+}
+
+func (p *rotatingPool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	used := p.current.Load()
+	response, err := used.Call(ctx, address, request)
+	isRefused := response.GetCode() == wire.Code_CODE_UNAUTHENTICATED
+	if isRefused {
+		if err := p.reloadToken(); err != nil {
+			response.Message += fmt.Sprintf(", and the token file cannot replace it: %v", err)
+		}
+	}
+	switch {
+	case p.current.Load() == used:
+	case isRefused || errors.Is(err, router.ErrNotSent):
+		return nil, fmt.Errorf("%w: %w", router.ErrNotSent, errTokenChanged)
+	case err != nil || response.Route != nil || request.Operation == wire.Operation_OPERATION_DIRECTORY:
+		return nil, errTokenChanged
+	}
+	return response, err
+}
+
+// reloadToken keeps the present token if the file is unreadable or malformed.
+func (p *rotatingPool) reloadToken() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.current.Load()
+	credentials, err := previous.credentials.ReloadToken()
+	if err == nil && credentials.Token != previous.credentials.Token && !p.isClosed {
+		p.current.Store(&authenticatedPool{p.openPool(credentials), credentials})
+		previous.Close()
+		p.clearRoutes()
+	}
+	return err
+}
+
+func (p *rotatingPool) watchTokenFile(ctx context.Context) {
+	for (task.System{}).Sleep(ctx, tokenReloadInterval) == nil {
+		_ = p.reloadToken() // Call reports the error once the present token is refused.
+	}
+}
+
+func (p *rotatingPool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	p.current.Load().Close()
+}
