@@ -15,7 +15,10 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const tokenReloadInterval = 2 * time.Second
+const (
+	tokenReloadInterval = 2 * time.Second
+	tokenRetryInterval  = 50 * time.Millisecond
+)
 
 var errTokenChanged = errors.New("the connection was closed because the token file has changed")
 
@@ -47,7 +50,7 @@ func (p *rotatingPool) Call(ctx context.Context, address string, request *wire.R
 	response, err := used.Call(ctx, address, request)
 	isRefused := response.GetCode() == wire.Code_CODE_UNAUTHENTICATED
 	if isRefused {
-		if err := p.reloadToken(); err != nil {
+		if err := p.awaitValidTokenFile(ctx); err != nil {
 			response.Message += fmt.Sprintf(", and the token file cannot replace it: %v", err)
 		}
 	}
@@ -73,6 +76,17 @@ func (p *rotatingPool) reloadToken() error {
 		p.clearRoutes()
 	}
 	return err
+}
+
+// awaitValidTokenFile retries reloadToken for tokenReloadInterval, because a file is empty or missing while it is rewritten.
+func (p *rotatingPool) awaitValidTokenFile(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, tokenReloadInterval)
+	defer cancel()
+	for {
+		if err := p.reloadToken(); err == nil || (task.System{}).Sleep(ctx, tokenRetryInterval) != nil {
+			return err
+		}
+	}
 }
 
 func (p *rotatingPool) watchTokenFile(ctx context.Context) {
