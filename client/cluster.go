@@ -10,6 +10,7 @@ import (
 // Status is the controller's view of the cluster.
 type Status struct {
 	ClusterID string
+	Version   ClusterVersion
 	// Nodes is in ID order.
 	Nodes []NodeStatus
 	// ShardCount excludes the catalog. The next two counts include it.
@@ -38,6 +39,9 @@ type NodeStatus struct {
 	// IsRetired is set if the node is lost, or another data directory has taken over its address.
 	IsRetired bool
 	Mode      NodeMode
+	Build     Build
+	// Version is what the node has stored.
+	Version ClusterVersion
 	// Health is zero unless the node is live.
 	Health NodeHealth
 }
@@ -50,6 +54,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	return Status{
 		ClusterID:                 status.GetClusterId(),
+		Version:                   convertClusterVersion(status.GetClusterVersion()),
 		Nodes:                     convertSlice(status.GetNodes(), convertNodeStatus),
 		ShardCount:                int(status.GetShardCount()),
 		UnavailableShardCount:     int(status.GetUnavailableShardCount()),
@@ -72,6 +77,8 @@ func convertNodeStatus(status *wire.NodeStatus) NodeStatus {
 		LeaderCount:    int(status.LeaderCount),
 		IsRetired:      status.Retired,
 		Mode:           NodeMode(status.Mode),
+		Build:          convertBuild(node.GetBuild()),
+		Version:        convertClusterVersion(status.ClusterVersion),
 		Health:         convertNodeHealth(status.Health),
 	}
 }

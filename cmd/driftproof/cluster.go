@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
 		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand(),
-		newClusterDeclareLostCommand(), newClusterSetRetentionCommand())
+		newClusterDeclareLostCommand(), newClusterSetRetentionCommand(), newClusterUpgradeCommand())
 	command.SuggestFor = []string{"status", "drain", "decommission"}
 	return command
 }
@@ -37,6 +38,8 @@ func newClusterStatusCommand() *cobra.Command {
 func newStatusDocument(status client.Status) apijson.Status {
 	document := apijson.Status{
 		ClusterID:                 status.ClusterID,
+		ClusterVersion:            status.Version.Active,
+		RequiredClusterVersion:    status.Version.Required,
 		Nodes:                     make([]apijson.Node, len(status.Nodes)),
 		ShardCount:                uint64(status.ShardCount),
 		UnavailableShardCount:     uint64(status.UnavailableShardCount),
@@ -50,7 +53,8 @@ func newStatusDocument(status client.Status) apijson.Status {
 			ID: node.ID, Address: node.Address, HTTPAddress: node.HTTPAddress, Zone: node.Zone,
 			IsLive: node.IsLive, ClockOffsetMS: node.ClockOffset.Milliseconds(), IsClockHealthy: node.IsClockHealthy,
 			ReplicaCount: uint64(node.ReplicaCount), LeaderCount: uint64(node.LeaderCount), IsRetired: node.IsRetired,
-			Mode: apijson.FormatNodeMode(wire.NodeMode(node.Mode)),
+			Mode:  apijson.FormatNodeMode(wire.NodeMode(node.Mode)),
+			Build: apijson.Build(node.Build),
 		}
 	}
 	return document
@@ -59,17 +63,18 @@ func newStatusDocument(status client.Status) apijson.Status {
 func formatStatus(status client.Status) table {
 	rows := table{
 		{"Cluster:", formatText(status.ClusterID)},
+		{"Version:", formatClusterVersion(status)},
 		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
 	}
 	rows = append(rows, formatHealth(status)...)
 	rows = append(rows, formatRecoveryWaits(status.RecoveryWaits)...)
 	rows.addRow()
-	rows.addRow("ID", "ADDRESS", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADERS", "CLOCK_OFFSET", "SKEW_BOUND", "HEADROOM", "REQUESTS/S")
+	rows.addRow("ID", "ADDRESS", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADERS", "CLOCK_OFFSET", "SKEW_BOUND", "HEADROOM", "REQUESTS/S", "VERSIONS", "BUILD")
 	for _, node := range status.Nodes {
-		rows = append(rows, append([]string{
+		rows = append(rows, slices.Concat([]string{
 			fmt.Sprint(node.ID), formatText(node.Address), formatText(node.HTTPAddress), formatText(node.Zone),
 			describeNodeState(node), fmt.Sprint(node.ReplicaCount), fmt.Sprint(node.LeaderCount),
-		}, formatMeasurements(node)...))
+		}, formatMeasurements(node), formatBuild(node.Build)))
 	}
 	return rows
 }

@@ -200,6 +200,14 @@ type Node struct {
 	LeaderCount    uint64 `json:"leader_count"`
 	IsRetired      bool   `json:"retired"`
 	Mode           string `json:"mode"`
+	Build          Build  `json:"build"`
+}
+
+// Build is a node's binary, and the cluster versions that it supports.
+type Build struct {
+	Name           string `json:"name"`
+	MinimumVersion uint32 `json:"minimum_cluster_version"`
+	MaximumVersion uint32 `json:"maximum_cluster_version"`
 }
 
 // FormatNodeMode returns the name of mode in the APIs.
@@ -215,17 +223,20 @@ func FormatNodeMode(mode wire.NodeMode) string {
 }
 
 func newNode(status *wire.NodeStatus) Node {
-	node := status.GetNode()
+	node, build := status.GetNode(), status.GetNode().GetBuild()
 	return Node{
 		ID: node.GetId(), Address: node.GetAddress(), HTTPAddress: node.GetHttpAddress(), Zone: node.GetZone(),
 		IsLive: status.Live, ClockOffsetMS: status.ClockOffsetMs, IsClockHealthy: status.ClockHealthy,
 		ReplicaCount: status.ReplicaCount, LeaderCount: status.LeaderCount, IsRetired: status.Retired, Mode: FormatNodeMode(status.Mode),
+		Build: Build{Name: build.GetName(), MinimumVersion: build.GetMinimumVersion(), MaximumVersion: build.GetMaximumVersion()},
 	}
 }
 
 // Status is the state of the cluster.
 type Status struct {
 	ClusterID                 string         `json:"cluster_id"`
+	ClusterVersion            uint32         `json:"cluster_version"`
+	RequiredClusterVersion    uint32         `json:"required_cluster_version"`
 	Nodes                     []Node         `json:"nodes"`
 	ShardCount                uint64         `json:"shard_count"`
 	UnavailableShardCount     uint64         `json:"unavailable_shard_count"`
@@ -239,6 +250,8 @@ type Status struct {
 func NewStatus(status *wire.ClusterStatus) Status {
 	return Status{
 		ClusterID:                 status.GetClusterId(),
+		ClusterVersion:            status.GetClusterVersion().GetActive(),
+		RequiredClusterVersion:    status.GetClusterVersion().GetRequired(),
 		Nodes:                     convertAll(status.GetNodes(), newNode),
 		ShardCount:                status.GetShardCount(),
 		UnavailableShardCount:     status.GetUnavailableShardCount(),

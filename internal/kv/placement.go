@@ -40,3 +40,9 @@ func (t *Tenant) SplitShard(ctx context.Context, key []byte) (keyspace.ShardID, 
 	}
 	return response.Directory.Routes[0].Shard.ID(), nil
 }
+
+// StartUpgrade makes version the required cluster version.
+func (s *Session) StartUpgrade(ctx context.Context, version uint32) error {
+	_, err := s.db.router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Upgrade{Upgrade: &wire.UpgradeRequest{Version: version}}})
+	return err
+}

@@ -98,6 +98,8 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 		status, err := session.Status(ctx)
 		response := &pb.GetStatusResponse{
 			ClusterId:                 status.GetClusterId(),
+			ClusterVersion:            status.GetClusterVersion().GetActive(),
+			RequiredClusterVersion:    status.GetClusterVersion().GetRequired(),
 			ShardCount:                uint32(status.GetShardCount()),
 			UnavailableShardCount:     uint32(status.GetUnavailableShardCount()),
 			UnderReplicatedShardCount: uint32(status.GetUnderReplicatedShardCount()),
@@ -115,7 +117,8 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 				Id: node.GetId(), Address: node.GetAddress(), HttpAddress: node.GetHttpAddress(), Zone: node.GetZone(),
 				Live: report.Live, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy,
 				ReplicaCount: uint32(report.ReplicaCount), LeaderCount: uint32(report.LeaderCount), Retired: report.Retired,
-				Mode: apijson.FormatNodeMode(report.Mode),
+				Mode: apijson.FormatNodeMode(report.Mode), BuildName: node.GetBuild().GetName(),
+				MinimumClusterVersion: node.GetBuild().GetMinimumVersion(), MaximumClusterVersion: node.GetBuild().GetMaximumVersion(),
 			})
 		}
 		return response, err

@@ -58,7 +58,7 @@ func makeLargeStatus() *wire.ClusterStatus {
 	}
 	status := &wire.ClusterStatus{
 		ClusterId: markup, ShardCount: 4000, UnavailableShardCount: 1, UnderReplicatedShardCount: 58,
-		SafePoint: uint64(hlc.FromTime(now.Add(-15 * time.Minute))), Health: health,
+		SafePoint: uint64(hlc.FromTime(now.Add(-15 * time.Minute))), Health: health, ClusterVersion: &wire.ClusterVersion{Active: 2, Required: 3},
 	}
 	for id := uint64(1); id <= 600; id++ {
 		node := &wire.NodeStatus{Node: &wire.Node{Id: id, Address: fmt.Sprintf("store-%d.example:7400", id), Zone: fmt.Sprint("zone-", id%3)}, ReplicaCount: 20}
@@ -70,6 +70,7 @@ func makeLargeStatus() *wire.ClusterStatus {
 	}
 	status.Nodes[6].ClockHealthy, status.Nodes[6].ClockOffsetMs = false, -3_600_000
 	status.Nodes[0].Node.Address, status.Nodes[1].Node.Zone = markup, markup
+	status.Nodes[0].Node.Build = &wire.Build{Name: markup, MinimumVersion: 2, MaximumVersion: 3}
 	return status
 }
 

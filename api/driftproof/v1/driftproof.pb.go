@@ -2587,9 +2587,13 @@ type Node struct {
 	// Another data directory has taken over its address. It is listed until it holds no replica.
 	Retired bool `protobuf:"varint,10,opt,name=retired,proto3" json:"retired,omitempty"`
 	// "active", "drained" or "decommissioning".
-	Mode          string `protobuf:"bytes,11,opt,name=mode,proto3" json:"mode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mode string `protobuf:"bytes,11,opt,name=mode,proto3" json:"mode,omitempty"`
+	// The version of its binary, and the cluster versions which that supports.
+	BuildName             string `protobuf:"bytes,20,opt,name=build_name,json=buildName,proto3" json:"build_name,omitempty"`
+	MinimumClusterVersion uint32 `protobuf:"varint,21,opt,name=minimum_cluster_version,json=minimumClusterVersion,proto3" json:"minimum_cluster_version,omitempty"`
+	MaximumClusterVersion uint32 `protobuf:"varint,22,opt,name=maximum_cluster_version,json=maximumClusterVersion,proto3" json:"maximum_cluster_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2699,6 +2703,27 @@ func (x *Node) GetMode() string {
 	return ""
 }
 
+func (x *Node) GetBuildName() string {
+	if x != nil {
+		return x.BuildName
+	}
+	return ""
+}
+
+func (x *Node) GetMinimumClusterVersion() uint32 {
+	if x != nil {
+		return x.MinimumClusterVersion
+	}
+	return 0
+}
+
+func (x *Node) GetMaximumClusterVersion() uint32 {
+	if x != nil {
+		return x.MaximumClusterVersion
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -2710,7 +2735,10 @@ type GetStatusResponse struct {
 	UnderReplicatedShardCount uint32 `protobuf:"varint,4,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	ClusterId                 string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Reads at or above it are permitted in every tenant.
-	SafePoint uint64 `protobuf:"varint,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	SafePoint      uint64 `protobuf:"varint,6,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Above cluster_version while an upgrade is in progress.
+	RequiredClusterVersion uint32 `protobuf:"varint,31,opt,name=required_cluster_version,json=requiredClusterVersion,proto3" json:"required_cluster_version,omitempty"`
 	// In node_id order.
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,20,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	// Shards wait after a restart and the catalog is unavailable, so only the nodes and the shards are known.
@@ -2787,6 +2815,20 @@ func (x *GetStatusResponse) GetClusterId() string {
 func (x *GetStatusResponse) GetSafePoint() uint64 {
 	if x != nil {
 		return x.SafePoint
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRequiredClusterVersion() uint32 {
+	if x != nil {
+		return x.RequiredClusterVersion
 	}
 	return 0
 }
@@ -3131,7 +3173,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fUnconfirmedNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x12\n" +
-	"\x10GetStatusRequest\"\xbe\x02\n" +
+	"\x10GetStatusRequest\"\xcd\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3144,7 +3186,11 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fleader_count\x18\t \x01(\rR\vleaderCount\x12\x18\n" +
 	"\aretired\x18\n" +
 	" \x01(\bR\aretired\x12\x12\n" +
-	"\x04mode\x18\v \x01(\tR\x04mode\"\x8b\x03\n" +
+	"\x04mode\x18\v \x01(\tR\x04mode\x12\x1d\n" +
+	"\n" +
+	"build_name\x18\x14 \x01(\tR\tbuildName\x126\n" +
+	"\x17minimum_cluster_version\x18\x15 \x01(\rR\x15minimumClusterVersion\x126\n" +
+	"\x17maximum_cluster_version\x18\x16 \x01(\rR\x15maximumClusterVersion\"\xee\x03\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3154,7 +3200,9 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x06 \x01(\x04R\tsafePoint\x12B\n" +
+	"safe_point\x18\x06 \x01(\x04R\tsafePoint\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x128\n" +
+	"\x18required_cluster_version\x18\x1f \x01(\rR\x16requiredClusterVersion\x12B\n" +
 	"\x0erecovery_waits\x18\x14 \x03(\v2\x1b.driftproof.v1.RecoveryWaitR\rrecoveryWaits\x12/\n" +
 	"\x13catalog_unavailable\x18\x15 \x01(\bR\x12catalogUnavailable\"\x90\x01\n" +
 	"\fRecoveryWait\x12\x17\n" +

@@ -78,6 +78,8 @@ function renderShards({ unavailableShards, hotShards }) {
   ].slice(0, MAX_SHARD_ROW_COUNT)]);
 }
 
+const formatVersion = ({ active, required }) => `version ${active}${required > active ? `, upgrading to ${required}` : ""}`;
+
 function renderStatus(status) {
   const nodes = status.nodes.map(convertNode), liveNodes = nodes.filter((node) => node.isLive);
   const bounds = liveNodes.map((node) => node.bound).filter(Boolean), bound = bounds.length > 0 ? Math.min(...bounds) : 1;
@@ -86,7 +88,7 @@ function renderStatus(status) {
   const samples = [...history.filter((sample) => Number(sample.unixMs) < Number(traffic.unixMs)), traffic];
   status.unavailableShardCount = Math.max(status.unavailableShardCount - status.health.handoverShardCount, 0);
   main.hidden = false;
-  replaceContent("cluster", [`Cluster ${status.clusterId}, at ${new Date(Number(traffic.unixMs)).toLocaleTimeString()}`]);
+  replaceContent("cluster", [`Cluster ${status.clusterId}, ${formatVersion(status.clusterVersion)}, at ${new Date(Number(traffic.unixMs)).toLocaleTimeString()}`]);
   renderProblems(status, nodes);
   renderFigures(status, nodes, liveNodes, bound);
   renderGarbage(status);

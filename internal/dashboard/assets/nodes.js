@@ -22,6 +22,8 @@ const COLUMNS = [
   { label: "Leaders", field: "leaderCount", format: formatCount },
   { label: "Operations/s", field: "rate", format: formatCount },
   { label: "Unswept writes", field: "garbageCount", format: formatCount },
+  { label: "Versions", field: "versions" },
+  { label: "Build", field: "build" },
 ];
 
 const filterInput = document.getElementById("filter");
@@ -42,6 +44,7 @@ export function convertNode(status) {
   return {
     id: Number(node.id), address: node.address, zone: node.zone, state: getState(status), isLive: status.live, isClockHealthy: status.clockHealthy,
     replicaCount: Number(status.replicaCount), leaderCount: Number(status.leaderCount), offset: status.live ? Number(status.clockOffsetMs) : undefined,
+    ...(node.build && { build: node.build.name, versions: `${node.build.minimumVersion}–${node.build.maximumVersion}` }),
     ...(health && {
       bound: Number(health.maxClockSkewMs), rate: health.requestRate, garbageCount: Number(health.garbageWriteCount),
       headroom: status.leaderCount > 0 ? Number(health.ceilingHeadroomMs) : undefined,

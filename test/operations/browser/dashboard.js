@@ -16,6 +16,8 @@ const scenarios = {
     assert.deepEqual(await listNodeIDs(page), ["1", "2", "3"]);
     assert.equal(await page.locator("#zones h3").count(), 3);
     await waitForText(page, "#garbage", "15 min");
+    await waitForText(page, "#cluster", /version [1-9]/);
+    await waitForText(page, "#nodes", /[1-9]–\d+\(devel\)/);
     // The page's own fetch is allowed to write, because it has an administrator's token.
     await page.evaluate(async () => {
       await fetch("/v1/tenants", { method: "POST", body: '{"name": "acme"}' });
@@ -48,6 +50,8 @@ const scenarios = {
     await page.getByLabel("Filter nodes").fill("<img");
     assert.deepEqual(await listNodeIDs(page), ["2", "1"]);
     for (const selector of ["#cluster", "#problems", "#zones", "#nodes"]) await waitForText(page, selector, MARKUP);
+    await waitForText(page, "#cluster", "version 2, upgrading to 3");
+    await waitForText(page, "#nodes", `2–3${MARKUP}`);
 
     await page.request.post(`${url}/toggle-failure`);
     await waitForText(page, "#problems", `HTTP 503: ${MARKUP}`);
