@@ -36,6 +36,7 @@ func (c *Catalog) ActivateVersion(ctx context.Context, version clusterversion.Ve
 }
 
 // raiseClusterVersion merges target into the root, if describeBlocker returns "" for every member.
+// A displaced node counts as one, because it can return.
 func (c *Catalog) raiseClusterVersion(ctx context.Context, target clusterversion.State, describeBlocker func(*wire.Node) string) error {
 	nodes, err := c.ListNodes(ctx)
 	if err != nil {
@@ -53,7 +54,7 @@ func (c *Catalog) raiseClusterVersion(ctx context.Context, target clusterversion
 		var blockers []string
 		// The IDs include a node that joined after ListNodes, even in this transaction.
 		for id := uint64(1); id <= t.root.LastNodeId; id++ {
-			if stored, _ := getRecord[wire.NodeRecord](t, makeIDKey(nodePrefix, id)); stored != nil && !stored.Retired {
+			if stored, _ := getRecord[wire.NodeRecord](t, makeIDKey(nodePrefix, id)); stored != nil && (!stored.Retired || stored.Displaced) {
 				if blocker := describeBlocker(stored.Node); blocker != "" {
 					blockers = append(blockers, DescribeUpgradeBlocker(stored.Node, blocker))
 				}

@@ -57,7 +57,9 @@ func (c *cluster) describeDownMembers(now time.Time) (blockers []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, entry := range c.nodes {
-		if !entry.isRetired && !entry.isLive(now) {
+		if entry.isDisplaced {
+			blockers = append(blockers, catalog.DescribeUpgradeBlocker(entry.node, "is displaced: wait until its replicas are rebuilt"))
+		} else if !entry.isRetired && !entry.isLive(now) {
 			blockers = append(blockers, catalog.DescribeUpgradeBlocker(entry.node, "is down: start or decommission it"))
 		}
 	}

@@ -250,7 +250,14 @@ func (c *Cluster) writeManifest() error {
 
 // AddNode starts one more node, on the next ports and in the next zone, and waits as WaitUntilServing does.
 func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
-	node := c.config.describeNode(len(c.Nodes))
+	return c.AddNodeWithBinary(ctx, c.config.Binary)
+}
+
+// AddNodeWithBinary is AddNode with the executable at the absolute path binary.
+func (c *Cluster) AddNodeWithBinary(ctx context.Context, binary string) (*Node, error) {
+	config := c.config
+	config.Binary = binary
+	node := config.describeNode(len(c.Nodes))
 	if err := node.checkPorts(); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
 )
 
@@ -23,7 +24,7 @@ import (
 const latest client.Timestamp = math.MaxUint64
 
 func TestCurrentFormatsHaveFixture(t *testing.T) {
-	current, isCovered := readFormats(t), false
+	current, isCovered := readFormats(t, clustertest.BuildBinary(t)), false
 	forEachFixture(t, func(_ *testing.T, _ string, expected *expectation) {
 		isCovered = isCovered || assert.JSONEq(new(assert.CollectT), string(current), string(expected.Formats))
 	})
@@ -31,40 +32,51 @@ func TestCurrentFormatsHaveFixture(t *testing.T) {
 }
 
 func TestDataDirectoriesStayReadable(t *testing.T) {
+	t.Parallel()
 	forEachFixture(t, func(t *testing.T, directory string, expected *expectation) {
-		cluster, store := startCluster(t, localcluster.Config{Directory: directory})
-		checkCatalog(t, store, expected)
-		for _, record := range expected.Tenants {
-			checkPastReads(t, store, record, expected.Snapshots[0].Timestamp)
-			if record.DeletedAt != 0 {
-				_, err := store.OpenTenant(record.getInfo()).Get(t.Context(), record.Writes[0].Key)
-				require.ErrorIs(t, err, client.ErrTenantNotFound)
-				continue
-			}
-			checkCurrentReads(t, store.OpenTenant(record.getInfo()), record)
-			checkToken(t, cluster, record)
-		}
-		_, err := store.OpenTenant(expected.Tenants[0].getInfo()).Get(t.Context(), []byte("key"), client.At(expected.CollectedAt))
-		require.ErrorIs(t, err, client.ErrBelowWatermark)
-		checkReplicas(t, store)
-
-		checkNewWrites(t, store, expected)
-		checkCleanup(t, cluster, store, expected)
-		harness.RestartNodes(t, cluster, cluster.Nodes...)
-		for _, record := range listTenantsAt(expected, latest) {
-			requireItems(t, record.listVisible(latest), scanTenant(t, store.OpenTenant(record.getInfo())), "tenant %s after a restart", record.Name)
-		}
-		checkReplicas(t, store)
+		cluster, store := startFixture(t, directory, 0)
+		checkFixture(t, cluster, store, expected)
 	})
 }
 
+// checkStoredData requires everything in expected.
+func checkStoredData(t *testing.T, cluster *localcluster.Cluster, store *client.Client, expected *expectation) {
+	checkCatalog(t, store, expected)
+	for _, record := range expected.Tenants {
+		checkPastReads(t, store, record, expected.Snapshots[0].Timestamp)
+		if record.DeletedAt != 0 {
+			_, err := store.OpenTenant(record.getInfo()).Get(t.Context(), record.Writes[0].Key)
+			require.ErrorIs(t, err, client.ErrTenantNotFound)
+			continue
+		}
+		checkCurrentReads(t, store.OpenTenant(record.getInfo()), record)
+		checkToken(t, cluster, record)
+	}
+	_, err := store.OpenTenant(expected.Tenants[0].getInfo()).Get(t.Context(), []byte("key"), client.At(expected.CollectedAt))
+	require.ErrorIs(t, err, client.ErrBelowWatermark)
+	checkReplicas(t, store)
+}
+
+// checkFixture is checkStoredData, and requires that writes, cleanup and a restart work on that data.
+func checkFixture(t *testing.T, cluster *localcluster.Cluster, store *client.Client, expected *expectation) {
+	checkStoredData(t, cluster, store, expected)
+	checkNewWrites(t, store, expected)
+	checkCleanup(t, cluster, store, expected)
+	harness.RestartNodes(t, cluster, cluster.Nodes...)
+	for _, record := range listTenantsAt(expected, latest) {
+		requireItems(t, record.listVisible(latest), scanTenant(t, store.OpenTenant(record.getInfo())), "tenant %s after a restart", record.Name)
+	}
+	checkReplicas(t, store)
+}
+
 func TestBackupsStayRestorable(t *testing.T) {
+	t.Parallel()
 	forEachFixture(t, func(t *testing.T, directory string, expected *expectation) {
 		for index, at := range expected.BackupTimestamps {
 			number := strconv.Itoa(index + 1)
 			t.Run(number, func(t *testing.T) {
 				cluster, store := startCluster(t, localcluster.Config{})
-				require.Equal(t, at, runOnBackup(t, cluster, "restore", filepath.Join(directory, backupName), "--number", number))
+				require.Equal(t, at, runOnBackup(t, clustertest.BuildBinary(t), cluster, "restore", filepath.Join(directory, backupName), "--number", number))
 				checkRestoredTenants(t, store, listTenantsAt(expected, at), at)
 				if index == len(expected.BackupTimestamps)-1 {
 					checkSettings(t, store, expected)
@@ -72,6 +84,27 @@ func TestBackupsStayRestorable(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestExportsStayImportable(t *testing.T) {
+	t.Parallel()
+	cluster, store := startCluster(t, localcluster.Config{NodeCount: 1})
+	importCount := 0
+	forEachFixture(t, func(t *testing.T, directory string, expected *expectation) {
+		if len(expected.Exports) == 0 {
+			t.Skip("the archive has no export")
+		}
+		tenant, err := store.CreateTenant(t.Context(), fmt.Sprint("copy-", importCount))
+		require.NoError(t, err)
+		for _, export := range expected.Exports {
+			importCount++
+			_, err := runCommand(t, clustertest.BuildBinary(t),
+				addConnectionFlags(cluster, "import", "--tenant", tenant.Info().Name, filepath.Join(directory, export.FileName))...)
+			require.NoError(t, err)
+			checkCopiedTenant(t, tenant, expected.Tenants[0], export.Timestamp)
+		}
+	})
+	require.Positive(t, importCount)
 }
 
 // listTenantsAt returns the tenants that exist at timestamp at, in name order.
@@ -175,6 +208,10 @@ func checkToken(t *testing.T, cluster *localcluster.Cluster, record *tenantRecor
 	requireItems(t, record.listVisible(latest), scanTenant(t, tenant), "tenant %s with its token", record.Name)
 	_, err := tenant.Put(t.Context(), []byte("key"), nil)
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	if record.RevokedToken != "" {
+		_, err := client.Connect(t.Context(), cluster.Endpoints(), client.WithCAFile(cluster.Security.CAFile), client.WithToken(record.RevokedToken))
+		require.ErrorIs(t, err, client.ErrUnauthenticated)
+	}
 }
 
 func checkReplicas(t *testing.T, store *client.Client) {
@@ -239,12 +276,17 @@ func checkRestoredTenants(t *testing.T, store *client.Client, records []*tenantR
 	for index, record := range records {
 		require.Equal(t, record.Name, listed[index].Name)
 		require.Equal(t, record.ID, listed[index].ID)
-		items, restored := record.listVisible(at), scanTenant(t, store.OpenTenant(listed[index]))
-		require.Len(t, restored, len(items), "tenant %s", record.Name)
-		for index, item := range restored {
-			require.Greater(t, item.Timestamp, at)
-			items[index].Timestamp = item.Timestamp
-		}
-		requireItems(t, items, restored, "tenant %s", record.Name)
+		checkCopiedTenant(t, store.OpenTenant(listed[index]), record, at)
 	}
+}
+
+// checkCopiedTenant requires the keys and values that record had at timestamp at, with later timestamps.
+func checkCopiedTenant(t *testing.T, tenant *client.Tenant, record *tenantRecord, at client.Timestamp) {
+	items, restored := record.listVisible(at), scanTenant(t, tenant)
+	require.Len(t, restored, len(items), "tenant %s", record.Name)
+	for index, item := range restored {
+		require.Greater(t, item.Timestamp, at)
+		items[index].Timestamp = item.Timestamp
+	}
+	requireItems(t, items, restored, "tenant %s", record.Name)
 }

@@ -1,15 +1,17 @@
-// Package compatibility opens the data directories and backups that earlier versions wrote.
+// Package compatibility opens the data directories, backups and exports that earlier builds wrote, and upgrades from those builds.
 //
-// Each archive in testdata holds the three data directories of a secured cluster that was killed, a backup directory,
-// and expected.json. An archive never changes. After a change of format, add one:
+// Each archive in testdata holds the data directories of a secured cluster that was killed, a backup directory,
+// exports and expected.json. The archive of a released version never changes. After a change of format, add one:
 //
-//	go test ./test/compatibility -run TestGenerateFixture -generate v2
+//	go test ./test/compatibility -run TestGenerateFixture -generate NAME
 package compatibility
 
 import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -17,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +55,13 @@ type expectation struct {
 	TombstoneCount int `json:"tombstone_count"`
 	// BackupTimestamps has backup number 1 first.
 	BackupTimestamps []client.Timestamp `json:"backup_timestamps"`
+	// Exports is in timestamp order. Each but the first has the changes since the previous one, in the first of Tenants.
+	Exports []exportRecord `json:"exports"`
+}
+
+type exportRecord struct {
+	FileName  string           `json:"file_name"`
+	Timestamp client.Timestamp `json:"timestamp"`
 }
 
 type tenantRecord struct {
@@ -61,7 +71,8 @@ type tenantRecord struct {
 	DeletedAt client.Timestamp `json:"deleted_at,omitempty"`
 	RateLimit float64          `json:"rate_limit,omitempty"`
 	// Token is a read-only token that only this fixture's cluster accepts.
-	Token string `json:"token,omitempty"`
+	Token        string `json:"token,omitempty"`
+	RevokedToken string `json:"revoked_token,omitempty"`
 	// Writes is in timestamp order, without the versions that were collected.
 	Writes []writeRecord `json:"writes"`
 	// ShardIDs maps some keys to their shards.
@@ -127,22 +138,41 @@ func forEachFixture(t *testing.T, test func(t *testing.T, directory string, expe
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			require.NoError(t, err)
-			defer archive.Close()
-			directory := t.TempDir()
-			require.NoError(t, os.CopyFS(directory, archive))
-			data, err := os.ReadFile(filepath.Join(directory, expectationName))
-			require.NoError(t, err)
-			var expected expectation
-			require.NoError(t, json.Unmarshal(data, &expected))
-			test(t, directory, &expected)
+			directory, expected := extractFixture(t, path)
+			test(t, directory, expected)
 		})
 	}
 }
 
-// startCluster starts a secured cluster on the fixtures' ports, once no other test process uses them.
-func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
+func extractArchive(t *testing.T, path, directory string) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(directory, archive))
+}
+
+func extractFixture(t *testing.T, path string) (directory string, expected *expectation) {
+	directory = t.TempDir()
+	extractArchive(t, path, directory)
+	data, err := os.ReadFile(filepath.Join(directory, expectationName))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &expected))
+	return directory, expected
+}
+
+// startFixture starts the nodes of an extracted archive, with clockOffset added to each clock.
+func startFixture(t *testing.T, directory string, clockOffset time.Duration) (*localcluster.Cluster, *client.Client) {
+	dataDirectories, err := filepath.Glob(filepath.Join(directory, "node-?"))
+	require.NoError(t, err)
+	config := localcluster.Config{Directory: directory, NodeCount: len(dataDirectories), BasePort: lockFixturePorts(t), ClockOffset: clockOffset}
+	if config.NodeCount == 1 {
+		config.ExtraFlags = []string{"--trust-copied-data"} // The extracted directory is a copy, and no peer can confirm it.
+	}
+	return startCluster(t, config)
+}
+
+// lockFixturePorts returns basePort once no other test uses it.
+func lockFixturePorts(t *testing.T) int {
 	var lock io.Closer
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		var err error
@@ -150,8 +180,13 @@ func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Clust
 		require.NoError(collect, err)
 	}, lockTimeout, harness.PollInterval)
 	t.Cleanup(func() { _ = lock.Close() })
-	config.BasePort, config.IsSecure, config.GCInterval = basePort, true, time.Second
-	config.ExtraFlags = []string{"--merge-delay", "24h"}
+	return basePort
+}
+
+// startCluster starts a secured cluster whose shards do not merge.
+func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
+	config.IsSecure, config.GCInterval = true, time.Second
+	config.ExtraFlags = append(config.ExtraFlags, "--merge-delay", "24h")
 	cluster := clustertest.Start(t, config)
 	return cluster, connectClient(t, cluster, client.WithTokenFile(cluster.Security.AdminTokenFile))
 }
@@ -163,25 +198,39 @@ func connectClient(t *testing.T, cluster *localcluster.Cluster, token client.Con
 	return store
 }
 
-// runCommand returns the standard output of driftproof, decoded from JSON.
-func runCommand[T any](t *testing.T, arguments ...string) (result T) {
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "-o", "json")...)
-	var diagnostics bytes.Buffer
-	command.Stderr = &diagnostics
-	output, err := command.Output()
-	require.NoError(t, err, diagnostics.String())
+// runCommand returns the standard output of binary. The error includes its standard error.
+func runCommand(t *testing.T, binary string, arguments ...string) ([]byte, error) {
+	output, err := exec.CommandContext(t.Context(), binary, arguments...).Output()
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		err = fmt.Errorf("%q: %w: %s", arguments, err, exit.Stderr)
+	}
+	return output, err
+}
+
+// readJSON requires that the command succeeds, and decodes its output.
+func readJSON[T any](t *testing.T, binary string, arguments ...string) (result T) {
+	output, err := runCommand(t, binary, append(arguments, "-o", "json")...)
+	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(output, &result))
 	return result
 }
 
-// runOnBackup runs the backup or restore command, and returns the backup's timestamp.
-func runOnBackup(t *testing.T, cluster *localcluster.Cluster, arguments ...string) client.Timestamp {
-	return runCommand[struct{ Timestamp client.Timestamp }](t, append(arguments, "--endpoints", cluster.Nodes[0].Address,
-		"--ca-file", cluster.Security.CAFile, "--token-file", cluster.Security.AdminTokenFile)...).Timestamp
+// addConnectionFlags makes arguments those of an administrator's command for cluster.
+func addConnectionFlags(cluster *localcluster.Cluster, arguments ...string) []string {
+	arguments = append(arguments, "--endpoints", strings.Join(cluster.Endpoints(), ","))
+	if cluster.Security.CAFile != "" {
+		arguments = append(arguments, "--ca-file", cluster.Security.CAFile, "--token-file", cluster.Security.AdminTokenFile)
+	}
+	return arguments
 }
 
-func readFormats(t *testing.T) json.RawMessage {
-	return runCommand[map[string]json.RawMessage](t, "version")["data_formats"]
+// runOnBackup runs the backup or restore command, and returns the backup's timestamp.
+func runOnBackup(t *testing.T, binary string, cluster *localcluster.Cluster, arguments ...string) client.Timestamp {
+	return readJSON[struct{ Timestamp client.Timestamp }](t, binary, addConnectionFlags(cluster, arguments...)...).Timestamp
+}
+
+func readFormats(t *testing.T, binary string) json.RawMessage {
+	return readJSON[map[string]json.RawMessage](t, binary, "version")["data_formats"]
 }
 
 // waitForCollection returns once the watermark has left versionCount versions in the history of key.

@@ -3,10 +3,12 @@ package compatibility
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,10 +22,16 @@ import (
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
 )
 
-var generatedName = flag.String("generate", "", "write testdata/NAME.zip with this build")
+var (
+	generatedName       = flag.String("generate", "", "write testdata/NAME.zip")
+	generatorBinary     = flag.String("generate-binary", "", "the binary that writes the archive (default: this build)")
+	generatedNodeCount  = flag.Int("generate-nodes", 3, "the number of data directories in the archive")
+	generatesFutureData = flag.Bool("generate-future", false, "step all clocks to futureTime before the first put")
+)
 
 // longDuration is the retention and the TTL of the snapshots. Both also count the cluster's running time, so neither
 // expires in an archive.
@@ -34,6 +42,7 @@ var generationTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 type generator struct {
 	t        *testing.T
+	binary   string
 	cluster  *localcluster.Cluster
 	store    *client.Client
 	expected expectation
@@ -45,11 +54,16 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	path := filepath.Join("testdata", *generatedName+".zip")
 	require.NoFileExists(t, path, "a fixture is never replaced")
-	g, contents := &generator{t: t}, t.TempDir()
-	g.cluster, g.store = startCluster(t, localcluster.Config{Retention: time.Second, ClockOffset: time.Until(generationTime)})
-	g.expected.Formats, g.expected.Retention = readFormats(t), longDuration
+	g, contents := &generator{t: t, binary: cmp.Or(*generatorBinary, clustertest.BuildBinary(t))}, t.TempDir()
+	g.cluster, g.store = startCluster(t, localcluster.Config{
+		Binary: g.binary, NodeCount: *generatedNodeCount, BasePort: lockFixturePorts(t), Retention: time.Second, ClockOffset: time.Until(generationTime),
+	})
+	g.expected.Formats, g.expected.Retention = readFormats(t, g.binary), longDuration
 
 	parcels, recreated := g.createTenant("parcels"), g.createTenant("recreated")
+	if *generatesFutureData {
+		g.stepClocks(futureTime)
+	}
 	g.collectOldVersions(parcels)
 	g.writeEveryKind(parcels, "flushed")
 	g.writeEveryKind(recreated, "old")
@@ -58,6 +72,7 @@ func TestGenerateFixture(t *testing.T) {
 	dropped := g.createTenant("dropped")
 	g.put(dropped, "key", "value")
 	g.takeBackup(contents)
+	g.exportTenant(parcels, contents)
 
 	g.createSnapshot(g.store.OpenTenant(parcels.getInfo()).CreateSnapshot)
 	g.deleteTenant(dropped)
@@ -68,6 +83,7 @@ func TestGenerateFixture(t *testing.T) {
 	g.delete(parcels, "large")
 	g.setAccess(parcels)
 	g.takeBackup(contents)
+	g.exportTenant(parcels, contents)
 	marker := g.putMarker(parcels)
 	g.reshapeShards(parcels) // The merge makes each node flush its engine.
 	g.waitForMarker("engine/*.blob", marker)
@@ -169,12 +185,39 @@ func (g *generator) setAccess(tenant *tenantRecord) {
 	var err error
 	tenant.Token, _, err = g.store.CreateToken(g.t.Context(), client.TokenSpec{Role: client.RoleReadOnly, Tenant: tenant.Name})
 	require.NoError(g.t, err)
+	secret, revoked, err := g.store.CreateToken(g.t.Context(), client.TokenSpec{Role: client.RoleReadOnly, Tenant: tenant.Name})
+	require.NoError(g.t, err)
+	_, err = runCommand(g.t, g.binary, addConnectionFlags(g.cluster, "token", "revoke", fmt.Sprint(revoked.ID))...)
+	require.NoError(g.t, err)
+	tenant.RevokedToken = secret
 	tenant.RateLimit = 100_000
 	require.NoError(g.t, g.store.SetTenantLimit(g.t.Context(), tenant.ID, tenant.RateLimit))
 }
 
 func (g *generator) takeBackup(contents string) {
-	g.expected.BackupTimestamps = append(g.expected.BackupTimestamps, runOnBackup(g.t, g.cluster, "backup", filepath.Join(contents, backupName)))
+	g.expected.BackupTimestamps = append(g.expected.BackupTimestamps, runOnBackup(g.t, g.binary, g.cluster, "backup", filepath.Join(contents, backupName)))
+}
+
+// exportTenant exports at the timestamp of the last backup: everything the first time, and then the changes.
+func (g *generator) exportTenant(tenant *tenantRecord, contents string) {
+	index := len(g.expected.Exports)
+	export := exportRecord{FileName: fmt.Sprintf("export-%d.jsonl", index+1), Timestamp: g.expected.BackupTimestamps[index]}
+	arguments := addConnectionFlags(g.cluster, "export", "--tenant", tenant.Name, "--at", export.Timestamp.String())
+	if index > 0 {
+		arguments = append(arguments, "--since", g.expected.Exports[index-1].Timestamp.String())
+	}
+	output, err := runCommand(g.t, g.binary, arguments...)
+	require.NoError(g.t, err)
+	require.NoError(g.t, os.WriteFile(filepath.Join(contents, export.FileName), output, 0o600))
+	g.expected.Exports = append(g.expected.Exports, export)
+}
+
+func (g *generator) stepClocks(target time.Time) {
+	offset := time.Until(target)
+	for _, node := range g.cluster.Nodes {
+		harness.SetClockOffset(g.t, node, offset)
+	}
+	harness.WaitUntilServing(g.t, g.cluster)
 }
 
 // reshapeShards splits the tenant at the keys "e" and "p", and merges the last two parts.

@@ -21,7 +21,7 @@ const staleLease = `served a current read of shard \d+ in term \d+, after term \
 // trustOutdatedEstimates removes the check that stops a stepped clock until the next heartbeat, which would hide other removals.
 var trustOutdatedEstimates = edit{"internal/lease/clock.go", "peer.heartbeatAt >= steppedAt", "true"}
 
-var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, backupSafeguards, regressionSafeguards, securitySafeguards)
+var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, versionSafeguards, backupSafeguards, regressionSafeguards, securitySafeguards)
 
 // These edits are part of several safeguards.
 var (

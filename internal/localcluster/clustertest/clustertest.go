@@ -82,11 +82,13 @@ func ReservePorts(t testing.TB) int {
 }
 
 // Start starts a cluster with fault injection, and kills it when the test ends. Unset fields of
-// config default to 3 small nodes, 4 shards, a temporary directory and free ports. The test fails if
+// config default to this build, 3 small nodes, 4 shards, a temporary directory and free ports. The test fails if
 // a node crashes, and a failed test prints the end of each node's log.
 func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	config.Binary = BuildBinary(t)
+	if config.Binary == "" {
+		config.Binary = BuildBinary(t)
+	}
 	config.FaultInjection = true
 	config.NodeCount = cmp.Or(config.NodeCount, 3)
 	config.ShardCount = cmp.Or(config.ShardCount, 4)

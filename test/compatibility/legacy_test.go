@@ -1,0 +1,78 @@
+package compatibility
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/clusterversion"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+const fullStopAdvice = "stop all nodes, then start all with the later build"
+
+func TestUpgradeFromVersion1(t *testing.T) {
+	t.Parallel()
+	legacy, current := buildRelease(t, clusterversion.Legacy), clustertest.BuildBinary(t)
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("full stop of %d nodes", nodeCount), func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Config{Binary: legacy, NodeCount: nodeCount})
+			node := cluster.Nodes[0]
+			owner := harness.CreateTenant(t, node, "acme")
+			expected := owner.PutKeys(t, node, "key-", 50, 1024)
+			replaceBinaries(t, current, cluster.Nodes...)
+			harness.WaitUntilServing(t, cluster)
+			owner.RequireContents(t, node, 0, expected)
+			require.EqualValues(t, clusterversion.Initial, readStatus(t, cluster).ClusterVersion)
+			requireDirectoryRefused(t, node, legacy, "identity has format version 2, but this binary supports only version 1")
+		})
+	}
+
+	// In both mixtures the majority serves, and the other node takes no part until it has their build.
+	t.Run("mixed builds", func(t *testing.T) {
+		t.Parallel()
+		cluster := clustertest.Start(t, localcluster.Config{Binary: legacy})
+		first, second, third := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+		owner := harness.CreateTenant(t, first, "acme")
+		load := harness.StartLoad(t, owner, cluster.Nodes, requestTimeout)
+		for _, step := range []struct{ replaced, excluded *localcluster.Node }{{first, first}, {second, third}} {
+			replaceBinaries(t, current, step.replaced)
+			waitForLogLine(t, step.replaced, "cannot send to peer", fullStopAdvice)
+			waitForLogLine(t, third, "cannot send to peer", fullStopAdvice)
+			waitForLogLine(t, step.excluded, "cannot report to the controller")
+			waitUntilDown(t, second, step.excluded)
+			load.WaitForPuts(t, putsPerStep)
+		}
+		replaceBinaries(t, current, third)
+		harness.WaitUntilServing(t, cluster)
+		load.CheckKeys(t, third)
+	})
+
+	t.Run("empty node", func(t *testing.T) {
+		t.Parallel()
+		node := clustertest.Start(t, localcluster.Config{Binary: legacy}).Nodes[2]
+		require.NoError(t, node.Wipe())
+		replaceBinaries(t, current, node)
+		waitForLogLine(t, node, "another node refused this node", fullStopAdvice)
+	})
+
+	// The workload and the other commands are programs that were compiled with that version's Go client.
+	t.Run("clients", func(t *testing.T) {
+		t.Parallel()
+		cluster, _ := startCluster(t, localcluster.Config{Retention: workloadRetention})
+		startWorkload(t, legacy, cluster)()
+		for _, arguments := range [][]string{
+			{"tenant", "create", "acme"}, {"put", "-t", "acme", "key", "value"}, {"snapshot", "create"}, {"export", "-t", "acme"},
+			{"backup", filepath.Join(t.TempDir(), backupName)}, {"token", "list"}, {"cluster", "status"}, {"cluster", "shards"}, {"cluster", "check"},
+		} {
+			_, err := runCommand(t, legacy, addConnectionFlags(cluster, append(arguments, "--timeout", harness.WaitTimeout.String())...)...)
+			require.NoError(t, err)
+		}
+		require.Equal(t, "value", string(readJSON[struct{ Value []byte }](t, legacy, addConnectionFlags(cluster, "get", "-t", "acme", "key")...).Value))
+	})
+}

@@ -1,0 +1,126 @@
+package compatibility
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/clusterversion"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+var predecessorBinary = flag.String("predecessor", "", "also test a rolling upgrade from the binary at this absolute path")
+
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	current, supported := clustertest.BuildBinary(t), clusterversion.GetSupported()
+	t.Run("to the next version", func(t *testing.T) {
+		checkRollingUpgrade(t, current, buildBinary(t, repositoryRoot,
+			"-X main.releaseVersion=next -X github.com/driftproof/driftproof/internal/clusterversion.supportsNextVersion=true"))
+	})
+	for version := supported.Minimum; version < supported.Maximum; version++ {
+		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) { checkRollingUpgrade(t, buildRelease(t, version), current) })
+	}
+	if *predecessorBinary != "" {
+		t.Run("from the predecessor", func(t *testing.T) { checkRollingUpgrade(t, *predecessorBinary, current) })
+	}
+}
+
+// rollingUpgrade is a cluster under load between two builds.
+type rollingUpgrade struct {
+	t                      *testing.T
+	cluster                *localcluster.Cluster
+	load                   *harness.History
+	predecessor, successor string
+}
+
+// checkRollingUpgrade replaces every binary, rolls all back, replaces them again and activates the successor's version.
+func checkRollingUpgrade(t *testing.T, predecessor, successor string) {
+	cluster := clustertest.Start(t, localcluster.Config{Binary: predecessor, Retention: workloadRetention, GCInterval: harness.ShortGCInterval})
+	stopAndVerify := startWorkload(t, predecessor, cluster)
+	load := harness.StartLoad(t, harness.CreateTenant(t, cluster.Nodes[0], "load"), cluster.Nodes, requestTimeout)
+	u := &rollingUpgrade{t: t, cluster: cluster, load: load, predecessor: predecessor, successor: successor}
+	oldVersion, newVersion := describeBuild(t, predecessor).MaximumVersion, describeBuild(t, successor).MaximumVersion
+	first, second, last := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+
+	u.restartInTurn(successor, first, second, last)
+	u.restartInTurn(predecessor, last, second, first)
+	u.restartInTurn(successor, first, second)
+	oldDisk := filepath.Join(t.TempDir(), "disk")
+	if newVersion > oldVersion {
+		require.ErrorContains(t, u.runUpgradeCommand(), last.Address+" runs a build that supports versions")
+		require.NoError(t, last.CopyData(oldDisk))
+		waitUntilDown(t, first, last)
+		require.ErrorContains(t, u.runUpgradeCommand(), last.Address+" is down")
+	}
+	u.restartInTurn(successor, last)
+	u.requireVersion(oldVersion)
+
+	require.NoError(t, u.runUpgradeCommand())
+	u.requireVersion(newVersion)
+	load.WaitForPuts(t, putsPerStep)
+	added, err := cluster.AddNodeWithBinary(t.Context(), successor)
+	require.NoError(t, err)
+	if newVersion > oldVersion {
+		u.requirePredecessorRefused(newVersion, first, added)
+		// A disk from before the upgrade opens, so the other nodes must refuse it.
+		require.NoError(t, last.RestoreData(oldDisk))
+		replaceBinaries(t, predecessor, last)
+		waitForLogLine(t, last, "cannot send to peer", fmt.Sprint("replace the older build by one that supports version ", newVersion))
+		waitUntilDown(t, first, last)
+		load.WaitForPuts(t, putsPerStep)
+		u.restartInTurn(successor, last)
+	}
+	u.requireVersion(newVersion)
+	stopAndVerify()
+	load.CheckKeys(t, first)
+}
+
+func describeBuild(t *testing.T, binary string) apijson.Build {
+	document := readJSON[struct {
+		apijson.Build
+		Version string
+	}](t, binary, "version")
+	document.Name = document.Version
+	return document.Build
+}
+
+// restartInTurn gives each node binary, and waits until it serves and the status shows its build.
+func (u *rollingUpgrade) restartInTurn(binary string, nodes ...*localcluster.Node) {
+	expected := describeBuild(u.t, binary)
+	for _, node := range nodes {
+		replaceBinaries(u.t, binary, node)
+		harness.WaitUntil(u.t, fmt.Sprintf("the status shows build %+v on %s", expected, node.Name), func() bool {
+			return slices.ContainsFunc(readStatus(u.t, u.cluster).Nodes, func(listed apijson.Node) bool {
+				return listed.Address == node.Address && listed.IsLive && listed.Build == expected
+			})
+		})
+		harness.WaitUntilServing(u.t, u.cluster)
+		u.load.WaitForPuts(u.t, putsPerStep)
+	}
+}
+
+func (u *rollingUpgrade) runUpgradeCommand() error {
+	_, err := runCommand(u.t, u.successor, addConnectionFlags(u.cluster, "cluster", "upgrade")...)
+	return err
+}
+
+func (u *rollingUpgrade) requireVersion(expected uint32) {
+	status := readStatus(u.t, u.cluster)
+	require.Equal(u.t, expected, status.ClusterVersion)
+	require.Equal(u.t, expected, status.RequiredClusterVersion)
+}
+
+func (u *rollingUpgrade) requirePredecessorRefused(version uint32, nodes ...*localcluster.Node) {
+	for _, node := range nodes {
+		requireDirectoryRefused(u.t, node, u.predecessor, fmt.Sprint("the cluster has been upgraded to version ", version))
+		u.restartInTurn(u.successor, node)
+	}
+}
