@@ -35,6 +35,7 @@ func TestReadAllTokenExportsAndBacksUpEveryTenant(t *testing.T) {
 		require.Equal(t, tenant.Name, body)
 	}
 	require.Contains(t, f.runCommand(credentials.Token, "export-all", t.TempDir(), "--at", at), "Exported 2 tenants")
+	f.runCommand(credentials.Token, "export-all", t.TempDir(), "--at", at)
 	require.NoError(t, billing.DeleteSnapshot(f.ctx, snapshot.ID))
 
 	directory := filepath.Join(t.TempDir(), "backup")
