@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A node ID is lost once an operator has declared it so, or its own node has quarantined its data. The set of
+// A node ID is lost once an operator, or the node that has quarantined its data, has declared it so. The set of
 // lost IDs only grows, so copies merge by union in any order. It spreads by every announcement, which needs no
 // catalog, and by the reports to the controller. A node that waits for a peer keeps exchanging, and so learns it.
 

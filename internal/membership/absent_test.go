@@ -39,18 +39,6 @@ func TestLostIDReachesEveryNodeThatWaitsForItAndIsDurable(t *testing.T) {
 	})
 }
 
-func TestQuarantinedIDIsLost(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		nodes := network.startCluster("a:1", "b:1", "c:1")
-		nodes[2].stop()
-		require.NoError(t, nodes[2].directory.Quarantine())
-		network.start(nodes[2].crash(), "c:1")
-		waitUntilIdle()
-		require.True(t, nodes[0].IsLost(3))
-		require.True(t, nodes[1].IsLost(3))
-	})
-}
-
 func TestActiveNodesAreKnownAtStartup(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		listActive := func(node *testNode) (ids []keyspace.NodeID) {

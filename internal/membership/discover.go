@@ -141,7 +141,6 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts []string) {
 // returned. An error other than ctx's is permanent.
 func (m *Member) Join(ctx context.Context) error {
 	storage := m.config.Storage
-	m.AddLostNodes(storage.Identity().QuarantinedNodeIds)
 	for interval := minPollInterval; storage.Identity().NodeId == 0; interval = min(2*interval, maxPollInterval) {
 		response, err := m.requestJoin(ctx)
 		m.recordJoinResult(err)

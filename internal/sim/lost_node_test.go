@@ -31,3 +31,41 @@ func TestLostNodeIsToldWithoutTheCatalog(t *testing.T) {
 		c.WaitUntil("the lost node gives up its ID", func() bool { return lost.instance.core.Member().DescribeSelf().Id == 0 })
 	})
 }
+
+// bootOldCopy rolls node's disk back, and returns the current disk once the node has quarantined the old one.
+func bootOldCopy(c *Cluster, node *Node, old DiskImage) (current DiskImage) {
+	node.Kill()
+	current = node.CopyDisk()
+	node.RestoreDisk(old, false)
+	node.Start()
+	c.WaitUntil("the node gives up its ID", func() bool { return node.instance.core != nil && node.instance.core.Member().DescribeSelf().Id == 0 })
+	return current
+}
+
+func TestQuarantinedIDIsLostWithoutTheCatalog(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		node := c.Nodes[2]
+		id, old := node.ID(), node.CopyDisk()
+		c.Sleep(time.Second)
+		c.setConnected(c.Nodes[0], c.Nodes[1], false)
+		bootOldCopy(c, node, old)
+		for _, other := range listOthers(c, node) {
+			c.WaitUntil("the former ID is lost", func() bool { return other.instance.core.Member().IsLost(id) })
+		}
+		require.False(c, node.IsOpen())
+	})
+}
+
+func TestOldCopyDoesNotGiveUpAnIDThatAShardNeeds(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		node, client := c.Nodes[2], c.NewClient()
+		old := node.CopyDisk()
+		client.MustPut(client.MustCreateTenant("a"), "key")
+		c.Sleep(time.Second)
+		c.Nodes[1].Kill()
+		current := bootOldCopy(c, node, old)
+		c.Sleep(5 * time.Second)
+		node.RestoreDisk(current, false)
+		node.lostID = 0
+	})
+}

@@ -83,7 +83,7 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 	case wire.Operation_OPERATION_SURVEY_STATUS:
 		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.getSurveyStatus()) })
 	case wire.Operation_OPERATION_DECLARE_LOST:
-		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.declareLost(request)) })
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.handleDeclaration(request)) })
 	default:
 		respond(&wire.Response{Id: request.Id})
 	}

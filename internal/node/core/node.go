@@ -161,7 +161,7 @@ func (n *Node) Run(ctx context.Context) error {
 	err := n.member.Discover(tasks.ctx)
 	if err == nil {
 		tasks.start(n.member.Run)
-		err = n.serve(tasks.ctx)
+		err = n.serve(tasks)
 	}
 	tasks.fail(err)
 	tasks.group.Wait()
@@ -177,8 +177,9 @@ func (n *Node) Drain(ctx context.Context) (err error) {
 }
 
 // serve runs one identity after another: a rolled-back or retired node rejoins under a new one (S4).
-func (n *Node) serve(ctx context.Context) error {
-	for {
+func (n *Node) serve(tasks *supervisor) error {
+	for ctx := tasks.ctx; ; {
+		tasks.start(n.declareFormerIDsLost)
 		if err := n.member.Join(ctx); err != nil {
 			return err
 		}

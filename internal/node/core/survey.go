@@ -1,6 +1,7 @@
 package core
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// surveyLifetime is how long after its start one survey answers all requests for the status.
 	surveyLifetime   = inspectionTimeout
 	lossPollInterval = 5 * time.Millisecond
+	// The pause between two attempts to declare a former ID lost doubles from the first to the second.
+	minDeclarationInterval = 100 * time.Millisecond
+	maxDeclarationInterval = 5 * time.Second
 )
 
 // surveyCache makes the cost of the status independent of the number of clients.
@@ -85,9 +89,9 @@ func (c *incarnation) handleInspection(request *wire.Request) (*wire.NodeReport,
 }
 
 // inspectNodes makes each node record lostIDs, and returns its answer, or nil if no process answers under its ID.
-func (c *incarnation) inspectNodes(nodes []*wire.Node, lostIDs []uint64) []*wire.NodeReport {
-	config := &c.node.config
-	ctx, cancel := config.Runtime.WithTimeout(c.tasks.ctx, inspectionTimeout)
+func (n *Node) inspectNodes(ctx context.Context, nodes []*wire.Node, lostIDs []uint64) []*wire.NodeReport {
+	config := &n.config
+	ctx, cancel := config.Runtime.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	value, reports := encodeResult(&wire.AbsentNodes{LostNodeIds: lostIDs}, nil).Value, make([]*wire.NodeReport, len(nodes))
 	task.RunParallel(config.Runtime, len(nodes), len(nodes), func(index int) {
@@ -102,9 +106,9 @@ func (c *incarnation) inspectNodes(nodes []*wire.Node, lostIDs []uint64) []*wire
 	return reports
 }
 
-func (c *incarnation) takeSurvey() *controller.Survey {
-	nodes := c.node.router.ListNodes()
-	return controller.NewSurvey(c.node.ClusterID(), nodes, c.inspectNodes(nodes, nil), c.node.config.Runtime.Now())
+func (n *Node) takeSurvey(ctx context.Context) *controller.Survey {
+	nodes := n.router.ListNodes()
+	return controller.NewSurvey(n.ClusterID(), nodes, n.inspectNodes(ctx, nodes, nil), n.config.Runtime.Now())
 }
 
 // getSurveyStatus executes OPERATION_SURVEY_STATUS.
@@ -118,7 +122,7 @@ func (c *incarnation) getSurveyStatus() (*wire.ClusterStatus, error) {
 	survey := cache.latest
 	cache.mutex.Unlock()
 	if isDue {
-		survey.status = c.takeSurvey().GetStatus()
+		survey.status = c.node.takeSurvey(c.tasks.ctx).GetStatus()
 		survey.finished.Set()
 	}
 	if err := survey.finished.Wait(c.tasks.ctx); err != nil {
@@ -127,8 +131,8 @@ func (c *incarnation) getSurveyStatus() (*wire.ClusterStatus, error) {
 	return survey.status, nil
 }
 
-// declareLost executes OPERATION_DECLARE_LOST.
-func (c *incarnation) declareLost(request *wire.Request) (*wire.Directory, error) {
+// handleDeclaration executes OPERATION_DECLARE_LOST.
+func (c *incarnation) handleDeclaration(request *wire.Request) (*wire.Directory, error) {
 	ids, err := decodeLostNodes(request)
 	if err != nil {
 		return nil, err
@@ -136,17 +140,45 @@ func (c *incarnation) declareLost(request *wire.Request) (*wire.Directory, error
 	if len(ids) == 0 {
 		return nil, wire.InvalidArgumentf("the request has no node ID")
 	}
-	if err := c.takeSurvey().CheckLoss(c.node.removeLost(ids)); err != nil {
+	unconfirmed, err := c.node.declareLost(c.tasks.ctx, ids, "an operator's command")
+	return &wire.Directory{Nodes: unconfirmed}, err
+}
+
+// declareLost makes every node record ids as lost, unless a survey shows that one of them may still be needed.
+func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node, err error) {
+	if err := n.takeSurvey(ctx).CheckLoss(n.removeLost(ids)); err != nil {
 		return nil, err
 	}
-	c.logger.Warn("an operator declares nodes lost", "lost_node_ids", ids)
-	c.node.member.AddLostNodes(ids)
-	nodes := slices.DeleteFunc(c.node.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
-	unconfirmed := &wire.Directory{}
-	for index, report := range c.inspectNodes(nodes, ids) {
+	if ctx.Err() != nil { // A survey that was cut short takes nodes for silent.
+		return nil, n.describeUnavailable()
+	}
+	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
+	n.member.AddLostNodes(ids)
+	nodes := slices.DeleteFunc(n.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
+	for index, report := range n.inspectNodes(ctx, nodes, ids) {
 		if slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(report.GetLostNodeIds(), id) }) {
-			unconfirmed.Nodes = append(unconfirmed.Nodes, nodes[index])
+			unconfirmed = append(unconfirmed, nodes[index])
 		}
 	}
 	return unconfirmed, nil
+}
+
+// declareFormerIDsLost returns once each quarantined ID is lost or its data deleted, or when ctx is done. The declaration is checked
+// like an operator's: this node may have started on an old copy while the current disk, which a shard may need, still exists.
+func (n *Node) declareFormerIDsLost(ctx context.Context) error {
+	for interval := minDeclarationInterval; ; interval = min(2*interval, maxDeclarationInterval) {
+		pendingCount := 0
+		for _, id := range n.removeLost(n.directory.Identity().QuarantinedNodeIds) {
+			if _, err := n.declareLost(ctx, []uint64{id}, "this node has quarantined its data"); err != nil {
+				n.config.Logger.Info("keeping a former node ID for now", "error", err)
+				pendingCount++
+			}
+		}
+		if pendingCount == 0 {
+			return nil
+		}
+		if err := n.config.Runtime.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
 }

@@ -288,3 +288,14 @@ func TestOpenSyncsExistingAncestors(t *testing.T) {
 	_, err := fileSystem.CrashClone(vfs.CrashCloneCfg{}).Stat(testPath)
 	require.NoError(t, err, "the data directory survives a power loss")
 }
+
+func TestSecondQuarantineOfOneIDDeletesNothing(t *testing.T) {
+	memory := vfs.NewMem()
+	directory := createMember(t, memory)
+	require.NoError(t, directory.Quarantine())
+	require.NoError(t, directory.SaveMembership(testCluster, testNodeID, nil))
+	createStorage(t, directory, "restored")
+	require.NoError(t, directory.Quarantine())
+	requireContent(t, memory, "engine.quarantine-7", "restored")
+	requireContent(t, memory, "engine.quarantine-7/"+earlierQuarantineName, "old")
+}

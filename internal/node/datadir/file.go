@@ -100,7 +100,7 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 	return syncDirectory(fileSystem, parent)
 }
 
-// moveDirectory durably renames source to its sibling target. It can be repeated after a crash.
+// moveDirectory durably renames source to target. It can be repeated after a crash.
 func moveDirectory(fileSystem vfs.FS, source, target string) error {
 	if exists, err := checkExists(fileSystem, source); !exists || err != nil {
 		return err

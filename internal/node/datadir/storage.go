@@ -14,6 +14,8 @@ const (
 	logName       = "log"
 	ownerName     = "OWNER"
 	stagingSuffix = ".staging"
+	// earlierQuarantineName holds the quarantine that a restored copy of the same node ID has found beside it.
+	earlierQuarantineName = "earlier-quarantine"
 
 	recoveryAdvice = "restore the whole data directory, or empty it so that the node rejoins under a new ID"
 )
@@ -87,6 +89,12 @@ func (d *Directory) finishStorage() error {
 // Quarantine gives up the node ID and moves its storage, which must be closed, aside (S4).
 // The directory keeps its cluster ID and gets a new disk token.
 func (d *Directory) Quarantine() error {
+	for _, name := range storageNames {
+		earlier := d.getQuarantinePath(name, d.Identity().NodeId)
+		if err := moveDirectory(d.fileSystem, earlier, d.fileSystem.PathJoin(d.getPath(name), earlierQuarantineName)); err != nil {
+			return err
+		}
+	}
 	err := d.commit(func(identity *wire.Identity) {
 		identity.QuarantinedNodeIds = append(identity.QuarantinedNodeIds, identity.NodeId)
 		identity.IsQuarantinePending = true
