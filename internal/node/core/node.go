@@ -179,7 +179,9 @@ func (n *Node) Drain(ctx context.Context) (err error) {
 // serve runs one identity after another: a rolled-back or retired node rejoins under a new one (S4).
 func (n *Node) serve(tasks *supervisor) error {
 	for ctx := tasks.ctx; ; {
-		tasks.start(n.declareFormerIDsLost)
+		if len(n.directory.Identity().QuarantinedNodeIds) > 0 {
+			tasks.start(n.declareFormerIDsLost)
+		}
 		if err := n.member.Join(ctx); err != nil {
 			return err
 		}
