@@ -40,7 +40,7 @@ linters:
         io:
           list-mode: lax
           files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/framing/*.go", "**/internal/router/*.go",
-            "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
+            "**/internal/clustertime/*.go", "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/clusterversion
@@ -67,6 +67,7 @@ linters:
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/clustertime
             - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/mvcc
             - github.com/driftproof/driftproof/internal/raftlog
@@ -139,6 +140,8 @@ linters:
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/clustertime
+            - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/membership
             - github.com/driftproof/driftproof/internal/mvcc
             - github.com/driftproof/driftproof/internal/node/datadir
@@ -224,7 +227,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(catalog|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
+        path-except: ^internal/(catalog|clustertime|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

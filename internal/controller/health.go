@@ -65,6 +65,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 	result := summary{ClusterHealth: &wire.ClusterHealth{Traffic: traffic}, safePoint: c.safePoint.GetTimestamp()}
 	var reads, writes bucketRates
 	var stalledNodes []uint64
+	var timeCorrections []int64
 	nodesBySkew := map[int64][]uint64{}
 	for _, entry := range c.nodes {
 		metrics := entry.report.GetMetrics()
@@ -81,6 +82,9 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		if metrics.LogStalled && entry.report.ClockHealthy {
 			stalledNodes = append(stalledNodes, entry.node.Id)
 		}
+		if entry.report.ClockHealthy {
+			timeCorrections = append(timeCorrections, metrics.TimeCorrectionMs)
+		}
 		nodesBySkew[metrics.MaxClockSkewMs] = append(nodesBySkew[metrics.MaxClockSkewMs], entry.node.Id)
 	}
 	traffic.ReadRate, traffic.ReadP50Ms, traffic.ReadP99Ms = sumRates(reads[:]), reads.estimateQuantile(0.5), reads.estimateQuantile(0.99)
@@ -89,10 +93,35 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
 	}
 	result.Warnings = append(result.Warnings, c.listStalledLearners(now)...)
+	result.Warnings = append(result.Warnings, describeTimeCorrection(timeCorrections)...)
 	if len(nodesBySkew) > 1 {
 		result.Warnings = append(result.Warnings, describeSkewBounds(nodesBySkew))
 	}
 	return result
+}
+
+// describeTimeCorrection returns a warning if the median node stamps with another time than its clock's.
+func describeTimeCorrection(milliseconds []int64) (warnings []string) {
+	if len(milliseconds) == 0 {
+		return nil
+	}
+	slices.Sort(milliseconds)
+	switch correction := time.Duration(milliseconds[len(milliseconds)/2]) * time.Millisecond; {
+	case correction > 0:
+		return []string{fmt.Sprintf("timestamps are %v ahead of the clocks, which were ahead earlier; they run 10%% slow until the clocks catch up", roundUpCorrection(correction))}
+	case correction < 0:
+		return []string{fmt.Sprintf("timestamps are %v behind the clocks, which have just stepped; they follow within about a minute unless the step is undone", roundUpCorrection(-correction))}
+	}
+	return nil
+}
+
+// roundUpCorrection is coarse, because each change of a warning is logged.
+func roundUpCorrection(correction time.Duration) time.Duration {
+	unit := time.Second
+	if correction > time.Minute {
+		unit = time.Minute
+	}
+	return (correction + unit - 1).Truncate(unit)
 }
 
 func describeNodes(ids []uint64) string {

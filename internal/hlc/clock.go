@@ -11,10 +11,20 @@ type Reading struct {
 	Wall time.Duration
 	// Monotonic is the time since an arbitrary origin. It never decreases within a process.
 	Monotonic time.Duration
+
+	// Package clustertime sets the remaining fields. Correction is the cluster's time less Wall.
+	Correction time.Duration
+	// IsUnverified forbids issuing timestamps and granting ceilings with this reading (T6).
+	IsUnverified bool
 }
 
-// Timestamp returns the lowest timestamp in the wall clock's millisecond.
-func (r Reading) Timestamp() Timestamp { return fromMilliseconds(r.Wall.Milliseconds()) }
+// Timestamp returns the lowest timestamp in the present millisecond of the cluster's time.
+func (r Reading) Timestamp() Timestamp {
+	return fromMilliseconds((r.Wall + r.Correction).Milliseconds())
+}
+
+// Offset returns Wall less Monotonic, which changes only when the wall clock steps.
+func (r Reading) Offset() time.Duration { return r.Wall - r.Monotonic }
 
 // Clock is a node's source of time. It is safe for concurrent use.
 type Clock interface {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/hlc"
 )
 
 func startTriple(wallOffsets [3]time.Duration) (*testNetwork, []*testNode) {
@@ -17,21 +19,12 @@ func startTriple(wallOffsets [3]time.Duration) (*testNetwork, []*testNode) {
 	return network, nodes
 }
 
-func listHealth(nodes []*testNode) (verdicts []bool) {
-	for _, node := range nodes {
-		verdicts = append(verdicts, node.IsClockHealthy(node.read()))
-	}
-	return verdicts
-}
-
 func TestOnlyAClockOutsideTheBoundIsRefused(t *testing.T) {
 	for _, offset := range []time.Duration{testMaxClockSkew, -testMaxClockSkew, testMaxClockSkew + 1, -testMaxClockSkew - 1, time.Hour} {
 		_, nodes := startTriple([3]time.Duration{offset})
 		skewed, other, isInBound := nodes[0], nodes[1], offset.Abs() <= testMaxClockSkew
-		require.Equal(t, []bool{isInBound, true, true}, listHealth(nodes), offset)
 		require.Equal(t, isInBound, other.Snapshot().AgreesWithClock(skewed.id, other.read()), offset)
 		require.Equal(t, isInBound, skewed.findPeer(other).Grant.Ceiling != 0, offset)
-		require.Equal(t, !isInBound, other.findPeer(skewed).ClockUnhealthy, offset)
 		require.Equal(t, offset, skewed.Snapshot().EstimateClockOffset(skewed.read()))
 		require.Less(t, other.Snapshot().MaxGranted.Sub(other.read().Timestamp()), 2*time.Second, offset)
 	}
@@ -41,32 +34,41 @@ func TestWallClockStepIsDetectedWithoutAMessage(t *testing.T) {
 	_, nodes := startTriple([3]time.Duration{})
 	for _, offset := range []time.Duration{0, time.Second, 0, -time.Second, 300 * time.Millisecond} {
 		nodes[0].wallOffset = offset
-		require.Equal(t, offset.Abs() <= testMaxClockSkew, nodes[0].IsClockHealthy(nodes[0].read()), offset)
+		require.Equal(t, offset.Abs() <= testMaxClockSkew, nodes[0].Snapshot().AgreesWithClock(nodes[1].id, nodes[0].read()), offset)
 	}
 }
 
-func TestStepToAnOutdatedEstimateIsNotHealthy(t *testing.T) {
-	network, nodes := startTriple([3]time.Duration{})
-	nodes[1].wallOffset = -5 * time.Second
-	network.runRounds(3, nodes...)
-	network.runRounds(1)
-	require.True(t, nodes[0].IsClockHealthy(nodes[0].read()))
-	nodes[0].wallOffset, nodes[1].wallOffset = -5*time.Second, 0
-	require.False(t, nodes[0].IsClockHealthy(nodes[0].read()))
-}
-
-func TestClocksThatStepTogetherRecover(t *testing.T) {
-	network, nodes := startTriple([3]time.Duration{})
-	for _, node := range nodes {
-		node.wallOffset = time.Hour
+func TestUnverifiedClockNeitherRequestsNorGrantsACeiling(t *testing.T) {
+	network, unverified, other := startPair()
+	unverified.isUnverified, unverified.wallOffset, other.wallOffset = true, time.Hour, time.Hour
+	unverified.GrantToSelf(unverified.read())
+	network.runRounds(4, unverified, other)
+	require.True(t, other.findPeer(unverified).ClockUnhealthy)
+	for _, node := range []*testNode{unverified, other} {
+		require.Less(t, node.Snapshot().MaxGranted, node.read().Timestamp().Add(-time.Minute))
 	}
-	require.Equal(t, []bool{false, false, false}, listHealth(nodes))
-	network.runRounds(3, nodes...)
-	require.Equal(t, []bool{true, true, true}, listHealth(nodes))
-	require.Greater(t, nodes[0].findPeer(nodes[1]).Grant.Ceiling, nodes[0].read().Timestamp())
+	unverified.isUnverified = false
+	network.runRounds(3, unverified, other)
+	require.Greater(t, unverified.findPeer(other).Grant.Ceiling, unverified.read().Timestamp())
 }
 
-// A node without recent measurements considers its own clock healthy, so the peer must refuse the request.
+// A new leader demands its floor, which already includes the round trip of its predecessor's request.
+func TestSuccessiveFloorsDoNotAddUpRoundTrips(t *testing.T) {
+	network, node, peer := startPair()
+	for range 20 {
+		node.Demand(node.Snapshot().MaxGranted+1, node.read())
+		request := node.send(peer)
+		require.LessOrEqual(t, hlc.Timestamp(request.heartbeat.RequestedCeiling).Sub(node.read().Timestamp()), testMaxClockSkew+ceilingWindow/2+maxRoundTrip+grantSlack)
+		peer.receive(request)
+		peer.sync()
+		node.receive(peer.send(node))
+		node.sync()
+		node.getPeer(peer.id).roundTrip = maxRoundTrip // As after a stall of the link.
+		network.elapsed += Period
+	}
+}
+
+// A node whose clock drifts considers it healthy until its next check, so the peer must refuse the request.
 func TestRequestOfAnUndetectedWrongClockIsRefused(t *testing.T) {
 	network, nodes := startTriple([3]time.Duration{})
 	skewed, grantor := nodes[0], nodes[1]
@@ -91,7 +93,7 @@ func TestSlowRoundTripIsNoEvidenceOfSkew(t *testing.T) {
 			frame := sender.send(receiver)
 			network.elapsed += delays[round%2]
 			receiver.receive(frame)
-			require.Equal(t, []bool{true, true}, listHealth(nodes), delays)
+			require.True(t, round == 0 || receiver.Snapshot().AgreesWithClock(sender.id, receiver.read()), delays)
 		}
 		require.True(t, nodes[0].Snapshot().AgreesWithClock(nodes[1].id, nodes[0].read()), delays)
 		require.Greater(t, nodes[0].findPeer(nodes[1]).Grant.Ceiling, nodes[0].read().Timestamp(), "the grant must outlast its own round trip")
@@ -104,5 +106,5 @@ func TestSlowSampleDoesNotWidenAPreciseEstimate(t *testing.T) {
 	network.elapsed += 3 * time.Second
 	node.receive(frame)
 	node.wallOffset = time.Second
-	require.False(t, node.IsClockHealthy(node.read()))
+	require.False(t, node.Snapshot().AgreesWithClock(peer.id, node.read()))
 }

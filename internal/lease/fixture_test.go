@@ -22,9 +22,10 @@ type testNetwork struct {
 // testNode is a table with its clocks and its disk.
 type testNode struct {
 	*Table
-	network    *testNetwork
-	id         keyspace.NodeID
-	wallOffset time.Duration
+	network      *testNetwork
+	id           keyspace.NodeID
+	wallOffset   time.Duration
+	isUnverified bool
 	// record and origin.Sequence are durable.
 	record *wire.PeerRecord
 	origin Origin
@@ -67,7 +68,7 @@ func (n *testNetwork) runRounds(count int, nodes ...*testNode) {
 
 // read gives each node's monotonic clock an origin of its own.
 func (n *testNode) read() hlc.Reading {
-	return hlc.Reading{Wall: testWallOrigin + n.network.elapsed + n.wallOffset, Monotonic: time.Duration(n.id)*time.Hour + n.network.elapsed}
+	return hlc.Reading{Wall: testWallOrigin + n.network.elapsed + n.wallOffset, Monotonic: time.Duration(n.id)*time.Hour + n.network.elapsed, IsUnverified: n.isUnverified}
 }
 
 func (n *testNode) restart() {

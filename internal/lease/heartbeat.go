@@ -33,15 +33,20 @@ func (t *Table) Demand(timestamp hlc.Timestamp, now hlc.Reading) (isUnrequested 
 	return uint64(timestamp) > t.lastRequested.Load()
 }
 
-// chooseCeiling follows the demand, which session timestamps keep near the fastest clock. It leads
-// the local clock by a bounded amount, so repeated failovers cannot ratchet it away from real time.
-func (t *Table) chooseCeiling(now hlc.Reading) hlc.Timestamp {
+// ComputeMaxCeilingLead returns how far a node's max_granted can be ahead of its clock while no clock has been wrong:
+// a peer's clock, that peer's request as chooseCeiling bounds it, and the slack.
+func ComputeMaxCeilingLead(maxClockSkew time.Duration) time.Duration {
+	return 2*maxClockSkew + ceilingWindow/2 + maxRoundTrip + grantSlack
+}
+
+// chooseCeiling follows the demand, which session timestamps keep near the fastest clock. The window and the
+// round trip count only from a time near the local clock, so repeated failovers cannot add them up.
+func (t *Table) chooseCeiling(now hlc.Reading, roundTrip time.Duration) hlc.Timestamp {
 	clock := now.Timestamp()
 	required := max(clock, hlc.Timestamp(t.demand.Load()))
-	ceiling := min(required.Add(ceilingWindow), clock.Add(t.maxClockSkew+ceilingWindow/2))
-	ceiling = max(ceiling, required.Add(time.Millisecond))
-	t.lastRequested.Store(uint64(ceiling))
-	return ceiling
+	ceiling, minimum := min(required.Add(ceilingWindow), clock.Add(t.maxClockSkew+ceilingWindow/2)), required.Add(time.Millisecond)
+	t.lastRequested.Store(uint64(max(ceiling, minimum)))
+	return max(ceiling.Add(roundTrip), minimum)
 }
 
 // EstimateHeadroom returns how far a majority's ceiling is above the timestamps in use, for a shard of three replicas on the best peers.
@@ -64,18 +69,20 @@ func (t *Table) EstimateHeadroom(now hlc.Reading) time.Duration {
 func (t *Table) GrantToSelf(now hlc.Reading) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.nextMaxGranted = max(t.nextMaxGranted, t.chooseCeiling(now))
+	if !now.IsUnverified {
+		t.nextMaxGranted = max(t.nextMaxGranted, t.chooseCeiling(now, 0))
+	}
 }
 
 // MakeHeartbeat returns the next request and grant for node (B1). The caller fills in the flags.
 func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heartbeat {
-	heartbeat := &wire.Heartbeat{Wall: int64(now.Wall), Monotonic: int64(now.Monotonic), ClockUnhealthy: !t.IsClockHealthy(now)}
+	heartbeat := &wire.Heartbeat{Wall: int64(now.Wall), Monotonic: int64(now.Monotonic), ClockUnhealthy: now.IsUnverified}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
 	heartbeat.Restoration = t.restoration
 	if !heartbeat.ClockUnhealthy {
-		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now).Add(peer.roundTrip))
+		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now, peer.roundTrip))
 	}
 	if !peer.isAdmitting || now.Monotonic-peer.heartbeatAt >= Period {
 		heartbeat.Lineage = t.lineage
@@ -100,7 +107,6 @@ type Reaction struct {
 
 // ReceiveHeartbeat records a heartbeat from an admitted frame of boot.
 func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *wire.Heartbeat, now hlc.Reading) Reaction {
-	isHealthy := t.IsClockHealthy(now)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
@@ -123,7 +129,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 		t.recordVoucher(node)
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
-		if isHealthy && peer.clock.agrees(now, t.maxClockSkew) {
+		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) {
 			peer.requested = max(peer.requested, hlc.Timestamp(heartbeat.RequestedCeiling))
 			peer.isReplyDue = peer.isReplyDue || heartbeat.WantsReply
 		}

@@ -40,7 +40,8 @@ type Peer struct {
 	roundTrip    time.Duration
 	// lastEcho is the echo_monotonic of the newest sample of roundTrip.
 	lastEcho int64
-	clock    clockEstimate
+	hasClock bool
+	clock    hlc.OffsetEstimate
 }
 
 // IsAlive reports whether a frame from the peer arrived within the last Period.

@@ -1,6 +1,6 @@
 // Package lease renews the ceilings and leases of all shards that two nodes
 // share with one heartbeat between them. The same heartbeat detects failure,
-// clock skew (T6) and rolled-back disks (S4).
+// skew between the two clocks (T6) and rolled-back disks (S4).
 //
 // A node grants each peer an epoch. The grant promises two things. The epoch
 // lasts for a lease period after the peer's heartbeat was sent, and when it ends,
@@ -59,7 +59,6 @@ type Table struct {
 	lineage      []*wire.Run
 
 	snapshot atomic.Pointer[Snapshot]
-	verdict  atomic.Pointer[clockVerdict]
 	// demand is the highest timestamp that a local leader has used or waits for.
 	demand atomic.Uint64
 	// lastRequested is the ceiling that the newest heartbeat asked for, before its allowance for the round trip.

@@ -159,8 +159,9 @@ func (c *Cluster) visitCrossingLinks(side []*Node, visit func(out, in *Link)) {
 	}
 }
 
-func (s *swarm) degradeLinks(degrade func(out, in *Link)) {
-	side := s.drawNodes()
+func (s *swarm) degradeLinks(degrade func(out, in *Link)) { s.degradeLinksOf(s.drawNodes(), degrade) }
+
+func (s *swarm) degradeLinksOf(side []*Node, degrade func(out, in *Link)) {
 	s.visitCrossingLinks(side, degrade)
 	s.sleepUpTo(maxFaultDuration)
 	s.Logf("the links of %s heal", side)
@@ -228,20 +229,41 @@ func (s *swarm) stepClockInsideBound() {
 	}
 }
 
-// stepClockBeyondBound steps one clock or, if the run allows for that, all of them by the same amount.
+// drawClockMinority returns one node, a zone of three or, in a cluster of at least six, two members of one shard.
+func (s *swarm) drawClockMinority() []*Node {
+	first, routes := s.drawNode(), s.ListRoutes()
+	switch {
+	case s.drawBool(0.4):
+	case len(s.Nodes) >= 6 && len(routes) > 0 && s.drawBool(0.5):
+		members := drawElement(s.random, routes...).Shard.Replicas
+		return slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool {
+			return node.id != members[0].Node() && node.id != members[len(members)-1].Node()
+		})
+	case s.config.ZoneCount == 3:
+		return slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return (node.index-first.index)%3 != 0 })
+	}
+	return []*Node{first}
+}
+
+// stepClockBeyondBound steps a minority of the clocks or, if the run allows for that, all of them by the same amount.
+// The minority is sometimes cut off, so that its clocks meet only each other.
 func (s *swarm) stepClockBeyondBound() {
 	if s.faults.hasClockFault {
 		return
 	}
 	s.faults.hasClockFault = true
-	nodes, step := []*Node{s.drawNode()}, s.drawError(drawElement(s.random, time.Second, 5*time.Second, time.Hour))
+	nodes, step := s.drawClockMinority(), s.drawError(drawElement(s.random, time.Second, 5*time.Second, time.Hour))
 	if s.config.CommonClockError > 0 {
 		nodes, step = s.Nodes, s.drawError(s.config.CommonClockError)
 	}
 	for _, node := range nodes {
 		node.SetClockOffset(node.clock.offset + step)
 	}
-	s.sleepUpTo(maxFaultDuration)
+	if s.drawBool(0.3) {
+		s.degradeLinksOf(nodes, func(out, in *Link) { out.IsCut, in.IsCut = true, true })
+	} else {
+		s.sleepUpTo(maxFaultDuration)
+	}
 	for _, node := range nodes {
 		node.SetClockOffset(node.clock.offset - step)
 	}

@@ -44,7 +44,7 @@ var failedSeeds = []uint64{
 	406670,
 	// TestOutdatedRouteWithNewerTermKeepsOtherSpans in package router
 	431459,
-	// TestStepToAnOutdatedEstimateIsNotHealthy in package lease
+	// TestStepToAnOutdatedMeasurementIsNotVerified in package clustertime
 	1001661,
 	// TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss
 	449198,

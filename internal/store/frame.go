@@ -24,6 +24,8 @@ const (
 	frameRolledBack
 	// frameSnapshot holds a wire.SnapshotPart. It is the payload of a call.
 	frameSnapshot
+	// frameClock holds a wire.ClockMessage.
+	frameClock
 )
 
 // envelope is a Raft message with its shard and the other node.

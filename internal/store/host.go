@@ -34,7 +34,7 @@ func (s *Store) readConditions() shard.Conditions {
 		Now:               now,
 		SyncedSequence:    s.config.Log.SyncedSequence(),
 		SyncLatency:       time.Duration(s.syncer.lastLatency.Load()),
-		IsClockHealthy:    s.peers.IsClockHealthy(now),
+		IsClockHealthy:    !now.IsUnverified,
 		IsDiskStalled:     s.syncer.getSyncAge(now) > diskStallTimeout,
 		IsDraining:        s.isDraining.Load(),
 		IsDiskFull:        s.config.IsDiskFull(),

@@ -23,6 +23,8 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 		}
 	case kind == frameHeartbeat:
 		reader.err = s.receiveHeartbeat(from, origin, reader.remaining, now)
+	case kind == frameClock:
+		reader.err = s.receiveClockMessage(from, reader.remaining)
 	case kind == frameRolledBack:
 		// A witness's memory is evidence whatever the state of its own disk.
 		if boot, remembered := lease.BootID(reader.readNumber()), reader.readNumber(); reader.err == nil && boot == s.boot {
@@ -114,9 +116,13 @@ func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 	heartbeat.IsReply, heartbeat.WantsReply, heartbeat.IsDraining = isReply, wantsReply, s.isDraining.Load()
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
 	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()
-	if body, err := heartbeat.MarshalVT(); s.check(err) {
-		s.counters.heartbeats.Add(1)
-		s.config.Network.SendUrgent(to, append(s.newFrame(frameHeartbeat, len(body)), body...))
+	s.counters.heartbeats.Add(1)
+	s.sendUrgent(to, frameHeartbeat, heartbeat)
+}
+
+func (s *Store) sendUrgent(to keyspace.NodeID, kind frameKind, message interface{ MarshalVT() ([]byte, error) }) {
+	if body, err := message.MarshalVT(); s.check(err) {
+		s.config.Network.SendUrgent(to, append(s.newFrame(kind, len(body)), body...))
 	}
 }
 

@@ -18,7 +18,7 @@ type counters struct {
 	snapshotsSent, snapshotsInstalled atomic.Uint64
 }
 
-// Stats holds totals since Open, and two present values.
+// Stats holds totals since Open, and some present values.
 type Stats struct {
 	EntriesProposed uint64
 	// Elections counts campaigns that raised the term.
@@ -37,15 +37,17 @@ type Stats struct {
 	ReadLatency, WriteLatency Histogram
 	// CeilingHeadroom is how far the node's best grant is above the timestamps in use. Requests wait once it is negative.
 	CeilingHeadroom time.Duration
+	// TimeCorrection is the time that the node stamps with, less its clock.
+	TimeCorrection time.Duration
 	// GarbageBacklog is the present number of writes that no sweep has visited.
 	GarbageBacklog uint64
 }
 
 // Stats returns the store's counters.
 func (s *Store) Stats() Stats {
-	c := &s.counters
+	c, now := &s.counters, s.config.Clock.Read()
 	stats := Stats{
-		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(s.config.Clock.Read()),
+		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(now), TimeCorrection: now.Correction,
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
 		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),

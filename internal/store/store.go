@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -40,7 +41,7 @@ type Config struct {
 	Node    keyspace.NodeID
 	Engine  *mvcc.Engine
 	Log     *raftlog.Log
-	Clock   hlc.Clock
+	Clock   *clustertime.Clock
 	Runtime task.Runtime
 	Network Network
 	// WorkerCount is the number of tasks that step replicas.
@@ -220,10 +221,4 @@ func (s *Store) check(err error) bool {
 
 func (s *Store) findWorker(id keyspace.ShardID) *worker {
 	return s.workers[uint64(id)%uint64(len(s.workers))]
-}
-
-// ClockStatus returns the local clock's offset from the median of the peers, and whether most of them accept it.
-func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
-	now := s.config.Clock.Read()
-	return s.peers.Snapshot().EstimateClockOffset(now), s.peers.IsClockHealthy(now)
 }

@@ -26,6 +26,7 @@ func (s *Store) tick() {
 		s.isCopyUnconfirmed = false
 		s.config.Logger.Info("accepted the data directory as current")
 	}
+	s.tickClock()
 	now := s.config.Clock.Read()
 	if s.pause.recordTick(now.Monotonic) {
 		s.peers.EndSilentEpochs(now)

@@ -272,9 +272,11 @@ type NodeMetrics struct {
 	WriteRates     []float32 `protobuf:"fixed32,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
 	OverloadedRate float32   `protobuf:"fixed32,8,opt,name=overloaded_rate,json=overloadedRate,proto3" json:"overloaded_rate,omitempty"`
 	// The node has replicas, and has not synced its log for several seconds.
-	LogStalled    bool `protobuf:"varint,9,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogStalled bool `protobuf:"varint,9,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
+	// The time that the node stamps with, less its clock. It is 0 unless most clocks have stepped, or have been ahead.
+	TimeCorrectionMs int64 `protobuf:"varint,20,opt,name=time_correction_ms,json=timeCorrectionMs,proto3" json:"time_correction_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeMetrics) Reset() {
@@ -368,6 +370,13 @@ func (x *NodeMetrics) GetLogStalled() bool {
 		return x.LogStalled
 	}
 	return false
+}
+
+func (x *NodeMetrics) GetTimeCorrectionMs() int64 {
+	if x != nil {
+		return x.TimeCorrectionMs
+	}
+	return 0
 }
 
 type NodeHealth struct {
@@ -766,7 +775,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xee\x02\n" +
+	"\x06change\"\x9c\x03\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -779,7 +788,8 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"writeRates\x12'\n" +
 	"\x0foverloaded_rate\x18\b \x01(\x02R\x0eoverloadedRate\x12\x1f\n" +
 	"\vlog_stalled\x18\t \x01(\bR\n" +
-	"logStalled\"\xd7\x01\n" +
+	"logStalled\x12,\n" +
+	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\"\xd7\x01\n" +
 	"\n" +
 	"NodeHealth\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +

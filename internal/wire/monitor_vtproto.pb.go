@@ -132,6 +132,7 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.WatermarkShardId = m.WatermarkShardId
 	r.OverloadedRate = m.OverloadedRate
 	r.LogStalled = m.LogStalled
+	r.TimeCorrectionMs = m.TimeCorrectionMs
 	if rhs := m.ReadRates; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -505,6 +506,13 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeCorrectionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeCorrectionMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LogStalled {
 		i--
@@ -1019,6 +1027,9 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	}
 	if m.LogStalled {
 		n += 2
+	}
+	if m.TimeCorrectionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeCorrectionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1787,6 +1798,25 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LogStalled = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeCorrectionMs", wireType)
+			}
+			m.TimeCorrectionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeCorrectionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3231,6 +3261,25 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LogStalled = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeCorrectionMs", wireType)
+			}
+			m.TimeCorrectionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeCorrectionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -214,6 +214,70 @@ func (x *Heartbeat) GetRestoration() *Restoration {
 	return nil
 }
 
+// ClockMessage asks a node for its clock, or answers that. Times are in nanoseconds.
+type ClockMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker's monotonic clock when it sent the query.
+	QueryMonotonic int64 `protobuf:"varint,1,opt,name=query_monotonic,json=queryMonotonic,proto3" json:"query_monotonic,omitempty"`
+	// The lowest time that the cluster's earlier timestamps permit, or 0.
+	Minimum int64 `protobuf:"varint,2,opt,name=minimum,proto3" json:"minimum,omitempty"`
+	// Unset in a query.
+	Answer        *ClockMessage_Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockMessage) Reset() {
+	*x = ClockMessage{}
+	mi := &file_internal_wire_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockMessage) ProtoMessage() {}
+
+func (x *ClockMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockMessage.ProtoReflect.Descriptor instead.
+func (*ClockMessage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockMessage) GetQueryMonotonic() int64 {
+	if x != nil {
+		return x.QueryMonotonic
+	}
+	return 0
+}
+
+func (x *ClockMessage) GetMinimum() int64 {
+	if x != nil {
+		return x.Minimum
+	}
+	return 0
+}
+
+func (x *ClockMessage) GetAnswer() *ClockMessage_Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 // Restoration describes the last start of a node on a file copy of its data directory (S4).
 type Restoration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +291,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_wire_store_proto_msgTypes[1]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +303,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[1]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +316,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Restoration) GetBootId() uint64 {
@@ -281,7 +345,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_wire_store_proto_msgTypes[2]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +357,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[2]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +370,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Run) GetBootId() uint64 {
@@ -335,7 +399,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_wire_store_proto_msgTypes[3]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +411,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[3]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +424,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Witness) GetNodeId() uint64 {
@@ -399,7 +463,7 @@ type PeerRecord struct {
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +475,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[4]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +488,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerRecord) GetWitnesses() []*Witness {
@@ -470,7 +534,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +546,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +559,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotHeader) GetState() *ShardState {
@@ -547,7 +611,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_internal_wire_store_proto_msgTypes[6]
+	mi := &file_internal_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +623,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[6]
+	mi := &file_internal_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +636,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotPart) GetTransferId() uint64 {
@@ -610,6 +674,59 @@ func (x *SnapshotPart) GetIsLast() bool {
 	return false
 }
 
+type ClockMessage_Answer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
+	// The wall clock without a step that the sender's timestamps do not follow.
+	Accepted      int64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockMessage_Answer) Reset() {
+	*x = ClockMessage_Answer{}
+	mi := &file_internal_wire_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockMessage_Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockMessage_Answer) ProtoMessage() {}
+
+func (x *ClockMessage_Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockMessage_Answer.ProtoReflect.Descriptor instead.
+func (*ClockMessage_Answer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ClockMessage_Answer) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *ClockMessage_Answer) GetAccepted() int64 {
+	if x != nil {
+		return x.Accepted
+	}
+	return 0
+}
+
 var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
@@ -637,7 +754,14 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12$\n" +
 	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\x12#\n" +
 	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\x12E\n" +
-	"\vrestoration\x18\x12 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"P\n" +
+	"\vrestoration\x18\x12 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"\xd0\x01\n" +
+	"\fClockMessage\x12'\n" +
+	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
+	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
+	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x1a8\n" +
+	"\x06Answer\x12\x12\n" +
+	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
+	"\baccepted\x18\x02 \x01(\x03R\baccepted\"P\n" +
 	"\vRestoration\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12(\n" +
 	"\x10voucher_node_ids\x18\x02 \x03(\x04R\x0evoucherNodeIds\"E\n" +
@@ -682,32 +806,35 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_store_proto_goTypes = []any{
-	(*Heartbeat)(nil),      // 0: driftproof.internal.v1.Heartbeat
-	(*Restoration)(nil),    // 1: driftproof.internal.v1.Restoration
-	(*Run)(nil),            // 2: driftproof.internal.v1.Run
-	(*Witness)(nil),        // 3: driftproof.internal.v1.Witness
-	(*PeerRecord)(nil),     // 4: driftproof.internal.v1.PeerRecord
-	(*SnapshotHeader)(nil), // 5: driftproof.internal.v1.SnapshotHeader
-	(*SnapshotPart)(nil),   // 6: driftproof.internal.v1.SnapshotPart
-	(*ShardState)(nil),     // 7: driftproof.internal.v1.ShardState
-	(*Fence)(nil),          // 8: driftproof.internal.v1.Fence
+	(*Heartbeat)(nil),           // 0: driftproof.internal.v1.Heartbeat
+	(*ClockMessage)(nil),        // 1: driftproof.internal.v1.ClockMessage
+	(*Restoration)(nil),         // 2: driftproof.internal.v1.Restoration
+	(*Run)(nil),                 // 3: driftproof.internal.v1.Run
+	(*Witness)(nil),             // 4: driftproof.internal.v1.Witness
+	(*PeerRecord)(nil),          // 5: driftproof.internal.v1.PeerRecord
+	(*SnapshotHeader)(nil),      // 6: driftproof.internal.v1.SnapshotHeader
+	(*SnapshotPart)(nil),        // 7: driftproof.internal.v1.SnapshotPart
+	(*ClockMessage_Answer)(nil), // 8: driftproof.internal.v1.ClockMessage.Answer
+	(*ShardState)(nil),          // 9: driftproof.internal.v1.ShardState
+	(*Fence)(nil),               // 10: driftproof.internal.v1.Fence
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	2, // 0: driftproof.internal.v1.Heartbeat.lineage:type_name -> driftproof.internal.v1.Run
-	1, // 1: driftproof.internal.v1.Heartbeat.restoration:type_name -> driftproof.internal.v1.Restoration
-	3, // 2: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
-	2, // 3: driftproof.internal.v1.PeerRecord.lineage:type_name -> driftproof.internal.v1.Run
-	1, // 4: driftproof.internal.v1.PeerRecord.restoration:type_name -> driftproof.internal.v1.Restoration
-	7, // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
-	8, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	5, // 7: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: driftproof.internal.v1.Heartbeat.lineage:type_name -> driftproof.internal.v1.Run
+	2,  // 1: driftproof.internal.v1.Heartbeat.restoration:type_name -> driftproof.internal.v1.Restoration
+	8,  // 2: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
+	4,  // 3: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
+	3,  // 4: driftproof.internal.v1.PeerRecord.lineage:type_name -> driftproof.internal.v1.Run
+	2,  // 5: driftproof.internal.v1.PeerRecord.restoration:type_name -> driftproof.internal.v1.Restoration
+	9,  // 6: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
+	10, // 7: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
+	6,  // 8: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }
@@ -722,7 +849,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

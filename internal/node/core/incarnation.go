@@ -10,8 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/store"
@@ -40,6 +42,7 @@ type incarnation struct {
 	engine     *mvcc.Engine
 	log        *raftlog.Log
 	network    Network
+	clock      *clustertime.Clock
 	store      *store.Store
 	controller *controller.Controller
 
@@ -98,11 +101,15 @@ func (c *incarnation) open() (err error) {
 	c.network = config.OpenNetwork(NetworkConfig{
 		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
 	})
+	c.clock = clustertime.New(clustertime.Config{
+		Self: c.id, Source: config.Clock, MaxClockSkew: config.MaxClockSkew, MaxCeilingLead: lease.ComputeMaxCeilingLead(config.MaxClockSkew),
+		ListNodes: func() []*wire.Node { return c.node.router.Directory().Nodes }, DrawSeed: config.Runtime.Uint64,
+	})
 	c.store, err = store.Open(store.Config{
 		Node:             c.id,
 		Engine:           c.engine,
 		Log:              c.log,
-		Clock:            config.Clock,
+		Clock:            c.clock,
 		Runtime:          config.Runtime,
 		Network:          c.network,
 		WorkerCount:      config.WorkerCount,
@@ -158,7 +165,7 @@ func (c *incarnation) startControl() {
 		Router:          c.node.router,
 		Store:           c.store,
 		Runtime:         config.Runtime,
-		Clock:           config.Clock,
+		Clock:           c.clock,
 		Retention:       config.Retention,
 		GCInterval:      config.GCInterval,
 		MaxClockSkew:    config.MaxClockSkew,

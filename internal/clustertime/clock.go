@@ -1,0 +1,219 @@
+// Package clustertime derives the time that a node stamps with from its wall clock (T6, T7).
+//
+// A wall clock counts only after a sample of the whole cluster has agreed with it. Agreement within
+// a shard is too little: two machines with the same error would decide the time. Between checks the
+// monotonic clock exposes a step, which ends the verification at the very next reading.
+//
+// If most clocks step together, the sample cannot tell an error from its correction. Timestamps
+// then continue from the time before the step for holdoverDuration, so a brief error never reaches them.
+//
+// After a longer error, timestamps are ahead of the corrected clocks and cannot go back. The cluster's
+// time then continues from them at a slower rate until the clocks catch up. Stopping it instead would
+// also stop retention and snapshot expiry, and would leave no room for sessions between shards.
+//
+// It is a state machine: its caller supplies time, and carries its messages.
+package clustertime
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// checkInterval separates the checks of a verified clock. They find a drift, which moves the monotonic clock too.
+	checkInterval = 5 * time.Second
+	// queryInterval separates the queries of a node whose clock is not verified.
+	queryInterval = 100 * time.Millisecond
+	// redrawInterval is how long a check waits for one sample before it draws another.
+	redrawInterval = time.Second
+	// holdoverDuration is NTP's shortest default polling interval, in which a wrong step can be corrected.
+	holdoverDuration = 64 * time.Second
+	// catchUpPercent is the rate of the cluster's time while it is ahead of the clocks. The fastest monotonic
+	// clock sets that time for all nodes, so the rate leaves twice the 5% that leases allow for rate errors.
+	catchUpPercent = 90
+)
+
+// Config holds a Clock's dependencies and settings.
+type Config struct {
+	Self         keyspace.NodeID
+	Source       hlc.Clock
+	MaxClockSkew time.Duration
+	// MaxCeilingLead is the furthest that a ceiling can be ahead of a verified clock without an earlier clock error.
+	MaxCeilingLead time.Duration
+	// ListNodes returns the members of the cluster, with this node.
+	ListNodes func() []*wire.Node
+	// DrawSeed returns a random number.
+	DrawSeed func() uint64
+}
+
+// timeline maps a reading of the source to the cluster's time. It is immutable once published.
+// An offset is a wall clock less the monotonic clock, so it changes only by a step.
+type timeline struct {
+	// isVerified is set if the last conclusive check passed. verifiedOffset is that of the last one that passed, or 0.
+	isVerified     bool
+	verifiedOffset time.Duration
+	// acceptedOffset is the one that timestamps follow. It differs from verifiedOffset only until holdoverEnd, which is otherwise 0.
+	acceptedOffset, holdoverEnd time.Duration
+	// minimumOrigin is the value of getMinimum at monotonic time 0, or 0 if timestamps have not been ahead. It never falls.
+	minimumOrigin time.Duration
+}
+
+func scaleMonotonic(now hlc.Reading) time.Duration { return now.Monotonic / 100 * catchUpPercent }
+
+// getMinimum returns the lowest time that the cluster's earlier timestamps permit.
+func (t *timeline) getMinimum(now hlc.Reading) time.Duration {
+	return t.minimumOrigin + scaleMonotonic(now)
+}
+
+func (t *timeline) getCorrection(now hlc.Reading) time.Duration {
+	return max(t.acceptedOffset-t.verifiedOffset, t.getMinimum(now)-now.Wall)
+}
+
+func (t *timeline) encodeMinimum(now hlc.Reading) int64 {
+	if t.minimumOrigin == 0 {
+		return 0
+	}
+	return int64(t.getMinimum(now))
+}
+
+// Clock is an hlc.Clock whose readings have a Correction and a verdict. It is safe for concurrent use.
+type Clock struct {
+	config   Config
+	timeline atomic.Pointer[timeline]
+
+	// mutex also orders the replacements of timeline.
+	mutex  sync.Mutex
+	sample sample
+	// checkedOffset is the offset at the start of the last check. nextCheckAt is 0 while that check has no result.
+	checkedOffset, nextCheckAt time.Duration
+	nextQueryAt, nextDrawAt    time.Duration
+}
+
+// New returns a clock that is not verified yet.
+func New(config Config) *Clock {
+	c := &Clock{config: config}
+	c.timeline.Store(&timeline{})
+	return c
+}
+
+// Read implements hlc.Clock.
+func (c *Clock) Read() hlc.Reading {
+	now, t := c.config.Source.Read(), c.timeline.Load()
+	now.Correction, now.IsUnverified = t.getCorrection(now), !c.isVerified(t, now)
+	return now
+}
+
+func (c *Clock) isVerified(t *timeline, now hlc.Reading) bool {
+	return t.isVerified && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew
+}
+
+// hasStepped reports whether the wall clock has left the time that timestamps follow.
+func (c *Clock) hasStepped(t *timeline, now hlc.Reading) bool {
+	return t.acceptedOffset != 0 && (now.Offset()-t.acceptedOffset).Abs() > c.config.MaxClockSkew
+}
+
+// update publishes modify's changes of the timeline together.
+func (c *Clock) update(modify func(t *timeline, now hlc.Reading)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.timeline.Load()
+	if modify(&next, c.config.Source.Read()); next != *c.timeline.Load() {
+		c.timeline.Store(&next)
+	}
+}
+
+// Tick runs the check, and returns a query and the nodes to send it to, if any.
+// maxGranted is at or above every ceiling that this node has granted.
+func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, targets []keyspace.NodeID) {
+	c.update(func(t *timeline, now hlc.Reading) {
+		// A smaller change is not worth a check before the next regular one.
+		if (now.Offset()-c.checkedOffset).Abs() > c.config.MaxClockSkew/10 || (c.nextCheckAt != 0 && now.Monotonic >= c.nextCheckAt) {
+			c.sample.restart(now)
+			c.checkedOffset, c.nextCheckAt, c.nextQueryAt, c.nextDrawAt = now.Offset(), 0, 0, now.Monotonic+redrawInterval
+		}
+		if c.nextCheckAt == 0 && now.Monotonic >= c.nextQueryAt {
+			query, targets = &wire.ClockMessage{QueryMonotonic: int64(now.Monotonic), Minimum: t.encodeMinimum(now)}, c.selectTargets(t, now)
+		}
+		if c.nextCheckAt == 0 {
+			c.concludeCheck(t, now)
+		}
+		if now.Correction = t.getCorrection(now); c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead {
+			c.cover(t, maxGranted, now)
+		}
+	})
+	return query, targets
+}
+
+func (c *Clock) selectTargets(t *timeline, now hlc.Reading) []keyspace.NodeID {
+	// The seed outlasts a conclusive check, so that a healthy node keeps its connections.
+	if c.sample.seed == 0 || now.Monotonic >= c.nextDrawAt {
+		c.sample.seed, c.nextDrawAt = c.config.DrawSeed(), now.Monotonic+redrawInterval
+	}
+	if c.nextQueryAt = c.nextDrawAt; !c.isVerified(t, now) {
+		c.nextQueryAt = now.Monotonic + queryInterval
+	}
+	return c.sample.draw(c.config.Self, c.config.ListNodes())
+}
+
+// concludeCheck keeps the last verdict while too few nodes answer, so a partition does not stop a clock that has not stepped.
+func (c *Clock) concludeCheck(t *timeline, now hlc.Reading) {
+	offset, maxSkew := now.Offset(), c.config.MaxClockSkew
+	switch c.sample.tally(now, func(m measurement) bool { return m.wall.Admits(offset, maxSkew) }) {
+	case verdictUndecided:
+	case verdictRefuted:
+		t.isVerified, c.nextCheckAt = false, now.Monotonic+queryInterval
+	case verdictAgreed:
+		// If only this node's offset has changed, its monotonic clock has stopped, as in a frozen virtual machine.
+		isCommonStep := c.hasStepped(t, now) &&
+			c.sample.tally(now, func(m measurement) bool { return m.accepted.Admits(t.acceptedOffset, maxSkew) }) == verdictAgreed
+		t.isVerified, t.verifiedOffset, c.nextCheckAt = true, offset, now.Monotonic+checkInterval
+		if isCommonStep && t.holdoverEnd == 0 {
+			t.holdoverEnd = now.Monotonic + holdoverDuration
+		}
+		if isCommonStep && now.Monotonic < t.holdoverEnd {
+			c.nextCheckAt = min(c.nextCheckAt, t.holdoverEnd)
+		} else {
+			t.acceptedOffset, t.holdoverEnd = offset, 0
+		}
+	}
+}
+
+// Receive handles a message from node. It returns the answer to a query, and otherwise nil.
+func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answer *wire.ClockMessage) {
+	c.update(func(t *timeline, now hlc.Reading) {
+		c.adoptMinimum(t, time.Duration(message.Minimum), now)
+		if message.Answer != nil {
+			c.sample.record(node, message.Answer, time.Duration(message.QueryMonotonic), now)
+			return
+		}
+		clocks := &wire.ClockMessage_Answer{Wall: int64(now.Wall), Accepted: int64(now.Wall)}
+		if c.hasStepped(t, now) {
+			clocks.Accepted = int64(now.Monotonic + t.acceptedOffset)
+		}
+		answer = &wire.ClockMessage{QueryMonotonic: message.QueryMonotonic, Minimum: t.encodeMinimum(now), Answer: clocks}
+	})
+	return answer
+}
+
+// Cover advances the cluster's time until issued passes as a session timestamp (T7).
+// It must be a timestamp that a cluster has issued, never one that only a client claims.
+func (c *Clock) Cover(issued hlc.Timestamp) {
+	c.update(func(t *timeline, now hlc.Reading) { c.cover(t, issued, now) })
+}
+
+func (c *Clock) cover(t *timeline, issued hlc.Timestamp, now hlc.Reading) {
+	c.adoptMinimum(t, time.Duration(issued.UnixMilli()+1)*time.Millisecond-c.config.MaxClockSkew, now)
+}
+
+// adoptMinimum starts a check if the time jumps, because its queries pass the minimum on.
+func (c *Clock) adoptMinimum(t *timeline, minimum time.Duration, now hlc.Reading) {
+	if minimum > now.Wall+t.getCorrection(now)+c.config.MaxClockSkew {
+		c.nextCheckAt = now.Monotonic
+	}
+	t.minimumOrigin = max(t.minimumOrigin, minimum-scaleMonotonic(now))
+}

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// ClockStatus returns the local clock's offset from the median of the peers, and whether the cluster accepts it.
+// A starting node serves nothing for a lease period, so its first check may take that long.
+func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
+	now := s.config.Clock.Read()
+	return s.peers.Snapshot().EstimateClockOffset(now), !now.IsUnverified || now.Monotonic-s.startedAt < lease.Period
+}
+
+func (s *Store) tickClock() {
+	query, targets := s.config.Clock.Tick(s.peers.Snapshot().MaxGranted)
+	for _, node := range targets {
+		s.sendUrgent(node, frameClock, query)
+	}
+}
+
+// receiveClockMessage needs no admission: the sender may share no shard with this node, and its clock does not depend on its disk.
+func (s *Store) receiveClockMessage(from keyspace.NodeID, body []byte) error {
+	var message wire.ClockMessage
+	if err := message.UnmarshalVT(body); err != nil {
+		return err
+	}
+	if answer := s.config.Clock.Receive(from, &message); answer != nil {
+		s.sendUrgent(from, frameClock, answer)
+	}
+	return nil
+}
