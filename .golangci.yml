@@ -40,7 +40,7 @@ linters:
         io:
           list-mode: lax
           files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/framing/*.go", "**/internal/router/*.go",
-            "**/internal/clustertime/*.go", "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
+            "**/internal/clustertime/*.go", "**/internal/bootmemory/*.go", "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/clusterversion
@@ -61,13 +61,15 @@ linters:
             - github.com/driftproof/driftproof/internal/wire
         replica:
           list-mode: lax
-          files: ["!$test", "**/internal/shard/*.go", "**/internal/lease/*.go", "**/internal/store/*.go"]
+          files: ["!$test", "**/internal/shard/*.go", "**/internal/lease/*.go", "**/internal/consensus/*.go", "**/internal/store/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/bootmemory
             - github.com/driftproof/driftproof/internal/clustertime
+            - github.com/driftproof/driftproof/internal/consensus
             - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/mvcc
             - github.com/driftproof/driftproof/internal/raftlog
@@ -80,6 +82,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/catalog
+            - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
@@ -140,7 +143,9 @@ linters:
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/bootmemory
             - github.com/driftproof/driftproof/internal/clustertime
+            - github.com/driftproof/driftproof/internal/consensus
             - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/membership
             - github.com/driftproof/driftproof/internal/mvcc
@@ -158,7 +163,9 @@ linters:
             - github.com/driftproof/driftproof/client
             - github.com/driftproof/driftproof/internal/auth
             - github.com/driftproof/driftproof/internal/batchconn
+            - github.com/driftproof/driftproof/internal/bootmemory
             - github.com/driftproof/driftproof/internal/bulk
+            - github.com/driftproof/driftproof/internal/node/datadir
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/faults
             - github.com/driftproof/driftproof/internal/history
@@ -227,7 +234,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(catalog|clustertime|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
+        path-except: ^internal/(bootmemory|catalog|clustertime|consensus|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

@@ -21,7 +21,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Most peers refuse the clock of {{ $labels.instance }}."
+          summary: "The cluster does not accept the clock of {{ $labels.instance }}."
           runbook: docs/operations.md#a-bad-clock
       - alert: DriftproofClockOffsetHigh
         expr: abs(driftproof_clock_offset_seconds) > driftproof_clock_skew_bound_seconds / 2

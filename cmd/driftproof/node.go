@@ -50,8 +50,6 @@ func newNodeCommand() *cobra.Command {
 	flags.Var(&config.SplitSize, "split-size", "size above which a shard splits")
 	flags.IntVar(&config.SplitRate, "split-rate", node.DefaultSplitRate, "requests a second above which a shard splits even if the load is balanced")
 	flags.DurationVar(&config.MergeDelay, "merge-delay", node.DefaultMergeDelay, "how long two small shards are cold before they merge")
-	flags.BoolVar(&config.TrustCopiedData, "trust-copied-data", false,
-		"serve from a copied data directory without waiting for every peer to confirm that it is current")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "directory from 'cert create-node'; makes every connection need TLS and credentials")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without encryption or authentication")

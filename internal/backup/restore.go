@@ -98,10 +98,6 @@ func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
 	}
 	run := restoreRun{job: job, id: []byte(rand.Text())}
 	err = run.commitStep(ctx, &wire.RestoreRequest{BackupTimestamp: uint64(s.Timestamp), LastTenantId: uint64(s.getEntry().LastTenantID)})
-	if errors.Is(err, client.ErrFutureTimestamp) {
-		return fmt.Errorf("%w\nThe cluster's clocks are behind the backup's time, %s. Correct them, or repeat the restore after that time. Nothing was written",
-			err, s.Timestamp.Time().Format(time.RFC3339))
-	}
 	if err != nil {
 		return err
 	}

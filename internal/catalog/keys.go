@@ -16,15 +16,16 @@ const (
 	settingsKey  = "settings"   // wire.Settings
 	silencesKey  = "silences"   // wire.NodeSilences
 
-	namePrefix     = "name/"     // name: wire.Tenant, whose created_at is 0 in the version that created it
-	tenantPrefix   = "tenant/"   // ID: wire.Tenant with only the name
-	deletionPrefix = "deletion/" // ID: wire.DeletionRecord
-	snapshotPrefix = "snapshot/" // ID: wire.SnapshotRecord
-	resultPrefix   = "result/"   // resultKind and request ID: wire.ResultRecord
-	nodePrefix     = "node/"     // ID: wire.NodeRecord
-	tokenPrefix    = "token/"    // disk token: wire.Node with only the ID
-	addressPrefix  = "address/"  // address: wire.Node with only the ID of the last node to advertise it
-	shardPrefix    = "shard/"    // ID: wire.Descriptor
+	namePrefix       = "name/"       // name: wire.Tenant, whose created_at is 0 in the version that created it
+	tenantPrefix     = "tenant/"     // ID: wire.Tenant with only the name
+	deletionPrefix   = "deletion/"   // ID: wire.DeletionRecord
+	snapshotPrefix   = "snapshot/"   // ID: wire.SnapshotRecord
+	resultPrefix     = "result/"     // resultKind and request ID: wire.ResultRecord
+	nodePrefix       = "node/"       // ID: wire.NodeRecord
+	tokenPrefix      = "token/"      // disk token: wire.Node with only the ID
+	addressPrefix    = "address/"    // address: wire.Node with only the ID of the last node to advertise it
+	checkpointPrefix = "checkpoint/" // node ID: wire.Checkpoint
+	shardPrefix      = "shard/"      // ID: wire.Descriptor
 )
 
 // resultKind keeps the results of different operations apart, should they share a request ID.

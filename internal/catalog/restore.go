@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -32,14 +33,24 @@ func (c *Catalog) Restore(ctx context.Context, after hlc.Timestamp, request *wir
 	if err := request.Validate(); err != nil {
 		return 0, err
 	}
-	if request.Step == 0 {
-		// A shard's timestamps never fall, and it refuses one that its clock cannot approach in time (T7).
-		var err error
-		if after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), max(after, hlc.Timestamp(request.BackupTimestamp))); err != nil {
-			return 0, err
+	committedAt, err := c.submit(ctx, after, func(t *transaction) error { return t.applyRestoreStep(request) })
+	if err != nil || request.Step != 0 {
+		return committedAt, err
+	}
+	// A repeat of the step commits nothing, and comes here again.
+	return c.raiseAllShards(ctx, max(committedAt, hlc.Timestamp(request.BackupTimestamp)))
+}
+
+// raiseAllShards returns a timestamp above issued that every shard has reached. The backup's cluster may have been ahead of this one's clocks.
+func (c *Catalog) raiseAllShards(ctx context.Context, issued hlc.Timestamp) (hlc.Timestamp, error) {
+	c.config.CoverTimestamp(issued)
+	for {
+		reached, err := c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), issued)
+		// A node refuses the timestamp until the cluster's new time has reached it (T7).
+		if wire.CodeOf(err) != wire.Code_CODE_FUTURE_TIMESTAMP || c.config.Runtime.Sleep(ctx, lease.HeartbeatInterval) != nil {
+			return reached, err
 		}
 	}
-	return c.submit(ctx, after, func(t *transaction) error { return t.applyRestoreStep(request) })
 }
 
 func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {

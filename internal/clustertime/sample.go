@@ -56,6 +56,7 @@ func (s *sample) restart(now hlc.Reading) {
 func (s *sample) draw(self keyspace.NodeID, members []*wire.Node) (others []keyspace.NodeID) {
 	s.nodes = s.nodes[:0]
 	members = slices.Clone(members)
+	//nolint:forbidigo // The seed is from the caller.
 	rand.New(rand.NewPCG(s.seed, 0)).Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	ownIndex := slices.IndexFunc(members, func(member *wire.Node) bool { return member.Id == uint64(self) })
 	if ownIndex < 0 {

@@ -50,6 +50,9 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_Report:
 		report, err := s.applyReport(ctx, operation.Report)
 		return &wire.ControlResponse{Report: report}, err
+	case *wire.ControlRequest_Checkpoint:
+		checkpoint, err := s.catalog.UpdateCheckpoint(ctx, operation.Checkpoint)
+		return &wire.ControlResponse{Checkpoint: checkpoint}, err
 	case *wire.ControlRequest_ReportBatch:
 		return &wire.ControlResponse{ReportBatch: s.applyReportBatch(ctx, operation.ReportBatch)}, nil
 	case *wire.ControlRequest_LegacyJoin, *wire.ControlRequest_LegacyReport, *wire.ControlRequest_LegacyReportBatch:

@@ -44,7 +44,7 @@ type session struct {
 func startSession(ctx context.Context, config Config, term uint64) (*session, error) {
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
 		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger,
-		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew,
+		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, CoverTimestamp: config.CoverTimestamp,
 	}, term, config.Plan)
 	if err != nil {
 		return nil, err

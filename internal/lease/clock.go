@@ -33,7 +33,7 @@ func (p *Peer) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
 }
 
 func (p *Peer) hasRecentClock(now hlc.Reading) bool {
-	return p.hasClock && now.Monotonic-p.heartbeatAt < estimateLifetime
+	return p.hasClock && now.Monotonic-p.HeartbeatAt < estimateLifetime
 }
 
 // AgreesWithClock reports whether node's clock was recently measured and is within the bound of now.

@@ -75,8 +75,8 @@ func (n *testNode) restart() {
 	n.network.bootCount++
 	boot := BootID(n.network.bootCount<<32 | 1)
 	n.record = n.record.CloneVT()
-	AppendRun(n.record, boot, n.origin.Sequence)
-	n.origin = Origin{Boot: boot, Sequence: n.origin.Sequence + 1, Lineage: n.record.Lineage}
+	n.record.Runs = RunHistory(n.record.Runs).Append(boot, n.origin.Sequence)
+	n.origin = Origin{Boot: boot, Sequence: n.origin.Sequence + 1, Runs: n.record.Runs}
 	n.Table = NewTable(n.origin.Boot, testMaxClockSkew, n.record)
 }
 
@@ -91,7 +91,7 @@ func (n *testNode) send(to *testNode) testFrame {
 }
 
 func (n *testNode) receive(frame testFrame) (reaction Reaction, isAdmitted bool) {
-	frame.origin.Lineage = frame.heartbeat.Lineage
+	frame.origin.Runs = frame.heartbeat.Runs
 	_, verdict := n.Admit(frame.from, frame.origin, n.read())
 	if isAdmitted = verdict == Admitted; isAdmitted {
 		reaction = n.ReceiveHeartbeat(frame.from, frame.origin.Boot, frame.heartbeat, n.read())

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -80,17 +79,16 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
-	heartbeat.Restoration = t.restoration
 	if !heartbeat.ClockUnhealthy {
 		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now, peer.roundTrip))
 	}
-	if !peer.isAdmitting || now.Monotonic-peer.heartbeatAt >= Period {
-		heartbeat.Lineage = t.lineage
+	if !peer.isAdmitting || now.Monotonic-peer.HeartbeatAt >= Period {
+		heartbeat.Runs = t.runs
 	}
 	if peer.hasHeartbeat {
 		heartbeat.EchoBootId = uint64(peer.Boot)
 		heartbeat.EchoMonotonic = int64(peer.heartbeatSentAt)
-		heartbeat.EchoAge = int64(now.Monotonic - peer.heartbeatAt)
+		heartbeat.EchoAge = int64(now.Monotonic - peer.HeartbeatAt)
 		peer.granted = min(peer.requested, t.maxGranted)
 		heartbeat.Epoch, heartbeat.GrantedCeiling = uint64(peer.Epoch), uint64(peer.granted)
 	}
@@ -101,7 +99,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 type Reaction struct {
 	// IsFirst: the sender's epoch has just begun, and an immediate reply shortens its wait for a grant.
 	IsFirst bool
-	// NeedsSync: a grant waits for MakeRecord and MarkDurable.
+	// NeedsSync: a grant or a new witness waits for MakeRecord and MarkDurable.
 	NeedsSync bool
 }
 
@@ -114,19 +112,16 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	if peer.Boot != boot || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
 		return Reaction{}
 	}
-	reaction := Reaction{IsFirst: peer.Epoch == 0}
+	reaction := Reaction{IsFirst: peer.Epoch == 0, NeedsSync: !peer.IsWitnessDurable}
 	if reaction.IsFirst {
 		t.lastEpoch++
 		t.version++
 		peer.Epoch = t.lastEpoch
 	}
-	peer.hasHeartbeat, peer.heartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
+	peer.hasHeartbeat, peer.HeartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
-	peer.Restoration = heartbeat.Restoration
 	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
-		peer.HasVouched = true
-		t.recordVoucher(node)
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
 		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) {
@@ -134,7 +129,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 			peer.isReplyDue = peer.isReplyDue || heartbeat.WantsReply
 		}
 		t.nextMaxGranted = max(t.nextMaxGranted, peer.requested, peer.Grant.Ceiling)
-		reaction.NeedsSync = peer.isReplyDue || t.nextMaxGranted > t.maxGranted
+		reaction.NeedsSync = reaction.NeedsSync || peer.isReplyDue || t.nextMaxGranted > t.maxGranted
 	}
 	t.publish()
 	return reaction
@@ -149,13 +144,5 @@ func (t *Table) receiveGrant(peer *peerState, heartbeat *wire.Heartbeat) {
 		Epoch:      Epoch(heartbeat.Epoch),
 		LeaseUntil: time.Duration(heartbeat.EchoMonotonic) + heldPeriod,
 		Ceiling:    hlc.Timestamp(heartbeat.GrantedCeiling),
-	}
-}
-
-// recordVoucher lists node in the heartbeats of a node that has started on a file copy. Package shard judges the list (S4).
-func (t *Table) recordVoucher(node keyspace.NodeID) {
-	if index, isFound := slices.BinarySearch(t.restoration.GetVoucherNodeIds(), uint64(node)); t.restoration != nil && !isFound {
-		t.restoration = t.restoration.CloneVT()
-		t.restoration.VoucherNodeIds = slices.Insert(t.restoration.VoucherNodeIds, index, uint64(node))
 	}
 }

@@ -24,19 +24,20 @@ type Peer struct {
 	Node keyspace.NodeID
 	// Boot is the run that frames are admitted from.
 	Boot BootID
+	// Runs ends with Boot, and was admitted at AdmittedAt. It is empty until this run has heard from the peer.
+	Runs       RunHistory
+	AdmittedAt time.Duration
+	// IsWitnessDurable is set once this node would remember Boot after a restart.
+	IsWitnessDurable bool
 	// Epoch is this node's epoch for the peer.
 	Epoch Epoch
 	Grant Grant
-	// HasVouched is set once the peer has compared this run's starting sequence number with its memory and accepted it.
-	HasVouched bool
 	// These flags are the peer's own reports.
 	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded bool
-	// Restoration is nil unless the peer has reported a start on a file copy.
-	Restoration *wire.Restoration
+	// HeartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
+	HeartbeatAt time.Duration
 
-	// heartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	hasHeartbeat bool
-	heartbeatAt  time.Duration
 	roundTrip    time.Duration
 	// lastEcho is the echo_monotonic of the newest sample of roundTrip.
 	lastEcho int64
@@ -47,12 +48,9 @@ type Peer struct {
 // IsAlive reports whether a frame from the peer arrived within the last Period.
 func (p *Peer) IsAlive() bool { return p.Epoch != 0 }
 
-// HasReported reports whether the peer's own reports are known: a heartbeat of Boot has arrived in this run.
-func (p *Peer) HasReported() bool { return p.hasHeartbeat }
-
 // Snapshot is an immutable copy of a table, which workers read without a lock.
 type Snapshot struct {
-	// Version rises whenever an epoch begins or ends, in either direction.
+	// Version rises whenever an epoch begins or ends, in either direction, or the allow-list changes.
 	Version uint64
 	// EndedFloor is at or above every ceiling that this node granted in an epoch that has ended (B5).
 	EndedFloor hlc.Timestamp
@@ -60,9 +58,10 @@ type Snapshot struct {
 	MaxGranted hlc.Timestamp
 	// RoundTrip is the longest recent round trip to a live peer.
 	RoundTrip time.Duration
-	// Restoration is nil unless this node has ever started on a file copy.
-	Restoration *wire.Restoration
+	// Runs is this node's history, which ends with the present run.
+	Runs RunHistory
 
+	allowList    *wire.AllowList
 	maxClockSkew time.Duration
 	// peers is in node order.
 	peers []Peer
@@ -92,7 +91,7 @@ func (t *Table) Snapshot() *Snapshot { return t.snapshot.Load() }
 func (t *Table) publish() {
 	snapshot := &Snapshot{
 		Version: t.version, EndedFloor: t.endedFloor, MaxGranted: t.maxGranted,
-		maxClockSkew: t.maxClockSkew, Restoration: t.restoration, peers: make([]Peer, len(t.peers)),
+		maxClockSkew: t.maxClockSkew, Runs: t.runs, allowList: t.allowList, peers: make([]Peer, len(t.peers)),
 	}
 	for index, peer := range t.peers {
 		snapshot.peers[index] = peer.Peer

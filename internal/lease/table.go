@@ -30,12 +30,7 @@ const (
 	Period = 400 * time.Millisecond
 	// heldPeriod is the part of Period that a holder relies on. It tolerates monotonic clocks whose rates differ by 5%.
 	heldPeriod = Period * 95 / 100
-	// maxLineageLength is how many restarts in isolation a rolled-back disk needs before a witness no longer notices it.
-	maxLineageLength = 1024
 )
-
-// BootID is a random, non-zero number that identifies one run of a node.
-type BootID uint64
 
 // peerState is the table's record of one other node.
 type peerState struct {
@@ -52,11 +47,15 @@ type peerState struct {
 	isAdmitting bool
 }
 
+func (p *peerState) makeWitness() *wire.Witness {
+	return &wire.Witness{NodeId: uint64(p.Node), BootId: uint64(p.Boot), Sequence: p.sequence}
+}
+
 // Table holds a node's peers. It is safe for concurrent use.
 type Table struct {
 	boot         BootID
 	maxClockSkew time.Duration
-	lineage      []*wire.Run
+	runs         RunHistory
 
 	snapshot atomic.Pointer[Snapshot]
 	// demand is the highest timestamp that a local leader has used or waits for.
@@ -68,18 +67,18 @@ type Table struct {
 	// peers is in node order.
 	peers     []*peerState
 	lastEpoch Epoch
-	// endedFloor <= maxGranted, which is durable. maxGranted rises to cover nextMaxGranted at the next sync.
+	// maxGranted is durable, and rises to cover endedFloor and nextMaxGranted at the next sync.
 	endedFloor, maxGranted, nextMaxGranted hlc.Timestamp
 	version                                uint64
-	// restoration is replaced, never modified.
-	restoration *wire.Restoration
+	// allowList is replaced, never modified.
+	allowList *wire.AllowList
 }
 
 // NewTable returns the table of a new run. All epochs of earlier runs have ended.
 func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) *Table {
 	maxGranted := hlc.Timestamp(record.MaxGranted)
 	t := &Table{
-		boot: boot, maxClockSkew: maxClockSkew, lineage: record.Lineage, restoration: record.Restoration,
+		boot: boot, maxClockSkew: maxClockSkew, runs: record.Runs, allowList: record.AllowList,
 		// Epochs count up from a random number, so they do not repeat across runs.
 		lastEpoch:  Epoch(boot >> 1),
 		endedFloor: maxGranted, maxGranted: maxGranted,
@@ -102,19 +101,13 @@ func (t *Table) getPeer(node keyspace.NodeID) *peerState {
 	return t.peers[index]
 }
 
-// AppendRun adds a run to record's lineage. The record must be durable before the run sends anything.
-func AppendRun(record *wire.PeerRecord, boot BootID, startSequence uint64) {
-	record.Lineage = record.Lineage[max(len(record.Lineage)-maxLineageLength+1, 0):]
-	record.Lineage = append(record.Lineage, &wire.Run{BootId: uint64(boot), StartSequence: startSequence})
-}
-
 // Origin identifies the state of the disk that a frame was sent from.
 type Origin struct {
 	Boot BootID
 	// Sequence is the sender's synced log sequence number. It is above the run's start, because a run syncs before it sends.
 	Sequence uint64
-	// Lineage is that of a heartbeat, or empty.
-	Lineage []*wire.Run
+	// Runs is that of a heartbeat, or empty.
+	Runs RunHistory
 }
 
 // Admission is the verdict on a frame.
@@ -123,36 +116,26 @@ type Admission int
 const (
 	// Admitted frames come from a disk that holds everything that it has acknowledged to this node.
 	Admitted Admission = iota
-	// Unproven frames come from a run whose lineage has not arrived yet.
+	// Unproven frames come from a run whose history has not arrived yet.
 	Unproven
 	// RolledBack frames come from a disk that went back in time, or are late ones from a run that has ended.
 	RolledBack
 )
 
 // Admit records a frame from node, and returns the sequence number remembered for it (S4).
-//
-// Comparing numbers alone is not enough. A rolled-back node that runs in isolation
-// syncs past the remembered number, and looks whole after its next restart. So the
-// remembered number must have been written by the remembered run in the sender's own history.
 func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (remembered uint64, verdict Admission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
-	if origin.Boot != peer.Boot {
-		if len(origin.Lineage) == 0 {
+	if origin.Boot != peer.Runs.GetBoot() {
+		if len(origin.Runs) == 0 {
 			return peer.sequence, Unproven
 		}
-		author := peer.Boot
-		for _, run := range origin.Lineage {
-			if run.StartSequence < peer.sequence {
-				author = BootID(run.BootId)
-			}
-		}
-		if author != peer.Boot {
+		if !origin.Runs.Includes(peer.makeWitness()) {
 			return peer.sequence, RolledBack
 		}
 		t.endEpoch(peer)
-		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, HasVouched: peer.HasVouched}}
+		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, Runs: origin.Runs, AdmittedAt: now.Monotonic}, sequence: peer.sequence}
 		t.publish()
 	}
 	peer.sequence, peer.receivedAt = max(peer.sequence, origin.Sequence), max(peer.receivedAt, now.Monotonic)
@@ -166,7 +149,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) {
 	version := t.version
 	for _, peer := range t.peers {
 		// A peer that sends frames but no heartbeats renews no ceiling, so it must lose its shards too.
-		if peer.Epoch != 0 && (now.Monotonic-peer.receivedAt >= Period || now.Monotonic-peer.heartbeatAt >= 3*Period) {
+		if peer.Epoch != 0 && (now.Monotonic-peer.receivedAt >= Period || now.Monotonic-peer.HeartbeatAt >= 3*Period) {
 			t.endEpoch(peer)
 		}
 	}
@@ -181,16 +164,25 @@ func (t *Table) endEpoch(peer *peerState) {
 	t.version++
 }
 
+// RaiseFloor makes all later votes cover a ceiling that an earlier run may have granted. The next record makes that durable.
+func (t *Table) RaiseFloor(floor hlc.Timestamp) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if floor > t.endedFloor {
+		t.endedFloor = floor
+		t.publish()
+	}
+}
+
 // MakeRecord returns the state to persist. The caller passes it to MarkDurable after the sync.
 func (t *Table) MakeRecord() *wire.PeerRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	record := &wire.PeerRecord{
-		Lineage: t.lineage, Restoration: t.restoration, MaxGranted: uint64(max(t.maxGranted, t.nextMaxGranted.Add(grantSlack))),
+		Runs: t.runs, AllowList: t.allowList, MaxGranted: uint64(max(t.maxGranted, t.endedFloor, t.nextMaxGranted.Add(grantSlack))),
 	}
 	for _, peer := range t.peers {
-		record.Witnesses = append(record.Witnesses,
-			&wire.Witness{NodeId: uint64(peer.Node), BootId: uint64(peer.Boot), Sequence: peer.sequence})
+		record.Witnesses = append(record.Witnesses, peer.makeWitness())
 	}
 	return record
 }
@@ -200,6 +192,10 @@ func (t *Table) MarkDurable(record *wire.PeerRecord) (waiting []keyspace.NodeID)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.maxGranted = hlc.Timestamp(record.MaxGranted)
+	for _, witness := range record.Witnesses {
+		peer := t.getPeer(keyspace.NodeID(witness.NodeId))
+		peer.IsWitnessDurable = BootID(witness.BootId) == peer.Boot
+	}
 	for _, peer := range t.peers {
 		if peer.isReplyDue && peer.requested <= t.maxGranted {
 			peer.isReplyDue = false

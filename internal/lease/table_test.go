@@ -51,7 +51,7 @@ func TestRenewalsKeepTheVersion(t *testing.T) {
 	require.Equal(t, version, first.Snapshot().Version)
 }
 
-func TestTheLineageOfANewBootEndsTheEpoch(t *testing.T) {
+func TestTheHistoryOfANewBootEndsTheEpoch(t *testing.T) {
 	_, holder, grantor := startPair()
 	grant := holder.findPeer(grantor).Grant
 	holder.restart()
@@ -89,13 +89,13 @@ func TestRolledBackDiskIsRefusedAcrossTheWitnessRestart(t *testing.T) {
 		require.Equal(t, RolledBack, verdict)
 		require.Equal(t, advertised, remembered)
 		node.receive(witness.send(node))
-		require.False(t, node.findPeer(witness).HasVouched)
+		require.Zero(t, node.findPeer(witness).Grant)
 		witness.restart()
 		node.restart() // Nor must a restart from above the remembered number.
 	}
 }
 
-func TestFramesWithoutLineageNeitherExtendTheEpochNorRaiseTheSequence(t *testing.T) {
+func TestFramesWithoutHistoryNeitherExtendTheEpochNorRaiseTheSequence(t *testing.T) {
 	network, node, witness := startPair()
 	advertised := node.origin.Sequence
 	node.restart()
@@ -113,7 +113,7 @@ func TestRollbackToAnEarlierRunIsRefused(t *testing.T) {
 	node.restart()
 	network.runRounds(2, node, witness)
 	node.record, node.origin.Sequence = oldRecord, oldSequence
-	for range maxLineageLength {
+	for range maxRunCount {
 		node.restart()
 		_, verdict := witness.Admit(node.id, node.origin, witness.read())
 		require.Equal(t, RolledBack, verdict)
@@ -122,24 +122,24 @@ func TestRollbackToAnEarlierRunIsRefused(t *testing.T) {
 }
 
 func TestIntactDiskIsAdmittedAfterRestartsInIsolation(t *testing.T) {
-	for _, restartCount := range []int{2, maxLineageLength + 1} {
+	for _, restartCount := range []int{2, maxRunCount + 1} {
 		network, node, witness := startPair()
 		for range restartCount {
 			node.restart()
 			node.sync()
 		}
-		require.LessOrEqual(t, len(node.record.Lineage), maxLineageLength)
+		require.LessOrEqual(t, len(node.record.Runs), maxRunCount)
 		network.runRounds(1, node, witness)
-		require.True(t, node.findPeer(witness).HasVouched, "after %d restarts", restartCount)
+		require.NotZero(t, node.findPeer(witness).Grant.Epoch, "after %d restarts", restartCount)
 	}
 }
 
-func TestIntactDiskIsVouchedForAndItsEarlierRunIsRefused(t *testing.T) {
+func TestIntactDiskIsAdmittedAndItsEarlierRunIsRefused(t *testing.T) {
 	network, node, witness := startPair()
 	lateFrame := node.send(witness)
 	node.restart()
 	network.runRounds(1, node, witness)
-	require.True(t, node.findPeer(witness).HasVouched)
+	require.NotZero(t, node.findPeer(witness).Grant.Epoch)
 
 	epoch := witness.findPeer(node).Epoch
 	_, isAdmitted := witness.receive(lateFrame)

@@ -1,7 +1,9 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -10,7 +12,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/bootmemory"
+	"github.com/driftproof/driftproof/internal/node/datadir"
 )
 
 const (
@@ -128,6 +134,22 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 		return fmt.Errorf("send signal %q to %s: %w", signal, n.Name, err)
 	}
 	return nil
+}
+
+// PowerOff kills the node if it is running and clears its boot memory, so that its next start is as after a reboot.
+// Unsynced writes are not lost.
+func (n *Node) PowerOff() error {
+	return n.runWhileKilled(func() error {
+		identity, err := datadir.ReadIdentity(vfs.Default, n.DataDirectory)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		directory, directoryErr := bootmemory.CreateDirectory()
+		if err := errors.Join(err, directoryErr); err != nil {
+			return err
+		}
+		return bootmemory.NewFile(vfs.Default, directory, identity.DiskToken).Remove()
+	})
 }
 
 // Wipe kills the node if it is running and removes its data directory.

@@ -85,6 +85,8 @@ type Member struct {
 	absenceChanged notifier
 	// isStandalone is set if ownAddresses contains every seed.
 	isStandalone atomic.Bool
+	// isConfirmedSmall is set for good by confirmClusterSize.
+	isConfirmedSmall atomic.Bool
 
 	mutex sync.Mutex
 	// isInitializing is set while Init runs.

@@ -122,7 +122,7 @@ func (n *testNetwork) startEmpty(address string, seeds ...string) *testNode {
 }
 
 func (n *testNetwork) start(disk *vfs.MemFS, address string, seeds ...string) *testNode {
-	directory, err := datadir.Open(disk, func(path string) (string, error) { return path, nil }, "/data", task.System{}, 0)
+	directory, err := datadir.Open(disk, "/data", task.System{}, 0)
 	require.NoError(n.t, err)
 	node := &testNode{network: n, address: address, disk: disk, directory: directory, Router: router.New(router.Config{Runtime: task.System{}})}
 	node.Member = membership.New(membership.Config{

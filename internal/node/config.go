@@ -69,10 +69,9 @@ type Config struct {
 	SplitSize               ByteSize
 	SplitRate               int
 
-	TrustCopiedData bool
-	FaultInjection  bool
-	Insecure        bool
-	Logger          *slog.Logger
+	FaultInjection bool
+	Insecure       bool
+	Logger         *slog.Logger
 }
 
 // endpoints are the resolved addresses of a valid Config.

@@ -15,13 +15,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/bootmemory"
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/connlimit"
@@ -116,7 +116,11 @@ func Run(ctx context.Context, config Config) error {
 		Local:        p.submitRequests,
 	})
 	defer pool.Close()
-	if p.node, err = core.Open(p.makeCoreConfig(pool)); err != nil {
+	bootDirectory, err := bootmemory.CreateDirectory()
+	if err != nil {
+		return fmt.Errorf("create the directory for the record of this boot: %w", err)
+	}
+	if p.node, err = core.Open(p.makeCoreConfig(pool, bootDirectory)); err != nil {
 		return err
 	}
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
@@ -142,7 +146,7 @@ func newProcess(config Config, endpoints endpoints, fileSystem vfs.FS) *process 
 	return p
 }
 
-func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
+func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) core.Config {
 	return core.Config{
 		DataDirectory:     p.config.DataDirectory,
 		Address:           p.endpoints.grpcAdvertised,
@@ -156,14 +160,14 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		RepairDelay:       p.config.RepairDelay,
 		Placement:         controller.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
 		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
-		TrustCopiedData:   p.config.TrustCopiedData,
 		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
 		EngineFileLimit:   p.descriptors.engineFileLimit,
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
 		Pace:              p.pacer.Pace,
-		FingerprintFile:   fingerprintFile,
+		BootFS:            vfs.Default,
+		BootDirectory:     bootDirectory,
 		Clock:             p.clock,
 		Runtime:           task.NewRecyclingSystem(p.pacer.BeginTask),
 		Caller:            pool,
@@ -172,15 +176,6 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool) core.Config {
 		OnTokenLog:        p.observeTokenLog,
 		Logger:            p.config.Logger,
 	}
-}
-
-// fingerprintFile returns the inode number and the change time, which no tool that copies files can preserve.
-func fingerprintFile(path string) (string, error) {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return "", fmt.Errorf("stat %s: %w", path, err)
-	}
-	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), nil
 }
 
 func (p *process) submitRequests(requests []*wire.Request, respond func(*wire.Response)) {

@@ -175,7 +175,7 @@ func TestRolledBackNodeRejoinsUnderNewID(t *testing.T) {
 	require.NoError(t, node.RestoreData(oldCopy))
 	require.NoError(t, node.Restart())
 	require.NoError(t, f.Nodes[1].Restart())
-	f.waitForLog(node, "may be a copy")
+	f.waitForLog(node, "is not as the previous process on this machine left it")
 	f.requireRefusal("unavailable", "get", "--endpoints", node.Address, "--tenant", "tenant", "--timeout", "3s", f.keys[1])
 
 	require.NoError(t, f.Nodes[0].Restart())
@@ -191,7 +191,7 @@ func TestCurrentCopyKeepsItsID(t *testing.T) {
 	require.NoError(t, node.CopyData(currentCopy))
 	require.NoError(t, node.RestoreData(currentCopy))
 	require.NoError(t, node.Restart())
-	f.waitForLog(node, "accepted the data directory as current")
+	f.checkAndWrite(node)
 	f.waitForNodeIDs("1", "2", "3")
 
 	f.Nodes[1].Kill()
@@ -199,39 +199,18 @@ func TestCurrentCopyKeepsItsID(t *testing.T) {
 	f.checkAndWrite(node)
 }
 
-func TestCopyOfOneNodeClusterServesOnlyWhenTrusted(t *testing.T) {
+func TestOneNodeClusterServesAfterACopyAndAReboot(t *testing.T) {
 	f := startConfiguredFixture(t, localcluster.Config{NodeCount: 1})
 	node, currentCopy := f.Nodes[0], filepath.Join(t.TempDir(), "copy")
 	require.NoError(t, node.Restart())
 	f.checkAndWrite(node)
 	require.NoError(t, node.CopyData(currentCopy))
 	require.NoError(t, node.RestoreData(currentCopy))
-	for range 2 {
-		require.NoError(t, node.Restart())
-		f.requireRefusal("--trust-copied-data", "get", "--endpoints", node.Address, "--tenant", "tenant", "--timeout", "10s", f.keys[0])
-	}
-	command := node.Command
-	for _, flags := range [][]string{{"--trust-copied-data"}, nil} {
-		node.Command = slices.Concat(command, flags)
-		require.NoError(t, node.Restart())
-		f.checkAndWrite(node)
-	}
-}
-
-// A restore with rsync touches the marker only if the node has deleted it since the copy.
-func TestMarkerIsReplacedWhileRunningAndAtAStop(t *testing.T) {
-	node := startConfiguredFixture(t, localcluster.Config{NodeCount: 1}).Nodes[0]
-	findMarker := func() string {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "MARKER-*"))
-		require.NoError(t, err)
-		require.NotEmpty(t, paths)
-		return paths[len(paths)-1]
-	}
-	marker := findMarker()
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoFileExists(t, marker) }, testTimeout, pollInterval)
-	marker = findMarker()
-	require.NoError(t, node.Stop())
-	require.NoFileExists(t, marker)
+	require.NoError(t, node.Restart())
+	f.checkAndWrite(node)
+	require.NoError(t, node.PowerOff())
+	require.NoError(t, node.Restart())
+	f.checkAndWrite(node)
 }
 
 func TestUnusableDataDirectoryIsRefused(t *testing.T) {

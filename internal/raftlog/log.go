@@ -177,6 +177,9 @@ func (l *Log) OpenGroup(id GroupID) *Group {
 	return l.groups[id]
 }
 
+// HasGroup reports whether the group exists.
+func (l *Log) HasGroup(id GroupID) bool { return l.findGroup(id) != nil }
+
 func (l *Log) findGroup(id GroupID) *Group {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
@@ -21,7 +22,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			return
 		}
 		r.state.AppliedIndex, r.state.AppliedTerm = entry.GetIndex(), entry.GetTerm()
-		if r.state.Shard.HasRemoved(r.id) {
+		if r.state.Shard.HasRemoved(r.Member.ID()) {
 			break
 		}
 	}
@@ -34,18 +35,25 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		return nil
 	}
 	var change *raftpb.ConfChangeV2
-	if entry.GetType() == raftpb.EntryConfChangeV2 {
+	switch entry.GetType() {
+	case raftpb.EntryNormal:
+	case raftpb.EntryConfChangeV2:
 		change = &raftpb.ConfChangeV2{}
 		if err := proto.Unmarshal(data, change); err != nil {
 			return err
 		}
 		data = change.Context
+	default:
+		return fmt.Errorf("entry type %s is not supported", entry.GetType())
 	}
 	var command wire.Command
 	if err := command.UnmarshalVTUnsafe(data); err != nil {
 		return err
 	}
-	if l := r.leader; l != nil && entry.GetTerm() == l.term {
+	if err := checkCommand(&command, change != nil, r.state); err != nil {
+		return err
+	}
+	if l := r.leader; l != nil && entry.GetTerm() == l.Term {
 		if err := l.recordApplied(&command); err != nil {
 			return err
 		}
@@ -56,7 +64,6 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		}
 	}
 	r.state.Stamp = max(r.state.Stamp, command.Stamp)
-	r.applyRestoredMembers(command.RestoredMembers)
 	if command.Fence != nil {
 		r.applyFence(command.Fence)
 	}
@@ -68,18 +75,17 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 			}
 			r.applyReshape(command.Reshape.CloneVT())
 		} else if change != nil {
-			r.applyMembershipChange(command.NewDescriptor.CloneVT(), change)
+			r.state.Shard, r.state.SplitOffShardId = command.NewDescriptor.CloneVT(), 0
+			r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, command.MemberRuns)
+			r.Member.ApplyConfChange(change)
 		}
 	}
 	return nil
 }
 
-// applyMutation checks T1 and T2 a second time, on every replica.
 func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
-	isOrdered := mutation.Timestamp > r.state.Stamp || (mutation.ContinuesTransaction && mutation.Timestamp == r.state.Stamp)
-	if !isOrdered || mutation.Timestamp > ceiling {
-		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d",
-			mutation.Timestamp, r.state.Stamp, ceiling)
+	if err := r.checkMutation(mutation, ceiling); err != nil {
+		return err
 	}
 	r.state.Stamp = mutation.Timestamp
 	r.cleanup.recordGarbage(mutation.Timestamp)

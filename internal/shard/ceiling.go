@@ -19,12 +19,12 @@ func (r *Replica) readClock() hlc.Timestamp { return r.host.Conditions().Now.Tim
 
 // getTimestampLimit returns the highest timestamp that every later leader is known to start above.
 func (r *Replica) getTimestampLimit() hlc.Timestamp {
-	return max(r.getSupport().ceiling, hlc.Timestamp(r.state.Stamp))
+	return max(r.leader.GetCeiling(), hlc.Timestamp(r.state.Stamp))
 }
 
 // getTimeUntilPlausible returns how long a client's timestamp remains too far in the future (T7).
 func (r *Replica) getTimeUntilPlausible(timestamp hlc.Timestamp) time.Duration {
-	if timestamp <= r.leader.highWater {
+	if timestamp <= r.leader.HighWater {
 		return 0
 	}
 	return timestamp.Sub(r.readClock().Add(r.config.MaxClockSkew))
@@ -45,21 +45,21 @@ func (r *Replica) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 	}
 	isBlocked := timestamp > r.getTimestampLimit()
 	// A demand never falls, so it must not come from a clock that no majority has recently accepted.
-	if !isBlocked || r.state.Shard.HasQuorum(r.agreesWithClock) {
+	if !isBlocked || r.state.Shard.HasQuorum(r.Member.AgreesWithClock) {
 		r.host.DemandCeiling(timestamp, isBlocked)
 	}
 	if isBlocked {
 		l.blocked = append(l.blocked, blockedCall{call: call, timestamp: timestamp})
 		return false
 	}
-	l.highWater = max(l.highWater, timestamp)
+	l.HighWater = max(l.HighWater, timestamp)
 	return true
 }
 
 // issueTimestamp stamps a write (T1).
 func (r *Replica) issueTimestamp(call *Call) (hlc.Timestamp, bool) {
 	after := hlc.Timestamp(max(call.Request.After, call.Request.FirstAttempt))
-	timestamp := max(r.readClockFor(call), r.leader.highWater+1, after+1)
+	timestamp := max(r.readClockFor(call), r.leader.HighWater+1, after+1)
 	return timestamp, r.acquire(call, after, timestamp)
 }
 
@@ -79,17 +79,14 @@ func (l *leadership) unblock() {
 	}
 }
 
-// proposeFloor starts the term above every timestamp that an earlier leader could have used (T4).
+// proposeFloor proposes the first entry of a term (T4), if it is due.
 func (r *Replica) proposeFloor() {
 	l := r.leader
-	// A copy can be elected before it applies the removal of the last other voter (S4).
-	if r.state.AppliedTerm != l.term || r.isCopiedSoleVoter() {
+	if !l.RaiseToFloor() {
 		return
 	}
-	l.phase = phaseFlooring
-	l.highWater = max(hlc.Timestamp(r.state.Stamp), r.getVoteFloor()) + 1
-	l.retryHighWater = l.highWater
-	r.host.DemandCeiling(l.highWater+1, true)
+	l.retryHighWater = l.HighWater
+	r.host.DemandCeiling(l.HighWater+1, true)
 	r.propose(&proposal{})
 }
 
@@ -100,7 +97,7 @@ func (r *Replica) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 		return wire.Refusef(wire.Code_CODE_FUTURE_TIMESTAMP,
 			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) before the deadline",
 			timestamp, timestamp.Sub(r.readClock()), r.config.Node, r.config.MaxClockSkew)
-	case r.state.Shard.HasQuorum(r.isAlive) && !r.state.Shard.HasQuorum(r.agreesWithClock):
+	case r.state.Shard.HasQuorum(r.Member.IsAlive) && !r.state.Shard.HasQuorum(r.Member.AgreesWithClock):
 		return r.describeClockSkew()
 	}
 	return wire.Refusef(wire.Code_CODE_CEILING_EXHAUSTED,
@@ -111,7 +108,7 @@ func (r *Replica) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 func (r *Replica) describeClockSkew() *wire.Response {
 	offset := r.host.Conditions().Peers.EstimateClockOffset(r.host.Conditions().Now).Round(time.Millisecond)
 	return wire.Refusef(wire.Code_CODE_CLOCK_SKEW,
-		"the clock of node %d is not within max_clock_skew (%s) of a majority of shard %d's replicas; its offset from the median is %s",
+		"the clock of node %d is not known to be within max_clock_skew (%s) of half of the cluster and of a majority of shard %d's replicas; its offset from its peers' median is %s",
 		r.config.Node, r.config.MaxClockSkew, r.state.Shard.ShardId, offset)
 }
 

@@ -1,45 +1,35 @@
-// Package shard is one replica of one shard: a Raft member that stamps writes,
-// admits reads and applies committed commands.
+// Package shard is one replica of one shard: it stamps writes, admits reads and
+// applies committed commands. Package consensus decides who leads.
 //
 // A Replica is a state machine for one task at a time. It starts no goroutine
 // and takes time, randomness, storage and messaging from its Host. The host runs
-// it in cycles: any number of Submit, Step and Tick calls; Advance; a commit of
+// it in cycles: any number of Submit, Member.Step and Tick calls; Advance; a commit of
 // the engine batch that Advance filled; then Finish.
 //
 // # Why timestamps never go backwards
 //
-// A leader keeps highWater, the highest timestamp that it has issued or read
+// A leader keeps HighWater, the highest timestamp that it has issued or read
 // at. A write is stamped above it in the same step that appends it (T1), so log
 // order is timestamp order. That alone would let a new leader write below a
 // read that its predecessor answered, because reads leave no trace in the log.
 // So a leader uses no timestamp above the ceiling that a majority has durably
-// granted (T2), and its successor starts above that ceiling (T4). Promise
+// granted (T2), and its successor starts above that ceiling (T4). consensus.Promise
 // describes how the ceiling reaches the successor without a log entry.
 package shard
 
 import (
-	"log/slog"
-	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
-	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Host is the node as one replica sees it.
 type Host interface {
-	// Conditions returns the node's state at the start of the current cycle.
-	Conditions() *Conditions
-	// RandomDuration returns a duration in [0, limit).
-	RandomDuration(limit time.Duration) time.Duration
-	// SendMessage queues message for another node. It may be lost.
-	SendMessage(to keyspace.NodeID, shard keyspace.ShardID, message *raftpb.Message)
+	consensus.Host
 	// SendSnapshot starts a transfer after this cycle's commit, and later calls ReportSnapshot.
 	SendSnapshot(from *Replica, to *wire.Replica)
 	// Batch returns the engine batch of this cycle.
@@ -70,45 +60,13 @@ type Host interface {
 	QueryMergeOutcome(left *Status, right *wire.Descriptor)
 	// FlushEngine makes all earlier cycles durable, and later calls ReportFlush.
 	FlushEngine(replica *Replica)
-	// Fail stops the node.
-	Fail(err error)
-}
-
-// Conditions is the state of the node that every replica in a cycle shares.
-type Conditions struct {
-	// Now was read after the cycle's requests had arrived.
-	Now   hlc.Reading
-	Peers *lease.Snapshot
-	// SyncedSequence is the newest durable write of the Raft log.
-	SyncedSequence raftlog.Sequence
-	// SyncLatency is the duration of the log's last sync, up to a limit.
-	SyncLatency    time.Duration
-	IsClockHealthy bool
-	IsDiskStalled  bool
-	IsDiskFull     bool
-	// IsDraining asks leaders to hand over, because the node is about to stop.
-	IsDraining bool
-	// WaitsForLeases keeps a replica silent while leaders may count on promises of the node's previous run (B4).
-	WaitsForLeases bool
-	// WaitsForWitnesses keeps a replica silent until all other voters have vouched for this node's disk (S4).
-	WaitsForWitnesses bool
 }
 
 // Config is shared by all replicas of a node.
 type Config struct {
-	Node         keyspace.NodeID
+	consensus.Config
 	MaxClockSkew time.Duration
 	GCInterval   time.Duration
-	Counters     *Counters
-	Logger       *slog.Logger
-}
-
-// Counters are totals over all replicas of a node.
-type Counters struct {
-	EntriesProposed atomic.Uint64
-	// Elections counts campaigns that raised the term.
-	Elections atomic.Uint64
-	Handoffs  atomic.Uint64
 }
 
 // Call is one request on its way through a replica.
@@ -136,28 +94,3 @@ func (c *Call) Finish(response *wire.Response) {
 }
 
 func (c *Call) tenant() keyspace.TenantID { return keyspace.TenantID(c.Request.TenantId) }
-
-// Messages between replicas that Raft itself never sees.
-const (
-	// MsgRemoved tells its receiver that the shard has removed it.
-	MsgRemoved raftpb.MessageType = 64 + iota
-	// MsgBind asks a follower to bind itself to the sender for the message's term. Commit is the leader's commit index.
-	MsgBind
-	// MsgBound confirms a binding. Index is the epoch, Commit the follower's commit index,
-	// and LogTerm the generation whose freeze it has flushed.
-	MsgBound
-	// MsgRelease says that the sender serves nothing more in the message's term. Index is its high-water mark,
-	// and Commit the replica that it hands over to, or 0.
-	MsgRelease
-	// MsgInquire asks for the release of the message's term. Index is the sender's own term.
-	MsgInquire
-	// MsgCommitted says that the entry at Index, of term LogTerm, is committed.
-	MsgCommitted
-	// MsgStateless asks any replica for a snapshot, on behalf of a member that has no state.
-	MsgStateless
-)
-
-// NewMessage returns a message with the fields that every type has.
-func NewMessage(kind raftpb.MessageType, from, to keyspace.ReplicaID, term uint64) *raftpb.Message {
-	return &raftpb.Message{Type: kind.Enum(), From: new(uint64(from)), To: new(uint64(to)), Term: &term}
-}

@@ -1,36 +1,18 @@
 package shard
 
 import (
-	"math"
+	"cmp"
 	"slices"
-	"time"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// quorumTimeout is how long a leader continues without a live, bound majority that accepts its clock.
-const quorumTimeout = time.Second
-
-type phase int
-
-const (
-	// phaseRecovering lasts until the leader has applied every entry of earlier terms.
-	phaseRecovering phase = iota
-	// phaseFlooring lasts until it has applied its floor (T4).
-	phaseFlooring
-	phaseServing
-	// phaseHandoff is final: the leader serves nothing more in its term (T5).
-	phaseHandoff
-)
-
-// leadership is everything that lasts for one term as leader.
+// leadership holds the requests of one term as leader.
 type leadership struct {
-	term  uint64
-	phase phase
-
-	// highWater is at or above every timestamp that any leader has issued or read at, once phase is phaseServing.
-	highWater hlc.Timestamp
+	*consensus.Leader
 	// retryHighWater is at or above the timestamp of every write that was not a first attempt.
 	retryHighWater hlc.Timestamp
 
@@ -42,61 +24,21 @@ type leadership struct {
 	blocked []blockedCall
 	pipeline
 	readQueue
-
-	followers []follower
-	support   support
-	// pendingBinds are sent at the end of this cycle's Advance.
-	pendingBinds []*wire.Replica
-	nextSyncAt   time.Duration
-	// settledIndex is the log index that all live followers had confirmed at peer table version settledVersion, or 0.
-	settledIndex, settledVersion uint64
-	// announceUntil ends the period in which followers should apply at once, after a reshape or for a follower read.
-	announceUntil time.Duration
-	// quorumLostAt is 0 while hasQuorum holds.
-	quorumLostAt time.Duration
-	handoff      handoff
 }
+
+// isServing is false for a nil leadership.
+func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
 	return len(l.writes)+len(l.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0
 }
 
-func (r *Replica) hasLeaderWork() bool {
-	l := r.leader
-	if len(l.pendingBinds) > 0 {
-		return true
-	}
-	switch l.phase {
-	case phaseServing:
-		return (len(l.writes) > 0 && l.hasCapacity() && !r.isPaused()) || l.needsRound()
-	case phaseHandoff:
-		return !l.handoff.isTransferring && len(l.proposals) == 0
-	default:
-		return false
-	}
-}
-
-func (r *Replica) beginLeadership() {
-	r.leader = &leadership{term: r.term, cacheOwner: r.host.Cache().newOwner(), quorumLostAt: r.now()}
-	r.election = election{}
-	r.syncFollowers()
-	r.logger.Debug("became leader", "term", r.term)
-}
-
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
-func (r *Replica) endLeadership() {
+func (r *Replica) endLeadership(successor keyspace.NodeID) {
 	l := r.leader
-	r.release()
 	r.leader = nil
-	r.retainIndex.Store(math.MaxUint64)
-	r.logger.Debug("stopped leading", "term", l.term)
-	if !r.isLeaderAlive() {
-		r.election.campaignAt = r.now() + successorTimeout + r.host.RandomDuration(campaignTimeout)
-	}
 	route := r.currentRoute()
-	if route.LeaderNodeId == 0 && l.handoff.isTransferring {
-		route.LeaderNodeId = uint64(l.handoff.target.Node())
-	}
+	route.LeaderNodeId = cmp.Or(route.LeaderNodeId, uint64(successor))
 	for _, proposal := range l.proposals {
 		for _, result := range proposal.results {
 			response := wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
@@ -125,75 +67,19 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 	}
 }
 
-func (r *Replica) submitToLeader(call *Call) {
-	l := r.leader
-	r.load.record(call)
-	switch request := call.Request; {
-	case isRead(request.Operation) && !request.RequireQuorum && r.hasLease():
-		l.admissible = append(l.admissible, call)
-	case isRead(request.Operation):
-		// A read at a timestamp would be exact without a round. The round keeps a deposed leader from ignoring a newer watermark.
-		l.unconfirmed = append(l.unconfirmed, call)
-	case request.Operation == wire.Operation_OPERATION_TRANSFER_LEADER:
-		r.transferOnRequest(call)
-	default:
-		l.writes = append(l.writes, call)
-	}
-}
-
-func (r *Replica) advanceLeader() {
-	l := r.leader
-	if !r.host.Conditions().IsClockHealthy && l.phase != phaseHandoff {
-		r.handOverOrStepDown("its clock is outside the bound from most peers")
-		if r.leader == nil {
-			return
-		}
-	}
-	switch l.phase {
-	case phaseRecovering:
-		r.proposeFloor()
-	case phaseFlooring:
-	case phaseServing:
-		r.startReadRound()
-		r.proposeWrites()
-	case phaseHandoff:
-		r.continueHandoff()
-	}
-}
-
 func (r *Replica) tickLeader() {
-	l, conditions := r.leader, r.host.Conditions()
+	l := r.leader
 	r.expireCalls()
 	l.unblock()
-	if r.hasQuorum() {
-		l.quorumLostAt = 0
-	} else if l.quorumLostAt == 0 {
-		l.quorumLostAt, l.nextSyncAt = r.now(), 0
-	}
-	if r.now() >= l.nextSyncAt && l.phase != phaseHandoff {
-		r.syncFollowers()
-	}
 	switch {
-	case l.phase == phaseHandoff:
-		if r.now() >= l.handoff.deadline {
-			r.stepDown()
-		}
-	case !conditions.IsClockHealthy:
-		r.handOverOrStepDown("its clock is outside the bound from most peers")
-	case l.quorumLostAt != 0 && r.now()-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
-		r.handOverOrStepDown("it has no majority of live voters whose clocks agree with its own")
-	case conditions.IsDiskStalled:
-		r.handOverIfPossible("its disk is stalled")
-	case conditions.IsDraining:
-		r.handOverIfPossible("its node is stopping")
-	case l.phase == phaseRecovering:
-		r.proposeFloor()
-	case l.phase == phaseServing:
-		r.proposeRestoredMembers()
+	case !l.Tick():
+	case l.isServing():
 		r.proposeWatermark()
 		r.continueMembershipChange()
 		r.decideMerge()
 		r.handOverIfNeighbourIsMissing()
+	default:
+		r.proposeFloor()
 	}
 	if r.leader != nil {
 		r.admitReads()

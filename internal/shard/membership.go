@@ -3,9 +3,6 @@ package shard
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -19,72 +16,6 @@ import (
 //  3. Leaving the joint configuration makes them VOTER and DEPARTING.
 //  4. The departing replica is removed. Removing it in step 3 would let it
 //     destroy itself while voters that have not learned of that commit still need its vote.
-
-// maxPromotionLag is how many entries a learner may trail the applied index when it becomes a voter.
-const maxPromotionLag = 16
-
-func makeConfState(descriptor *wire.Descriptor) *raftpb.ConfState {
-	state := &raftpb.ConfState{}
-	joint := isJoint(descriptor)
-	for _, member := range descriptor.Replicas {
-		id := member.ReplicaId
-		switch member.Role {
-		case wire.Role_ROLE_VOTER:
-			state.Voters = append(state.Voters, id)
-			if joint {
-				state.VotersOutgoing = append(state.VotersOutgoing, id)
-			}
-		case wire.Role_ROLE_INCOMING:
-			state.Voters = append(state.Voters, id)
-		case wire.Role_ROLE_OUTGOING:
-			state.VotersOutgoing, state.LearnersNext = append(state.VotersOutgoing, id), append(state.LearnersNext, id)
-		case wire.Role_ROLE_LEARNER, wire.Role_ROLE_DEPARTING:
-			state.Learners = append(state.Learners, id)
-		}
-	}
-	return state
-}
-
-func findRole(descriptor *wire.Descriptor, role wire.Role) *wire.Replica {
-	for _, member := range descriptor.Replicas {
-		if member.Role == role {
-			return member
-		}
-	}
-	return nil
-}
-
-func isJoint(descriptor *wire.Descriptor) bool {
-	return findRole(descriptor, wire.Role_ROLE_INCOMING) != nil || findRole(descriptor, wire.Role_ROLE_OUTGOING) != nil
-}
-
-// makeConfChange returns the Raft change that turns current into next. An empty one leaves a joint configuration.
-func makeConfChange(current, next *wire.Descriptor, command []byte) *raftpb.ConfChangeV2 {
-	change := &raftpb.ConfChangeV2{Context: command}
-	if isJoint(current) {
-		return change
-	}
-	add := func(kind raftpb.ConfChangeType, member *wire.Replica) {
-		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(member.ReplicaId)})
-	}
-	for _, member := range next.Replicas {
-		switch {
-		case member.Role == wire.Role_ROLE_INCOMING:
-			add(raftpb.ConfChangeAddNode, member)
-		case member.Role == wire.Role_ROLE_OUTGOING, current.FindByID(member.ID()) == nil:
-			add(raftpb.ConfChangeAddLearnerNode, member)
-		}
-	}
-	for _, member := range current.Replicas {
-		if next.FindByID(member.ID()) == nil {
-			add(raftpb.ConfChangeRemoveNode, member)
-		}
-	}
-	if isJoint(next) {
-		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	}
-	return change
-}
 
 func (r *Replica) cloneForChange() *wire.Descriptor {
 	next := r.state.Shard.CloneVT()
@@ -127,7 +58,7 @@ func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descri
 		return nil, "another change is in progress"
 	case added == 0:
 		removed.Role = wire.Role_ROLE_OUTGOING
-		if !next.HasQuorum(r.isAlive) {
+		if !next.HasQuorum(r.Member.IsAlive) {
 			return nil, "the remaining voters have no live majority"
 		}
 	case next.FindByNode(added) != nil:
@@ -147,18 +78,19 @@ func (r *Replica) continueMembershipChange() {
 	if current.IsStable() || r.leader.hasPendingDescriptor() {
 		return
 	}
-	if current.FindByID(r.id).Role == wire.Role_ROLE_OUTGOING {
-		r.handOverIfPossible("it is being replaced")
+	if current.FindByID(r.Member.ID()).Role == wire.Role_ROLE_OUTGOING {
+		r.leader.HandOverIfPossible("it is being replaced")
 		return
 	}
 	next := r.cloneForChange()
-	learner, departing := findRole(next, wire.Role_ROLE_LEARNER), findRole(next, wire.Role_ROLE_DEPARTING)
+	var memberRuns []*wire.Witness
+	learner, departing := next.FindByRole(wire.Role_ROLE_LEARNER), next.FindByRole(wire.Role_ROLE_DEPARTING)
 	switch {
-	case isJoint(next):
-		if incoming := findRole(next, wire.Role_ROLE_INCOMING); incoming != nil {
+	case next.IsJoint():
+		if incoming := next.FindByRole(wire.Role_ROLE_INCOMING); incoming != nil {
 			incoming.Role = wire.Role_ROLE_VOTER
 		}
-		if outgoing := findRole(next, wire.Role_ROLE_OUTGOING); outgoing != nil {
+		if outgoing := next.FindByRole(wire.Role_ROLE_OUTGOING); outgoing != nil {
 			outgoing.Role = wire.Role_ROLE_DEPARTING
 		}
 	case departing != nil:
@@ -168,51 +100,10 @@ func (r *Replica) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.hasCaughtUp(learner) || !next.HasQuorum(r.isAlive) {
+		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.Member.IsAlive) {
 			return
 		}
+		memberRuns = r.leader.ListMemberRuns()
 	}
-	r.propose(&proposal{command: wire.Command{Generation: current.Generation, NewDescriptor: next}})
-}
-
-func (r *Replica) hasCaughtUp(member *wire.Replica) bool {
-	progress := r.getProgress(member)
-	return progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= r.state.AppliedIndex
-}
-
-func (r *Replica) applyMembershipChange(next *wire.Descriptor, change *raftpb.ConfChangeV2) {
-	r.state.Shard, r.state.SplitOffShardId = next, 0
-	if r.leader != nil {
-		r.leader.support.isKnown, r.leader.nextSyncAt = false, 0
-	}
-	clear(r.newMembers)
-	r.raft.ApplyConfChange(change)
-	r.logger.Debug("replicas changed", "descriptor", next)
-}
-
-// sendCommitted shares the commit index, up to limit, during an election in the middle of a membership change.
-// The replica with the longest log may have applied that it no longer votes, or not yet that it
-// does, while the others wait for its vote under another configuration. No leader could then emerge to tell them.
-func (r *Replica) sendCommitted(to keyspace.ReplicaID, limit uint64) {
-	if r.state.Shard.IsStable() {
-		return
-	}
-	index := min(r.state.AppliedIndex, limit)
-	if term, err := r.log.Term(index); err == nil {
-		message := NewMessage(MsgCommitted, r.id, to, r.term)
-		message.Index, message.LogTerm = &index, &term
-		r.send(message)
-	}
-}
-
-// receiveCommitted raises Raft's commit index in the only way that it offers, by a heartbeat. That also
-// raises the term to the sender's: Raft acknowledges its commit index to any leader that it has not outlived.
-// It skips a log with writes in flight, whose entry at that index Raft may be about to replace.
-func (r *Replica) receiveCommitted(message *raftpb.Message) {
-	status := r.raft.BasicStatus()
-	if r.leader == nil && !r.raft.HasReady() && message.GetIndex() > status.GetCommit() && r.hasEntry(message.GetIndex(), message.GetLogTerm()) {
-		heartbeat := NewMessage(raftpb.MsgHeartbeat, keyspace.ReplicaID(message.GetFrom()), r.id, max(status.GetTerm(), message.GetTerm()))
-		heartbeat.Commit = message.Index
-		r.stepRaft(heartbeat)
-	}
+	r.propose(&proposal{command: wire.Command{Generation: current.Generation, NewDescriptor: next, MemberRuns: memberRuns}})
 }

@@ -48,7 +48,9 @@ func (r *Replica) findMergeProblem(right *wire.Descriptor) string {
 	case right == nil || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey):
 		return "other_shard_id is not its right neighbour on this node"
 	case !right.IsStable() || len(left.Replicas) != len(right.Replicas) ||
-		slices.ContainsFunc(left.Replicas, func(member *wire.Replica) bool { return right.FindByNode(member.Node()) == nil || !r.isAlive(member) }):
+		slices.ContainsFunc(left.Replicas, func(member *wire.Replica) bool {
+			return right.FindByNode(member.Node()) == nil || !r.Member.IsAlive(member)
+		}):
 		return "the two shards are not on the same live nodes"
 	}
 	return ""
@@ -56,7 +58,7 @@ func (r *Replica) findMergeProblem(right *wire.Descriptor) string {
 
 func (r *Replica) mayProposeReshape() bool {
 	l := r.leader
-	return l != nil && l.phase == phaseServing && !l.hasPendingDescriptor()
+	return l.isServing() && !l.hasPendingDescriptor()
 }
 
 func (r *Replica) proposeReshape(reshape *wire.Reshape) {
@@ -105,14 +107,6 @@ func (r *Replica) ReportFlush(generation uint64) {
 	r.merge.isFlushed = r.merge.isFlushed || (r.merge.isFlushing && generation == r.state.Shard.Generation)
 }
 
-// getFlushedGeneration returns the generation whose freeze this replica has flushed, or 0.
-func (r *Replica) getFlushedGeneration() uint64 {
-	if r.merge.isFlushed {
-		return r.state.Shard.Generation
-	}
-	return 0
-}
-
 // decideMerge runs on the leader of a frozen shard.
 func (r *Replica) decideMerge() {
 	merge := r.state.Merge
@@ -124,9 +118,8 @@ func (r *Replica) decideMerge() {
 	}
 	isComplete := r.merge.isFlushed
 	for _, member := range r.state.Shard.Replicas {
-		if member.ID() != r.id && r.leader.getFollower(member.ID()).flushedGeneration != r.state.Shard.Generation {
+		if member.ID() != r.Member.ID() && !r.leader.PollFlushedGeneration(member, r.state.Shard.Generation) {
 			isComplete = false
-			r.leader.pendingBinds = append(r.leader.pendingBinds, member)
 		}
 	}
 	switch {
@@ -146,7 +139,7 @@ func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
 	case outcome.Sealed != nil:
 		right, merged := outcome.Sealed.State, r.cloneForChange()
 		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
-		r.leader.highWater = max(r.leader.highWater, hlc.Timestamp(right.Stamp)) + 1
+		r.leader.HighWater = max(r.leader.HighWater, hlc.Timestamp(right.Stamp)) + 1
 		r.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences})
 	}
 }

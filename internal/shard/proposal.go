@@ -114,24 +114,17 @@ func (p *pipeline) findPendingFence(tenant keyspace.TenantID) *proposal {
 func (r *Replica) propose(p *proposal) {
 	l := r.leader
 	l.lastSequence++
-	p.command.Sequence, p.command.Stamp = l.lastSequence, uint64(l.highWater)
+	p.command.Sequence, p.command.Stamp = l.lastSequence, uint64(l.HighWater)
 	l.proposals = append(l.proposals, p)
 	if p.changesDescriptor() || len(p.reads) > 0 {
-		l.announceUntil = r.now() + syncInterval
+		l.AnnounceCommits()
 	}
-	r.config.Counters.EntriesProposed.Add(1)
 	data, err := p.command.MarshalVT()
-	switch {
-	case err != nil:
-	case p.command.NewDescriptor != nil:
-		err = r.raft.ProposeConfChange(makeConfChange(r.state.Shard, p.command.NewDescriptor, data))
-	default:
-		err = r.raft.Propose(data)
-	}
 	if err != nil {
-		// Raft stopped leading earlier in this cycle; observeRole answers the calls.
-		r.logger.Debug("proposal dropped", "error", err)
+		r.host.Fail(err)
+		return
 	}
+	l.Propose(data, p.command.NewDescriptor)
 }
 
 // finishProposals releases the results and reads of the proposals that the engine now holds.
@@ -160,12 +153,10 @@ func (r *Replica) finishProposals() {
 		}
 	}
 	l.proposals = slices.Delete(l.proposals, 0, count)
-	switch {
-	case l.phase == phaseRecovering:
-		r.proposeFloor()
-	case l.phase == phaseFlooring && count > 0:
-		l.phase, r.catchUpIndex = phaseServing, r.state.AppliedIndex
+	if count > 0 {
+		l.ObserveAppliedProposal()
 	}
+	r.proposeFloor()
 }
 
 // recordApplied matches an applied entry of the leader's own term with its proposal.

@@ -49,22 +49,21 @@ func (q *readQueue) needsRound() bool {
 	return len(q.unconfirmed) > 0 && len(q.rounds) < maxPendingRounds
 }
 
-func (r *Replica) startReadRound() {
-	l := r.leader
+func (l *leadership) startReadRound() {
 	if !l.needsRound() {
 		return
 	}
 	l.lastRoundID++
 	l.rounds = append(l.rounds, &readRound{id: l.lastRoundID, calls: l.unconfirmed})
 	l.unconfirmed = nil
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.lastRoundID))
+	l.RequestReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.Term), l.lastRoundID))
 }
 
 func (l *leadership) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		term, id := binary.BigEndian.Uint64(state.RequestCtx), binary.BigEndian.Uint64(state.RequestCtx[8:])
 		for _, round := range l.rounds {
-			if term == l.term && round.id == id {
+			if term == l.Term && round.id == id {
 				round.commitIndex = state.Index
 			}
 		}
@@ -74,7 +73,7 @@ func (l *leadership) confirmReads(states []raft.ReadState) {
 // admitReads runs only while the engine holds everything that state describes.
 func (r *Replica) admitReads() {
 	l := r.leader
-	if l.phase != phaseServing || !r.host.Conditions().IsClockHealthy || r.isPaused() {
+	if !l.isServing() || !r.host.Conditions().IsClockHealthy() || r.isPaused() {
 		return
 	}
 	for len(l.rounds) > 0 && l.rounds[0].commitIndex != 0 && l.rounds[0].commitIndex <= r.state.AppliedIndex {
@@ -97,7 +96,7 @@ func (r *Replica) admitRead(call *Call) {
 	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
 	if request.At == 0 {
 		given = hlc.Timestamp(request.After)
-		timestamp = max(r.readClockFor(call), l.highWater, given+1)
+		timestamp = max(r.readClockFor(call), l.HighWater, given+1)
 	}
 	if !r.acquire(call, given, timestamp) {
 		return
@@ -132,7 +131,7 @@ func (r *Replica) findAwaitedProposal(read *Read) *proposal {
 	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
 		switch written := hlc.Timestamp(write.mutation.Timestamp); {
 		case written > read.Timestamp:
-		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && r.commitIndex <= r.state.AppliedIndex &&
+		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && l.HasAppliedCommitIndex() &&
 			written >= r.readClock().Add(-maxReadRewind):
 			// The write was not committed when the read began, so the read may precede it.
 			read.Timestamp = written - 1
@@ -158,7 +157,7 @@ func (r *Replica) submitReplicaRead(call *Call) {
 	// A checksum is about this replica alone.
 	knowsWatermark := isChecksum || read.getOldestTimestamp() < r.state.Watermark ||
 		hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(keyspace.TenantSpan(call.tenant())) ||
-		(r.leader != nil && r.leader.phase == phaseServing && r.hasLease())
+		(r.leader.isServing() && r.leader.HasLease())
 	switch at := call.Request.At; {
 	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
 		r.startRead(read)
@@ -192,7 +191,7 @@ func (r *Replica) startRead(read Read) {
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route, read.fences = r.currentRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)
-	case operation == wire.Operation_OPERATION_GET && r.leader != nil && r.leader.phase == phaseServing:
+	case operation == wire.Operation_OPERATION_GET && r.leader.isServing():
 		r.startCachedGet(read)
 	default:
 		if operation == wire.Operation_OPERATION_SCAN && call.Request.At == 0 {

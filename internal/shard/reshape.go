@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
@@ -20,7 +21,7 @@ func (r *Replica) isPaused() bool {
 
 // findChangeProblem says why the descriptor cannot be changed from generation now, or returns "".
 func (r *Replica) findChangeProblem(generation uint64) string {
-	if generation != r.state.Shard.Generation || r.leader.hasPendingDescriptor() || r.state.Merge != nil || isJoint(r.state.Shard) {
+	if generation != r.state.Shard.Generation || r.leader.hasPendingDescriptor() || r.state.Merge != nil || r.state.Shard.IsJoint() {
 		return "the descriptor has changed or is changing"
 	}
 	return ""
@@ -46,14 +47,16 @@ func (r *Replica) evaluateReshape(call *Call, p *proposal) {
 	case request.Operation == wire.Operation_OPERATION_MERGE:
 		right := r.host.FindDescriptor(keyspace.ShardID(request.OtherShardId))
 		reshape.Merge, problem = &wire.Merge{Partner: right}, r.findMergeProblem(right)
-	case r.mayHaveStatelessMember():
+	case r.leader.HasUnmatchedMember():
+		// A member without state could get the newest shard first, and then overlap a node
+		// that has yet to apply this split. Each would refuse the other's snapshot.
 		problem = "a member has not acknowledged an entry of this leader, and may have no state"
 	default:
 		key := keyspace.MakeKey(call.tenant(), request.Key)
 		reshape.Created = reshape.Shard.CloneVT()
 		reshape.Shard.EndKey, reshape.Created.StartKey, reshape.Created.ShardId = key, key, request.OtherShardId
 		// The first replica campaigns first, so the new shard starts with this leader.
-		members, own := reshape.Created.Replicas, slices.IndexFunc(current.Replicas, func(member *wire.Replica) bool { return member.ID() == r.id })
+		members, own := reshape.Created.Replicas, slices.IndexFunc(current.Replicas, func(member *wire.Replica) bool { return member.ID() == r.Member.ID() })
 		members[0], members[own] = members[own], members[0]
 		if bytes.Equal(key, current.StartKey) || r.host.FindDescriptor(reshape.Created.ID()) != nil {
 			problem = "the key is the shard's start key, or other_shard_id is in use"
@@ -83,9 +86,9 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	r.cleanup.recordGarbage(r.state.Stamp)
 	switch {
 	case reshape.Created != nil:
-		right := mvcc.StoredShard{State: NewState(reshape.Created), Fences: r.listFences(reshape.Created.Span())}
+		right := mvcc.StoredShard{State: consensus.NewState(reshape.Created), Fences: r.listFences(reshape.Created.Span())}
 		right.State.Stamp, right.State.Watermark = r.state.Stamp, r.state.Watermark
-		right.State.RestoredMembers = slices.Clone(r.state.RestoredMembers)
+		right.State.MemberRuns = r.state.MemberRuns
 		batch.PutState(right.State)
 		for _, fence := range right.Fences {
 			batch.PutFence(reshape.Created.ID(), fence)
@@ -97,11 +100,14 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	case reshape.Absorbed != nil:
 		r.absorb(reshape.Absorbed, reshape.AbsorbedFences)
 		batch.MergeShard(r.state.Shard.ID(), reshape.Absorbed.Shard, stamp)
+		r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, reshape.Absorbed.MemberRuns)
+		r.Member.ObserveMerge()
 		r.host.AbsorbReplica(reshape.Absorbed.Shard)
 	}
 	if l := r.leader; l != nil {
-		l.nextSyncAt, l.cacheOwner = 0, r.host.Cache().newOwner()
-		l.retryHighWater = l.highWater // The absorbed shard may have taken retries.
+		l.ScheduleSync()
+		l.cacheOwner = r.host.Cache().newOwner()
+		l.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
 }
 

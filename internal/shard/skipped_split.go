@@ -3,10 +3,9 @@ package shard
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -52,23 +51,14 @@ func dependsOnSplitOffShard(call *Call) bool {
 	return call.Request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS || call.Request.Operation == wire.Operation_OPERATION_SPLIT
 }
 
-// mayHaveStatelessMember reports whether a member may still wait for the first snapshot of this shard. After a further
-// split it could get the newest shard first, and then overlap a node that has yet to apply that split. Each would refuse the other's snapshot.
-func (r *Replica) mayHaveStatelessMember() (isFound bool) {
-	r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isFound = isFound || progress.Match == 0
-	})
-	return isFound
-}
-
 // handOverIfNeighbourIsMissing covers a leader that skipped a split by a snapshot, and may never get the right half.
 // It can learn neither that this half is established, nor how it decided a merge.
 func (r *Replica) handOverIfNeighbourIsMissing() {
 	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
 	merge := r.state.Merge
 	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown
-	if r.leader.phase == phaseServing && (awaitsSplit || awaitsMerge) {
-		r.handOverIfPossible("its node has no replica of the right neighbour that it waits for")
+	if r.leader.isServing() && (awaitsSplit || awaitsMerge) {
+		r.leader.HandOverIfPossible("its node has no replica of the right neighbour that it waits for")
 	}
 }
 
@@ -83,7 +73,7 @@ func (r *Replica) recordSplit(entry *raftpb.Entry) {
 // part of the only majority that holds them.
 func (r *Replica) FindUnappliedSplit(state *wire.ShardState) uint64 {
 	for _, split := range slices.Backward(state.Splits) {
-		if split.Index > r.state.AppliedIndex && r.hasEntry(split.Index, split.Term) {
+		if split.Index > r.state.AppliedIndex && consensus.HasEntry(r.log, split.Index, split.Term) {
 			return split.Index
 		}
 	}

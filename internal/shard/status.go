@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -11,21 +12,12 @@ import (
 
 // Status is an immutable summary of a replica, for other tasks.
 type Status struct {
+	consensus.Status
 	Descriptor *wire.Descriptor
 	Merge      *wire.Merge
 	Replica    keyspace.ReplicaID
-	// Leader is 0 unless a leader is known and believed to be alive.
-	Leader    keyspace.NodeID
-	Term      uint64
-	IsLeader  bool
-	IsServing bool
-	IsAwake   bool
-	// HasUnloggedRestore is set until the replica has applied an entry that names its node's start on a file copy.
-	HasUnloggedRestore bool
 	// HasCommitted is set once the replica has applied any entry of its shard.
 	HasCommitted bool
-	// HasCaughtUp is set once the replica has served, or has applied what its first leader had committed.
-	HasCaughtUp bool
 	// Watermark is in the engine already, so a sweep may rely on it (G3).
 	Watermark hlc.Timestamp
 	View      *View
@@ -36,35 +28,16 @@ func (s *Status) Route() *wire.Route {
 	return &wire.Route{Shard: s.Descriptor, LeaderNodeId: uint64(s.Leader), Term: s.Term}
 }
 
-// IsCopiedSoleVoter reports whether the replica, which is on node, has an unlogged restore, and its shard no other voter.
-func (s *Status) IsCopiedSoleVoter(node keyspace.NodeID) bool {
-	return s.HasUnloggedRestore && !hasOtherVoter(s.Descriptor, node)
-}
-
 // Status returns the state as of the last Finish. Any task may call it.
 func (r *Replica) Status() *Status { return r.status.Load() }
 
 // GetLoggedTerm returns a term at or above that of every leader whose commits the engine holds. Any task may call it.
 func (r *Replica) GetLoggedTerm() uint64 { return r.log.HardState().Term }
 
-// RetainIndex returns the highest log index that live followers no longer need. Any task may call it.
-func (r *Replica) RetainIndex() uint64 { return r.retainIndex.Load() }
-
 func (r *Replica) currentStatus() Status {
 	return Status{
-		Descriptor:         r.state.Shard,
-		Merge:              r.state.Merge,
-		Replica:            r.id,
-		Leader:             r.findLiveLeader(),
-		Term:               r.term,
-		IsLeader:           r.leader != nil,
-		IsServing:          r.leader != nil && r.leader.phase == phaseServing,
-		HasCommitted:       r.state.AppliedIndex > initialIndex,
-		HasCaughtUp:        r.catchUpIndex != 0 && r.state.AppliedIndex >= r.catchUpIndex,
-		IsAwake:            r.isAwake,
-		HasUnloggedRestore: r.findUnloggedRestoration(r.config.Node) != nil,
-		Watermark:          hlc.Timestamp(r.state.Watermark),
-		View:               r.view,
+		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
+		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
 	}
 }
 

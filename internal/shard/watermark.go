@@ -43,6 +43,6 @@ func (r *Replica) proposeWatermark() {
 		return
 	}
 	r.scheduleWatermark(r.config.GCInterval)
-	r.leader.highWater = max(r.leader.highWater, watermark)
+	r.leader.HighWater = max(r.leader.HighWater, watermark)
 	r.propose(&proposal{command: wire.Command{Watermark: uint64(watermark), Generation: r.state.Shard.Generation}})
 }

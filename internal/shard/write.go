@@ -29,7 +29,7 @@ func (r *Replica) proposeWrites() {
 		}
 		l.writes = slices.Delete(l.writes, 0, count)
 		if len(p.results) > 0 || len(p.reads) > 0 {
-			p.command.Ceiling = uint64(r.getSupport().ceiling)
+			p.command.Ceiling = uint64(r.leader.GetCeiling())
 			r.propose(p)
 		}
 	}
@@ -240,10 +240,10 @@ func describeFence(fence *wire.Fence) *wire.Response {
 func (r *Replica) isAnyDiskFull() bool {
 	conditions := r.host.Conditions()
 	return conditions.IsDiskFull || slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool {
-		if member.ID() == r.id || !member.IsVoter() {
+		if member.ID() == r.Member.ID() || !member.IsVoter() {
 			return false
 		}
-		peer := r.getPeer(member.Node())
+		peer := conditions.Peers.GetPeer(member.Node())
 		return peer.DiskFull && peer.IsAlive()
 	})
 }

@@ -123,7 +123,7 @@ func TestClusterThatIsAheadOfItsClocksStaysUsable(t *testing.T) {
 				require.Less(c, last.Timestamp.Sub(c.Now().Timestamp()), time.Hour+2*time.Second)
 
 				c.WaitUntil("the watermark passes the snapshot and the last put", func() bool { return client.ReadWatermark(tenant).Timestamp > last.Timestamp })
-				response, err := client.router.Control(context.Background(), &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{}})
+				response, err := client.router.Control(context.Background(), &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
 				require.NoError(c, err)
 				require.Contains(c, strings.Join(response.Status.Health.Warnings, "\n"), "ahead of the clocks")
 			})

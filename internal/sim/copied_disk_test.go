@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -346,7 +345,7 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 	for _, delay := range []time.Duration{8 * time.Millisecond, 12 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
-			wasElected := false
+			wasSoleVoter := false
 			script := func(c *Cluster) {
 				f := newSettledFixture(c)
 				copied, outgoing := f.leader, f.acknowledging
@@ -371,12 +370,10 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 				c.HealNetwork()
 				c.Sleep(5 * time.Second)
 				f.requireUnavailable()
-				wasElected = slices.ContainsFunc(copied.ListReplicas(), func(replica store.ReplicaStatus) bool {
-					return replica.Route.Shard.Span().Contains(f.tenant.ID, []byte("right")) && replica.Route.LeaderNodeId == uint64(copied.id)
-				})
+				wasSoleVoter = slices.Contains(f.getReplica(copied).AwaitedNodes, copied.id)
 			}
-			for seed := uint64(1); !wasElected; seed++ {
-				require.Less(t, seed, uint64(20), "the copy was not elected, so the scenario does not reach the leader's check")
+			for seed := uint64(1); !wasSoleVoter; seed++ {
+				require.Less(t, seed, uint64(20), "the copy did not wait as a sole voter")
 				result := RunScript(Config{Seed: seed, NetworkLatency: 10 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second}, script)
 				// The only replica with the last write is gone, so the shard must stay unavailable.
 				require.ErrorContains(t, result.Err, `no shard that starts at 1/"first" has a serving leader`)

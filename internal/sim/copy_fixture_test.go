@@ -27,6 +27,7 @@ func (f *splitFixture) joinShardAfterCopy() (copied *Node, image DiskImage) {
 func (f *splitFixture) partitionWithNewLeader(copied, added *Node) {
 	f.replaceReplica("right", added, f.acknowledging)
 	f.client.MustLead(f.tenant.ID, "right", added)
+	f.setConnected(copied, added, true) // A node that has excluded the other needs the catalog to readmit it (R4).
 	f.Sleep(time.Second)
 	f.HealNetwork()
 	f.Partition(copied, added)

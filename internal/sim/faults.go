@@ -68,6 +68,7 @@ var allFaults = []action[*swarm]{
 	{"unmounted volume", 1, (*swarm).bootWithoutVolumes},
 	{"wiped disk", 1, (*swarm).wipeDisk},
 	{"rolled-back disk", 2, (*swarm).rollBackDisk},
+	{"rolled-back disk without its witness", 3, (*swarm).rollBackWithoutWitness},
 }
 
 // drawNode prefers nodes that lead.
@@ -275,7 +276,9 @@ func (s *swarm) isRepaired() bool {
 	if !slices.ContainsFunc(s.Nodes, func(node *Node) bool { return node.lostID != 0 }) {
 		return true
 	}
-	return !s.hasUnmountedVolume() && s.checkSettled() == nil
+	// A witness may yet report the rollback of a node that has kept its ID.
+	hasKeptID := slices.ContainsFunc(s.Nodes, func(node *Node) bool { return node.id == node.lostID })
+	return !hasKeptID && !s.hasUnmountedVolume() && s.checkSettled() == nil
 }
 
 func (s *swarm) wipeDisk() {
@@ -284,7 +287,7 @@ func (s *swarm) wipeDisk() {
 	}
 }
 
-// rollBackDisk restores an image only if every other node has durably witnessed a later state. S4 promises no more.
+// rollBackDisk restores an image only if every other node has durably witnessed a later state. The node must then give up its ID.
 func (s *swarm) rollBackDisk() {
 	node := s.drawNode()
 	if !node.instance.isOpen() {

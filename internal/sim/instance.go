@@ -57,17 +57,16 @@ type instance struct {
 
 func (i *instance) isAttached() bool { return i.node.instance == i }
 
-func (i *instance) run(disk *fileSystem) {
+func (i *instance) run(disk, memory *fileSystem) {
 	c, node := i.node.cluster, i.node
 	disk.runSync, disk.getUsage = i.runSync, i.getDiskUsage
-	fingerprint := strconv.Itoa(node.copyCount)
 	var err error
 	i.core, err = core.Open(core.Config{
 		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(node.index%c.config.ZoneCount), Seeds: c.addresses,
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
 		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
 		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes,
-		FS: disk, FingerprintFile: func(string) (string, error) { return fingerprint, nil },
+		FS: disk, BootFS: memory, BootDirectory: "/",
 		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
 		OpenNetwork: func(config core.NetworkConfig) core.Network {
 			i.network = &peerNetwork{instance: i, config: config}

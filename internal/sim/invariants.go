@@ -227,8 +227,8 @@ func (c *Cluster) describeReplicas() string {
 	for _, node := range c.Nodes {
 		fmt.Fprintf(&text, "  %s ID %d open=%t\n", node, node.id, node.instance.isOpen())
 		for _, replica := range node.ListReplicas() {
-			fmt.Fprintf(&text, "    %s term=%d leader=%d serving=%t merging=%t\n",
-				describeDescriptor(replica.Route.Shard), replica.Route.Term, replica.Route.LeaderNodeId, replica.IsServing, replica.IsMerging)
+			fmt.Fprintf(&text, "    %s term=%d leader=%d serving=%t merging=%t recovering=%t awaited=%v\n",
+				describeDescriptor(replica.Route.Shard), replica.Route.Term, replica.Route.LeaderNodeId, replica.IsServing, replica.IsMerging, replica.IsRecovering, replica.AwaitedNodes)
 		}
 	}
 	return text.String()

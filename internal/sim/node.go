@@ -27,14 +27,16 @@ type Node struct {
 	// id is the newest ID that a process has opened its store under. lostID is the newest that a fault has damaged.
 	id, lostID   keyspace.NodeID
 	isRolledBack bool
+	// mayKeepID is set if no peer may have witnessed the state that lostID has lost.
+	mayKeepID bool
 
 	disk *fileSystem
 	// unmounted is nil while the node runs on its own volume.
 	unmounted *volume
 	// remountedID is that of the last volume that was mounted again. The cluster may retire it once no shard lists it.
 	remountedID keyspace.NodeID
-	// copyCount is the fingerprint of the disk's files.
-	copyCount    int
+	// memory outlives a process, but not a power loss.
+	memory       *fileSystem
 	stalledUntil time.Duration
 	isDiskFull   atomic.Bool
 }
@@ -65,10 +67,10 @@ func (n *Node) Start() {
 	}
 	c := n.cluster
 	c.Logf("%s starts", n)
-	started, disk := &instance{process: process{scheduler: &c.scheduler, clock: n.clock}, node: n}, n.disk
+	started, disk, memory := &instance{process: process{scheduler: &c.scheduler, clock: n.clock}, node: n}, n.disk, n.memory
 	started.ctx, started.cancel = context.WithCancel(context.Background())
 	n.instance = started
-	started.Go(func() { started.run(disk) })
+	started.Go(func() { started.run(disk, memory) })
 }
 
 // Stop asks the process to hand over its leaderships and shut down, as SIGTERM does. It does not wait.
@@ -90,7 +92,7 @@ func (n *Node) Kill() {
 		n.cluster.counts["crash during an engine call"]++
 	}
 	n.cluster.scheduleCallback(&killed.process, 0, killed.cancel)
-	n.instance, n.disk = nil, n.disk.fork()
+	n.instance, n.disk, n.memory = nil, n.disk.fork(), n.memory.fork()
 	killed.collectStats()
 	killed.pauseCount, killed.afterStep, killed.failsNextSync = 0, nil, false
 	killed.resume()
@@ -102,6 +104,7 @@ func (n *Node) CutPower(lossRate float64) {
 	n.Kill()
 	c.Logf("%s loses unsynced writes at rate %.1f", n, lossRate)
 	n.disk.root.loseUnsynced("", c.random.Uint64(), lossRate)
+	n.memory = newFileSystem()
 	n.clock = new(*n.clock) // The detached instance keeps the old origin.
 	n.clock.monotonicOrigin = c.drawDuration(time.Second, time.Minute) - (n.clock.Read().Monotonic - n.clock.monotonicOrigin)
 }
@@ -163,7 +166,7 @@ func (n *Node) SetClockOffset(offset time.Duration) {
 func (n *Node) WipeDisk() {
 	n.Kill()
 	n.cluster.Logf("%s loses its disk, and ID %d", n, n.id)
-	n.disk, n.lostID, n.isRolledBack = newFileSystem(), n.id, false
+	n.disk, n.lostID, n.isRolledBack, n.mayKeepID = newFileSystem(), n.id, false, false
 }
 
 // DiskImage is an earlier state of a node's disk.
@@ -172,19 +175,19 @@ type DiskImage struct{ disk *fileSystem }
 // CopyDisk returns the present state of the disk.
 func (n *Node) CopyDisk() DiskImage { return DiskImage{n.disk.fork()} }
 
-// RestoreDisk is Kill, and rolls the disk back to image. A file copy changes the files' fingerprint; a volume snapshot does not.
-func (n *Node) RestoreDisk(image DiskImage, isFileCopy bool) {
+// RestoreDisk is Kill, and rolls the disk back to image. With a reboot, the node cannot tell.
+func (n *Node) RestoreDisk(image DiskImage, isRebooted bool) {
 	n.Kill()
-	n.cluster.Logf("%s has its disk rolled back under ID %d, file copy: %t", n, n.id, isFileCopy)
-	n.disk, n.lostID, n.isRolledBack = image.disk.fork(), n.id, true
-	if isFileCopy {
-		n.copyCount++
+	n.cluster.Logf("%s has its disk rolled back under ID %d, with a reboot: %t", n, n.id, isRebooted)
+	n.disk, n.lostID, n.isRolledBack, n.mayKeepID = image.disk.fork(), n.id, true, false
+	if isRebooted {
+		n.memory = newFileSystem()
 	}
 }
 
-// MoveDisk is Kill, and replaces the disk with a current file copy of it.
+// MoveDisk is Kill, and moves the current disk to a machine that has never run the node.
 func (n *Node) MoveDisk() {
 	n.Kill()
 	n.cluster.Logf("%s has its disk moved", n)
-	n.copyCount++
+	n.memory = newFileSystem()
 }

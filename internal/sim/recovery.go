@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -16,10 +17,14 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Heal ends every fault, and starts the nodes that are down.
+// Heal ends every fault, starts the nodes that are down, and from then on acts as the operator.
 func (c *Cluster) Heal() {
 	c.Logf("healing every fault")
 	c.HealNetwork()
+	if !c.hasOperator {
+		c.hasOperator = true
+		c.Go(c.declareWipedNodesLost)
+	}
 	c.config.LossRate, c.config.DuplicationRate, c.config.ReorderRate, c.config.CallLossRate = 0, 0, 0, 0
 	for _, node := range c.Nodes {
 		node.DropsSnapshot, node.BlocksEngineCalls = nil, nil
@@ -44,7 +49,7 @@ func (c *Cluster) WaitUntilSettled() { c.waitForSuccess("the cluster settles", c
 func (c *Cluster) checkSettled() error {
 	replicaCount := 0
 	for _, node := range c.Nodes {
-		if !node.instance.isOpen() || node.id == node.lostID {
+		if !node.instance.isOpen() || (node.id == node.lostID && !node.mayKeepID) {
 			return fmt.Errorf("%s is not serving under an intact ID", node)
 		}
 		replicaCount += len(node.ListReplicas())
@@ -82,11 +87,27 @@ func (c *Cluster) checkReplicated(descriptor *wire.Descriptor) error {
 			return fmt.Errorf("node %d is lost", member.NodeId)
 		}
 		replica, _ := node.instance.components.Store.GetReplica(descriptor.ID())
-		if replica.Route.GetShard().GetGeneration() != descriptor.Generation || replica.IsMerging {
-			return fmt.Errorf("the replica on %s is missing, has another generation or is merging", node)
+		if replica.Route.GetShard().GetGeneration() != descriptor.Generation || replica.IsMerging || replica.IsRecovering {
+			return fmt.Errorf("the replica on %s is missing, has another generation, or is merging or recovering", node)
 		}
 	}
 	return nil
+}
+
+// declareWipedNodesLost acts only if a replica names a node whose disk no longer exists.
+func (c *Cluster) declareWipedNodesLost() {
+	for ; !c.monitor.isStopped; c.Sleep(time.Second) {
+		for _, node := range c.Nodes {
+			for _, replica := range node.ListReplicas() {
+				for _, id := range replica.AwaitedNodes {
+					if owner := c.FindNode(id); !c.hasUnmountedVolume() && (owner == nil || (owner.lostID == id && !owner.isRolledBack)) {
+						c.counts["node declared lost"]++
+						node.instance.core.Member().AddLostNodes([]uint64{uint64(id)})
+					}
+				}
+			}
+		}
+	}
 }
 
 // checkRecovery heals the cluster, and requires that it makes progress of every kind.

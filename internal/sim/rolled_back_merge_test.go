@@ -32,6 +32,6 @@ func TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
 		_ = f.client.TransferLeader(merged, id) // Refused if the node has stopped.
 		c.Sleep(time.Second)
 		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
-		require.False(c, restored.IsOpen() && restored.id == id, "the node still serves under its rolled-back ID")
+		require.False(c, restored.id == id && f.hasAbsorbed(restored), "the node absorbed the shard under its rolled-back ID")
 	})
 }

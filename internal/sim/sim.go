@@ -95,11 +95,12 @@ type Cluster struct {
 	scheduler
 	config Config
 	// driver runs the script and all clients, on true time.
-	driver    process
-	addresses []string
-	links     []Link
-	monitor   monitor
-	records   []*history.Record
+	driver      process
+	addresses   []string
+	links       []Link
+	monitor     monitor
+	records     []*history.Record
+	hasOperator bool
 	// valueCount and forcedSplitCount make values and shard IDs unique.
 	valueCount, forcedSplitCount uint64
 	counts                       Counts
@@ -134,7 +135,7 @@ func newCluster(config Config) *Cluster {
 	}
 	c.driver = process{scheduler: &c.scheduler, clock: &clock{scheduler: &c.scheduler}}
 	for index := range config.NodeCount {
-		node := &Node{cluster: c, index: index, address: "node-" + strconv.Itoa(index+1) + ":1", disk: newFileSystem()}
+		node := &Node{cluster: c, index: index, address: "node-" + strconv.Itoa(index+1) + ":1", disk: newFileSystem(), memory: newFileSystem()}
 		node.clock = &clock{scheduler: &c.scheduler, monotonicOrigin: c.drawDuration(time.Second, time.Hour)}
 		if config.HasClockErrors {
 			node.clock.offset, node.clock.monotonicError = c.drawError(maxOffset), c.drawError(maxRateError)

@@ -25,7 +25,7 @@ func (s *Store) Drain(ctx context.Context) error {
 // vote, or has a voter that is catching up, as in a rolling restart, and could not yet complete a majority.
 func (s *Store) isStillNeeded(replica *shard.Replica) bool {
 	status, peers := replica.Status(), s.peers.Snapshot()
-	return status.IsAwake && slices.ContainsFunc(status.Descriptor.Replicas, func(member *wire.Replica) bool {
+	return status.IsActive && slices.ContainsFunc(status.Descriptor.Replicas, func(member *wire.Replica) bool {
 		peer := peers.GetPeer(member.Node())
 		return member.IsVoter() && peer.IsAlive() && !peer.IsDraining && (status.IsLeader || status.Leader == 0 || peer.IsCatchingUp)
 	})

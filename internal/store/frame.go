@@ -7,8 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A frame is a kind, the sender's boot ID and log sequence number, and a body. Numbers are unsigned
@@ -16,7 +18,7 @@ import (
 type frameKind uint64
 
 const (
-	// frameMessages holds Raft messages of any number of shards.
+	// frameMessages holds the messages of any number of shards.
 	frameMessages frameKind = iota + 1
 	// frameHeartbeat holds a wire.Heartbeat.
 	frameHeartbeat
@@ -28,11 +30,13 @@ const (
 	frameClock
 )
 
-// envelope is a Raft message with its shard and the other node.
+// envelope is a message with its shard and the other node.
 type envelope struct {
 	node    keyspace.NodeID
 	shard   keyspace.ShardID
-	message *raftpb.Message
+	message consensus.Message
+	// boot is the run that a received message came from.
+	boot lease.BootID
 }
 
 func appendNumbers(buffer []byte, numbers ...uint64) []byte {
@@ -53,16 +57,24 @@ func (s *Store) newFrame(kind frameKind, bodyBytes int) []byte {
 }
 
 // estimateMessageBytes is exact enough to size a buffer.
-func estimateMessageBytes(message *raftpb.Message) int {
-	size := 32 + len(message.Context)
-	for _, entry := range message.Entries {
+func estimateMessageBytes(message consensus.Message) int {
+	size := 32 + len(message.Raft.GetContext()) + message.Control.SizeVT()
+	for _, entry := range message.Raft.GetEntries() {
 		size += 8 + len(entry.Data)
 	}
 	return size
 }
 
+// controlFlags marks a wire.ReplicaMessage. As a Raft message it would be MsgHup, which is never sent.
+const controlFlags = 0
+
 // appendMessage omits entry indexes, which count up from the message's index.
-func appendMessage(buffer []byte, id keyspace.ShardID, m *raftpb.Message) []byte {
+func appendMessage(buffer []byte, id keyspace.ShardID, message consensus.Message) []byte {
+	if message.Control != nil {
+		data, _ := message.Control.MarshalVT() // No field can fail to encode.
+		return appendBytes(appendNumbers(buffer, uint64(id), controlFlags), data)
+	}
+	m := message.Raft
 	flags := uint64(m.GetType()) << 1
 	if m.GetReject() {
 		flags |= 1
@@ -133,9 +145,16 @@ type decodedEntry struct {
 	term, index uint64
 }
 
-// readMessage returns a message whose byte strings alias the frame.
-func (r *frameReader) readMessage() (keyspace.ShardID, *raftpb.Message) {
+// readMessage returns a message whose entries and context alias the frame.
+func (r *frameReader) readMessage() (keyspace.ShardID, consensus.Message) {
 	id, flags := keyspace.ShardID(r.readNumber()), r.readNumber()
+	if flags == controlFlags {
+		control := &wire.ReplicaMessage{}
+		if err := control.UnmarshalVT(r.readBytes()); err != nil {
+			r.remaining, r.err = nil, err
+		}
+		return id, consensus.Message{Control: control}
+	}
 	m := &decodedMessage{
 		kind: raftpb.MessageType(flags >> 1), reject: flags&1 != 0,
 		from: r.readNumber(), to: r.readNumber(), term: r.readNumber(),
@@ -156,5 +175,5 @@ func (r *frameReader) readMessage() (keyspace.ShardID, *raftpb.Message) {
 	if r.err == nil && len(m.Context) != 0 && len(m.Context) < 8 {
 		r.err = fmt.Errorf("a Raft message has a context of %d bytes", len(m.Context))
 	}
-	return id, &m.Message
+	return id, consensus.Message{Raft: &m.Message}
 }

@@ -8,9 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
-	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // drawBytes returns nil or at least minLength bytes, because a frame does not distinguish nil from empty.
@@ -20,8 +21,12 @@ func drawBytes(t *rapid.T, minLength int) []byte {
 
 func drawEnvelope(t *rapid.T) envelope {
 	drawNumber := func() *uint64 { return new(rapid.Uint64().Draw(t, "number")) }
+	if rapid.Bool().Draw(t, "isControl") {
+		control := &wire.ReplicaMessage{FromReplicaId: *drawNumber(), ToReplicaId: *drawNumber(), Vote: &wire.Vote{Term: *drawNumber(), Floor: *drawNumber()}}
+		return envelope{shard: keyspace.ShardID(*drawNumber()), message: consensus.Message{Control: control}}
+	}
 	message := &raftpb.Message{
-		Type:   raftpb.MessageType(rapid.Int32Range(0, int32(shard.MsgStateless)).Draw(t, "type")).Enum(),
+		Type:   raftpb.MessageType(rapid.Int32Range(1, int32(raftpb.MsgForgetLeader)).Draw(t, "type")).Enum(),
 		Reject: new(rapid.Bool().Draw(t, "reject")), Context: drawBytes(t, 8),
 		From: drawNumber(), To: drawNumber(), Term: drawNumber(), LogTerm: drawNumber(),
 		Index: drawNumber(), Commit: drawNumber(), RejectHint: drawNumber(),
@@ -32,14 +37,14 @@ func drawEnvelope(t *rapid.T) envelope {
 			Term: drawNumber(), Index: new(message.GetIndex() + 1 + offset), Data: drawBytes(t, 1),
 		})
 	}
-	return envelope{shard: keyspace.ShardID(*drawNumber()), message: message}
+	return envelope{shard: keyspace.ShardID(*drawNumber()), message: consensus.Message{Raft: message}}
 }
 
 func requireNextMessage(t require.TestingT, reader *frameReader, expected envelope) {
 	id, message := reader.readMessage()
 	require.NoError(t, reader.err)
 	require.Equal(t, expected.shard, id)
-	require.True(t, proto.Equal(expected.message, message), "expected %v, decoded %v", expected.message, message)
+	require.True(t, proto.Equal(expected.message.Raft, message.Raft) && proto.Equal(expected.message.Control, message.Control), "expected %v, decoded %v", expected.message, message)
 }
 
 func TestFrameRoundTrip(t *testing.T) {
@@ -74,7 +79,7 @@ func TestEveryTruncationOfAMessageIsRefused(t *testing.T) {
 }
 
 func TestShortMessageContextIsRefused(t *testing.T) {
-	reader := frameReader{remaining: appendMessage(nil, 2, &raftpb.Message{Context: make([]byte, 7)})}
+	reader := frameReader{remaining: appendMessage(nil, 2, consensus.Message{Raft: &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Context: make([]byte, 7)}})}
 	reader.readMessage()
 	require.ErrorContains(t, reader.err, "context of 7 bytes")
 }
@@ -85,7 +90,7 @@ func FuzzFrameReader(f *testing.F) {
 		sent := rapid.Custom(drawEnvelope).Example(seed)
 		f.Add(appendMessage(header[:len(header):len(header)], sent.shard, sent.message))
 	}
-	f.Add(appendNumbers(header, 2, 0, 0, 0, 0, 0, 0, 0, 0, 1<<62))
+	f.Add(appendNumbers(header, 2, 2, 0, 0, 0, 0, 0, 0, 0, 1<<62))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		reader := frameReader{remaining: frame}
 		reader.readHeader()
@@ -93,7 +98,7 @@ func FuzzFrameReader(f *testing.F) {
 			byteCount := len(reader.remaining)
 			id, message := reader.readMessage()
 			require.Less(t, len(reader.remaining), byteCount)
-			require.Less(t, len(message.Entries), byteCount)
+			require.Less(t, len(message.Raft.GetEntries()), byteCount)
 			if reader.err != nil {
 				return
 			}

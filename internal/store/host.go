@@ -4,8 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -18,37 +17,34 @@ import (
 // This file implements shard.Host on worker.
 
 const (
-	// witnessTimeout is how long a starting node waits for silent peers to vouch for its disk (S4).
-	witnessTimeout = time.Second
 	// diskStallTimeout is how long one sync may take before leaders hand over.
 	diskStallTimeout = time.Second
 	// getsPerTask amortizes an engine iterator, yet lets large batches use several cores.
 	getsPerTask = 64
 )
 
-func (s *Store) readConditions() shard.Conditions {
+func (s *Store) readConditions() consensus.Conditions {
 	now := s.config.Clock.Read()
-	return shard.Conditions{
-		Peers:             s.peers.Snapshot(),
-		WaitsForLeases:    now.Monotonic-s.startedAt < lease.Period,
-		Now:               now,
-		SyncedSequence:    s.config.Log.SyncedSequence(),
-		SyncLatency:       time.Duration(s.syncer.lastLatency.Load()),
-		IsClockHealthy:    !now.IsUnverified,
-		IsDiskStalled:     s.syncer.getSyncAge(now) > diskStallTimeout,
-		IsDraining:        s.isDraining.Load(),
-		IsDiskFull:        s.config.IsDiskFull(),
-		WaitsForWitnesses: now.Monotonic-s.startedAt < witnessTimeout,
+	return consensus.Conditions{
+		Peers:          s.peers.Snapshot(),
+		WaitsForLeases: now.Monotonic-s.startedAt < lease.Period,
+		Now:            now,
+		SyncedSequence: s.syncer.getAcknowledgedSequence(),
+		SyncLatency:    time.Duration(s.syncer.lastLatency.Load()),
+		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
+		IsDraining:     s.isDraining.Load(),
+		IsDiskFull:     s.config.IsDiskFull(),
+		Checkpoint:     s.checkpointer.inherited.Load(),
 	}
 }
 
-func (w *worker) Conditions() *shard.Conditions { return &w.conditions }
+func (w *worker) Conditions() *consensus.Conditions { return &w.conditions }
 
 func (w *worker) RandomDuration(limit time.Duration) time.Duration {
 	return task.RandomDuration(w.store.config.Runtime, limit)
 }
 
-func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message *raftpb.Message) {
+func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message consensus.Message) {
 	w.outbox.add(envelope{node: to, shard: id, message: message})
 }
 

@@ -7,19 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/wire"
-)
-
-const (
-	// splitTimeout is how long messages for an unknown shard wait for its split before they prompt a snapshot.
-	splitTimeout     = 100 * time.Millisecond
-	maxEarlyMessages = 4
 )
 
 // slot is a worker's record of one shard.
@@ -30,7 +23,7 @@ type slot struct {
 	id      keyspace.ShardID
 	replica *shard.Replica
 	log     *raftlog.Group
-	promise shard.Promise
+	promise consensus.Promise
 	// minReplica is the lowest ID that may be created. Late messages must not revive a destroyed replica without its log.
 	minReplica keyspace.ReplicaID
 	// isBusy is set, with replica nil, while another task installs a snapshot or destroys the replica.
@@ -51,13 +44,9 @@ func (w *worker) getSlot(id keyspace.ShardID) *slot {
 }
 
 // loadReplicas opens the stored replicas, and finishes the destructions that a crash interrupted.
-func (s *Store) loadReplicas() error {
+func (s *Store) loadReplicas(tombstones map[keyspace.ShardID]keyspace.ReplicaID) error {
 	engine := s.config.Engine
 	shards, err := engine.LoadShards()
-	if err != nil {
-		return err
-	}
-	tombstones, err := engine.LoadTombstones()
 	if err != nil {
 		return err
 	}
@@ -110,7 +99,7 @@ func (w *worker) openReplica(slot *slot, stored mvcc.StoredShard) error {
 	// Truncation never passes the flushed state (S5), so this engine is older than its log.
 	if firstIndex, _ := log.FirstIndex(); firstIndex > stored.State.AppliedIndex+1 {
 		return fmt.Errorf("%w: shard %d is applied up to index %d, and its Raft log starts at %d",
-			ErrRolledBack, slot.id, stored.State.AppliedIndex, firstIndex)
+			consensus.ErrRolledBack, slot.id, stored.State.AppliedIndex, firstIndex)
 	}
 	replica, err := shard.Open(&s.replicaConfig, w, stored, log, &slot.promise)
 	if err != nil {
@@ -141,7 +130,7 @@ func (w *worker) closeReplica(slot *slot) {
 
 // destroyReplica removes the log only after the engine has durably forgotten the replica.
 func (w *worker) destroyReplica(slot *slot) {
-	s, id := w.store, slot.replica.ID()
+	s, id := w.store, slot.replica.Member.ID()
 	var span keyspace.Span
 	if owned := s.claims.get(slot.id); owned != nil {
 		span = owned.span
@@ -153,53 +142,11 @@ func (w *worker) destroyReplica(slot *slot) {
 	slot.minReplica, slot.isBusy = minReplica, true
 	s.tasks.Go(func() {
 		if s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
-			s.config.Log.RemoveGroup(raftlog.GroupID{Shard: slot.id, Replica: id})
+			s.confirmations.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id})
 			s.claims.release(slot.id)
 			w.post(input{action: func() { slot.isBusy = false }})
 		}
 	})
-}
-
-// deliverEarly keeps a message for a replica that a split is about to create, or asks for a snapshot if none does.
-func (w *worker) deliverEarly(slot *slot, received envelope) {
-	now, message := w.conditions.Now.Monotonic, received.message
-	if len(slot.early) == 0 {
-		slot.firstEarlyAt = now
-	}
-	if len(slot.early) < maxEarlyMessages {
-		slot.early = append(slot.early, received)
-	}
-	if kind := message.GetType(); now-slot.firstEarlyAt > splitTimeout && (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgPreVote) {
-		request := shard.NewMessage(shard.MsgStateless, keyspace.ReplicaID(message.GetTo()), keyspace.ReplicaID(message.GetFrom()), 0)
-		w.SendMessage(received.node, slot.id, request)
-	}
-}
-
-// deliver passes a message to its replica.
-func (w *worker) deliver(received envelope) {
-	message := received.message
-	to := keyspace.ReplicaID(message.GetTo())
-	slot := w.getSlot(received.shard)
-	switch {
-	case message.GetType() == shard.MsgInquire && (slot.replica == nil || slot.replica.ID() != to):
-		w.SendMessage(received.node, slot.id, slot.promise.AnswerInquiry(message))
-	case slot.isBusy || to < slot.minReplica:
-	case slot.replica == nil:
-		w.deliverEarly(slot, received)
-	case to > slot.replica.ID():
-		// A node holds one replica of a shard, so a newer one means that this one was removed.
-		slot.replica.MarkRemoved()
-		w.activate(slot)
-	case to == slot.replica.ID():
-		// A leader's heartbeat commits only entries that this replica has acknowledged.
-		if lastIndex, _ := slot.log.LastIndex(); message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {
-			w.Fail(fmt.Errorf("%w: it acknowledged index %d of shard %d, and its log ends at %d",
-				ErrRolledBack, message.GetCommit(), slot.id, lastIndex))
-			return
-		}
-		slot.replica.Step(received.node, message)
-		w.activate(slot)
-	}
 }
 
 // ObserveDescriptor takes a committed descriptor, and destroys the local replicas that it shows to be removed or merged away.
@@ -213,7 +160,7 @@ func (s *Store) ObserveDescriptor(descriptor *wire.Descriptor) {
 		w := s.findWorker(id)
 		w.postForReplica(id, func(replica *shard.Replica) {
 			// An unapplied split would give keys to another shard. The caller repeats the observation.
-			if slot := w.slots[id]; !s.claims.isAwaited(id) && !replica.HasUnappliedEntries() {
+			if slot := w.slots[id]; !s.claims.isAwaited(id) && !replica.Member.HasUnappliedEntries() {
 				slot.minReplica = mergedTombstone
 				w.destroyReplica(slot)
 			}

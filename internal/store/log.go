@@ -36,6 +36,10 @@ type syncer struct {
 	lastLatency atomic.Int64
 	// isRecordDue asks the next pass to persist the peer record.
 	isRecordDue atomic.Bool
+	// recordWaiter, when set, is released by the next pass, which persists the peer record.
+	recordWaiter atomic.Pointer[task.Signal]
+	// acknowledgedSequence <= the log's synced sequence number, and is in the boot record (R1).
+	acknowledgedSequence atomic.Uint64
 	// durableIndexes, when set, asks the next pass to truncate the log up to them.
 	durableIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
 	// blockedCount is the number of consecutive truncations that unflushed state held back.
@@ -47,6 +51,10 @@ type syncer struct {
 func (s *syncer) requestRecord() {
 	s.isRecordDue.Store(true)
 	s.trigger.Fire()
+}
+
+func (s *syncer) getAcknowledgedSequence() raftlog.Sequence {
+	return raftlog.Sequence(s.acknowledgedSequence.Load())
 }
 
 func (s *syncer) getSyncAge(now hlc.Reading) time.Duration {
@@ -73,19 +81,23 @@ func (s *Store) syncLog() {
 	}
 	s.syncer.startedAt.Store(int64(s.config.Clock.Read().Monotonic) + 1)
 	defer func() { s.syncer.endPass(s.config.Clock.Read()) }()
+	// The peer record is made last, so that it covers the floors of the boot record's spans, and whatever the waiter awaits.
+	waiter := s.syncer.recordWaiter.Swap(nil)
+	bootRecord, destroyed := s.confirmations.takeRecord(s.boot)
 	var record *wire.PeerRecord
-	if s.syncer.isRecordDue.Swap(false) {
+	if s.syncer.isRecordDue.Swap(false) || bootRecord != nil || waiter != nil {
 		record = s.peers.MakeRecord()
-		data, err := record.MarshalVT()
-		if !s.check(err) {
-			return
-		}
-		s.config.Log.SetMetadata(data)
 	}
 	previous := s.config.Log.SyncedSequence()
-	sequence, err := s.config.Log.Sync()
+	sequence, err := s.syncWithRecords(record, bootRecord)
 	if !s.check(err) {
 		return
+	}
+	for _, group := range destroyed {
+		s.config.Log.RemoveGroup(group)
+	}
+	if waiter != nil {
+		(*waiter).Set()
 	}
 	if sequence > previous {
 		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(s.config.Clock.Read()), diskSlowTimeout)))
@@ -107,6 +119,26 @@ func (s *Store) syncLog() {
 	}
 }
 
+// syncWithRecords syncs the log, and then permits acknowledgements of that. A record is nil if it has not changed.
+func (s *Store) syncWithRecords(record *wire.PeerRecord, bootRecord *wire.BootRecord) (raftlog.Sequence, error) {
+	if record != nil {
+		data, err := record.MarshalVT()
+		if err != nil {
+			return 0, err
+		}
+		s.config.Log.SetMetadata(data)
+	}
+	sequence, err := s.config.Log.Sync()
+	if err != nil || sequence == s.syncer.getAcknowledgedSequence() {
+		return sequence, err
+	}
+	if err := s.saveBootRecord(sequence, bootRecord); err != nil {
+		return 0, err
+	}
+	s.syncer.acknowledgedSequence.Store(uint64(sequence))
+	return sequence, nil
+}
+
 // truncateLog never passes what the engine has flushed (S5).
 func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
 	keepBytes := cmp.Or(s.config.LogKeepBytes, defaultLogKeepBytes)
@@ -114,7 +146,7 @@ func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
 	isBlocked, err := s.config.Log.Truncate(func(group raftlog.GroupID) uint64 {
 		limit := durableIndexes[group.Shard]
 		if replica := s.registry.get(group.Shard); replica != nil && waitsForFollowers {
-			limit = min(limit, replica.RetainIndex())
+			limit = min(limit, replica.Member.RetainIndex())
 		}
 		return limit
 	}, keepBytes)

@@ -25,7 +25,7 @@ func (b *messageBudget) beginCycle() []envelope {
 func (b *messageBudget) admit(received envelope) bool {
 	switch {
 	case b.deferredShards[received.shard]:
-	case len(received.message.Entries) == 0:
+	case len(received.message.Raft.GetEntries()) == 0:
 		return true
 	case b.usedBytes < maxCycleEntryBytes:
 		b.usedBytes += estimateMessageBytes(received.message)

@@ -5,11 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/consensus"
 )
 
 func TestMessageBudgetDefersEntriesAndKeepsTheOrderOfEachShard(t *testing.T) {
 	var budget messageBudget
-	large, empty := &raftpb.Message{Entries: []*raftpb.Entry{{Data: make([]byte, maxCycleEntryBytes)}}}, &raftpb.Message{}
+	large := consensus.Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Data: make([]byte, maxCycleEntryBytes)}}}}
+	empty := consensus.Message{Raft: &raftpb.Message{}}
 	require.True(t, budget.admit(envelope{shard: 2, message: large}))
 	expected := []envelope{{shard: 3, message: large}, {shard: 3, message: empty}}
 	for _, received := range expected {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -19,7 +20,7 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 	case reader.err != nil:
 	case kind == frameMessages:
 		if s.admitFrame(from, origin, now) {
-			s.receiveMessages(from, &reader)
+			s.receiveMessages(from, origin.Boot, &reader)
 		}
 	case kind == frameHeartbeat:
 		reader.err = s.receiveHeartbeat(from, origin, reader.remaining, now)
@@ -29,7 +30,7 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 		// A witness's memory is evidence whatever the state of its own disk.
 		if boot, remembered := lease.BootID(reader.readNumber()), reader.readNumber(); reader.err == nil && boot == s.boot {
 			s.fail(fmt.Errorf("%w: node %d has seen log sequence number %d, which is not in its history; this run started at %d",
-				ErrRolledBack, from, remembered, s.startSequence))
+				consensus.ErrRolledBack, from, remembered, s.startSequence))
 		}
 	default:
 		reader.err = fmt.Errorf("frame kind %d is unknown", kind)
@@ -39,9 +40,9 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 	}
 }
 
-// admitFrame refuses everything from a run that started on a rolled-back disk, and tells it so (S4).
+// admitFrame refuses everything from a lost node, and from a run on a rolled-back disk, which it tells so (S4).
 func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Reading) bool {
-	if s.ctx.Err() != nil {
+	if s.ctx.Err() != nil || s.config.Members.IsLost(from) {
 		return false
 	}
 	remembered, verdict := s.peers.Admit(from, origin, now)
@@ -51,7 +52,7 @@ func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Re
 	return verdict == lease.Admitted
 }
 
-func (s *Store) receiveMessages(from keyspace.NodeID, reader *frameReader) {
+func (s *Store) receiveMessages(from keyspace.NodeID, boot lease.BootID, reader *frameReader) {
 	envelopesByWorker := make([][]envelope, len(s.workers))
 	for len(reader.remaining) > 0 {
 		id, message := reader.readMessage()
@@ -59,7 +60,7 @@ func (s *Store) receiveMessages(from keyspace.NodeID, reader *frameReader) {
 			return
 		}
 		worker := uint64(id) % uint64(len(s.workers))
-		envelopesByWorker[worker] = append(envelopesByWorker[worker], envelope{node: from, shard: id, message: message})
+		envelopesByWorker[worker] = append(envelopesByWorker[worker], envelope{node: from, shard: id, message: message, boot: boot})
 	}
 	for index, envelopes := range envelopesByWorker {
 		if len(envelopes) > 0 {
@@ -73,7 +74,7 @@ func (s *Store) receiveHeartbeat(from keyspace.NodeID, origin lease.Origin, body
 	if err := heartbeat.UnmarshalVT(body); err != nil {
 		return err
 	}
-	if origin.Lineage = heartbeat.Lineage; !s.admitFrame(from, origin, now) {
+	if origin.Runs = heartbeat.Runs; !s.admitFrame(from, origin, now) {
 		return nil
 	}
 	reaction := s.peers.ReceiveHeartbeat(from, origin.Boot, &heartbeat, now)

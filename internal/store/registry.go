@@ -89,9 +89,9 @@ type ReplicaStatus struct {
 	IsMerging bool
 	// RequestCount counts the requests that the replica has taken as leader since it was opened.
 	RequestCount uint64
-	// IsRecovering is set while the replica takes no part in Raft, because its disk is not confirmed after a restart.
+	// IsRecovering is set from a start without proof that the disk is current until the replica has caught up (R3).
 	IsRecovering bool
-	// AwaitedNodes are the silent members that a recovering replica waits for. A sole voter whose node is not standalone lists its own node.
+	// AwaitedNodes are the silent nodes that it waits for. A sole voter names its own node.
 	AwaitedNodes []keyspace.NodeID
 }
 
@@ -100,6 +100,7 @@ func describeReplica(replica *shard.Replica) ReplicaStatus {
 	return ReplicaStatus{
 		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: status.Watermark,
 		IsMerging: status.Merge != nil, RequestCount: replica.RequestCount(),
+		IsRecovering: status.Recovery != nil, AwaitedNodes: status.Recovery.GetAwaitedNodes(),
 	}
 }
 
@@ -119,14 +120,6 @@ func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 		return describeReplica(replica), true
 	}
 	return ReplicaStatus{}, false
-}
-
-// CheckCopiedSoleNode returns an error if the node runs on a file copy of a one-node cluster (S4).
-func (s *Store) CheckCopiedSoleNode() error {
-	if replica := s.registry.get(keyspace.CatalogShard); replica != nil && replica.Status().IsCopiedSoleVoter(s.config.Node) {
-		return shard.DescribeCopiedSoleVoter(s.config.Node, keyspace.CatalogShard)
-	}
-	return nil
 }
 
 // SampleKeys returns keys of recent requests to a shard that this node leads, oldest first.

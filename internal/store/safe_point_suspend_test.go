@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/task"
@@ -18,7 +19,7 @@ func (c *suspendableClock) Read() hlc.Reading { return hlc.Reading{Monotonic: c.
 // A system suspend advances hlc.Reading.Monotonic (CLOCK_BOOTTIME), but not the runtime's clock (CLOCK_MONOTONIC).
 func TestSuspendDuringReportExpiresTheConfirmation(t *testing.T) {
 	clock := &suspendableClock{monotonic: time.Hour}
-	s := &Store{config: Config{Clock: clock, Runtime: task.System{}}}
+	s := &Store{config: Config{Clock: clustertime.New(clustertime.Config{Source: clock}), Runtime: task.System{}}}
 	askedAt := s.ReadMonotonic()
 	clock.monotonic += time.Minute
 	s.SetSafePoint(100, nil)

@@ -6,9 +6,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
-	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -23,7 +24,7 @@ type installation struct {
 //
 // Raft never sees the snapshot. It gets an empty append after the snapshot's
 // last entry instead, which it acknowledges once the realigned log is durable (S5).
-func (s *Store) installSnapshot(from keyspace.NodeID, t *transfer) error {
+func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *transfer) error {
 	header, state := t.header, t.header.State
 	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
 	var plan installation
@@ -51,9 +52,9 @@ func (s *Store) installSnapshot(from keyspace.NodeID, t *transfer) error {
 			s.check(w.openReplica(plan.slot, mvcc.StoredShard{State: state, Fences: header.Fences}))
 		}
 		if header.Term != 0 {
-			probe := shard.NewMessage(raftpb.MsgApp, keyspace.ReplicaID(header.FromReplicaId), to, header.Term)
+			probe := consensus.NewRaftMessage(raftpb.MsgApp, keyspace.ReplicaID(header.FromReplicaId), to, header.Term)
 			probe.Index, probe.LogTerm, probe.Commit = new(state.AppliedIndex), new(state.AppliedTerm), new(state.AppliedIndex)
-			w.deliver(envelope{node: from, shard: state.Shard.ID(), message: probe})
+			w.deliver(envelope{node: from, shard: state.Shard.ID(), message: consensus.Message{Raft: probe}, boot: boot})
 		}
 	}})
 	return nil
@@ -63,13 +64,13 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 	slot := w.getSlot(state.Shard.ID())
 	switch {
 	// A claim without a replica is a split whose right half is about to open.
-	case slot.isBusy || to < slot.minReplica || (slot.replica == nil && w.store.claims.get(slot.id) != nil) || (slot.replica != nil && slot.replica.ID() != to):
+	case slot.isBusy || to < slot.minReplica || (slot.replica == nil && w.store.claims.get(slot.id) != nil) || (slot.replica != nil && slot.replica.Member.ID() != to):
 		return plan, fmt.Errorf("replica %d of shard %d is removed, or another change of it is in progress", to, slot.id)
-	case slot.replica != nil && !slot.replica.NeedsSnapshot(state):
+	case slot.replica != nil && !slot.replica.Member.NeedsSnapshot(state):
 		return plan, nil
 	case slot.replica != nil && slot.replica.HasDataOf(state):
 		plan.isStateOnly = true
-	case slot.replica != nil && slot.replica.HasUnappliedEntries():
+	case slot.replica != nil && slot.replica.Member.HasUnappliedEntries():
 		w.activate(slot)
 		return plan, fmt.Errorf("replica %d of shard %d must first apply its committed entries", to, slot.id)
 	default:
@@ -96,7 +97,7 @@ func (w *worker) commitSkippedSplit(slot *slot, state *wire.ShardState) bool {
 	}
 	stored := slot.replica.CloneStored()
 	w.closeReplica(slot)
-	hardState := shard.RaiseTerm(slot.log.HardState(), state)
+	hardState := consensus.RaiseTerm(slot.log.HardState(), state)
 	hardState.Commit = max(hardState.Commit, index)
 	slot.log.Append(&hardState, nil)
 	if w.store.check(w.openReplica(slot, stored)) && slot.replica != nil {

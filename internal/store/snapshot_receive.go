@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -94,12 +95,12 @@ func (s *Store) HandleCall(_ context.Context, from keyspace.NodeID, payload []by
 	}
 	err := errors.New("the node is stopping, or does not admit the sender")
 	if s.admitFrame(from, origin, s.config.Clock.Read()) {
-		s.tasks.Run(func() { err = s.receiveSnapshotPart(from, &part) })
+		s.tasks.Run(func() { err = s.receiveSnapshotPart(from, origin.Boot, &part) })
 	}
 	return nil, err
 }
 
-func (s *Store) receiveSnapshotPart(from keyspace.NodeID, part *wire.SnapshotPart) error {
+func (s *Store) receiveSnapshotPart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) error {
 	if part.Header != nil {
 		return s.beginTransfer(part.TransferId, part.Header.CloneVT())
 	}
@@ -113,7 +114,7 @@ func (s *Store) receiveSnapshotPart(from keyspace.NodeID, part *wire.SnapshotPar
 		if err := t.staged.Finish(); err != nil {
 			return err
 		}
-		return s.installSnapshot(from, t)
+		return s.installSnapshot(from, boot, t)
 	}
 	if delay := s.receiver.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
 		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.

@@ -30,7 +30,7 @@ func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica) {
 			s.config.Logger.Debug("snapshot failed", "shard", id, "to_node", to.NodeId, "error", err)
 			_ = s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) // A stopped worker ignores the report.
 		}
-		s.findWorker(id).postForReplica(id, func(replica *shard.Replica) { replica.ReportSnapshot(to, err == nil) })
+		s.findWorker(id).postForReplica(id, func(replica *shard.Replica) { replica.Member.ReportSnapshot(to, err == nil) })
 	})
 }
 
@@ -55,7 +55,7 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	// The replica learned of every exported commit in its present term or an earlier one.
 	state.MinTerm = max(state.MinTerm, from.GetLoggedTerm())
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
-		State: state, Fences: export.Shard.Fences, FromReplicaId: uint64(from.ID()), ToReplicaId: to.ReplicaId,
+		State: state, Fences: export.Shard.Fences, FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
 	}}
 	if status.IsLeader && state.AppliedTerm == status.Term {
 		part.Header.Term = status.Term

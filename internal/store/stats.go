@@ -4,11 +4,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/consensus"
 )
 
 type counters struct {
-	shard.Counters
+	consensus.Counters
 	readLatency, writeLatency         histogram
 	requests, overloadedRequests      atomic.Uint64
 	versionsRemoved                   atomic.Uint64

@@ -7,13 +7,14 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/bootmemory"
 	"github.com/driftproof/driftproof/internal/clustertime"
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -24,9 +25,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// ErrRolledBack means that the node's disk holds less than the node has acknowledged (S4).
-var ErrRolledBack = errors.New("the data directory is older than what this node has acknowledged")
-
 // Network carries opaque messages to the stores of other nodes.
 type Network interface {
 	// Send and SendUrgent never block, own frame, and may lose it. Urgent frames do not queue behind others.
@@ -34,6 +32,12 @@ type Network interface {
 	SendUrgent(to keyspace.NodeID, frame []byte)
 	// Call returns the result of the peer's HandleCall.
 	Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error)
+}
+
+// Members is what the node knows about the cluster's nodes without the catalog: the methods of membership.Member.
+type Members interface {
+	IsLost(keyspace.NodeID) bool
+	IsUnreplicated() bool
 }
 
 // Config holds a store's dependencies and settings.
@@ -55,12 +59,13 @@ type Config struct {
 	AdmissionBytes int64
 	// CacheBytes bounds the cache of newest versions.
 	CacheBytes int64
-	// IsDiskCopied says that the data directory was restored or moved since it last ran (S4).
-	IsDiskCopied bool
-	// TrustsCopiedDisk overrides IsDiskCopied, and forgets an earlier one.
-	TrustsCopiedDisk bool
-	IsDiskFull       func() bool
-	Logger           *slog.Logger
+	BootMemory *bootmemory.File
+	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
+	IsIdentityNew bool
+	Members       Members
+	Controller    Controller
+	IsDiskFull    func() bool
+	Logger        *slog.Logger
 	// OnFatal is called at most once, after the store has stopped answering. It must not block.
 	OnFatal func(error)
 }
@@ -83,13 +88,13 @@ type Store struct {
 	isDraining atomic.Bool
 	// hasCaughtUp is set for good once every replica has applied what was committed when it met its leader.
 	hasCaughtUp atomic.Bool
-	// isCopyUnconfirmed holds from a start on a copied disk until every shard on it has logged that. It belongs to tick.
-	isCopyUnconfirmed bool
 
-	workers  []*worker
-	registry registry
-	claims   claims
-	syncer   syncer
+	workers       []*worker
+	registry      registry
+	claims        claims
+	syncer        syncer
+	confirmations confirmations
+	checkpointer  checkpointer
 	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
 	renewal       *task.Trigger
 	awaitsCeiling atomic.Bool
@@ -114,7 +119,7 @@ func Bootstrap(engine *mvcc.Engine, node keyspace.NodeID, shards []*wire.Descrip
 	batch := engine.NewBatch()
 	for _, descriptor := range shards {
 		if descriptor.FindByNode(node) != nil {
-			batch.PutState(shard.NewState(descriptor))
+			batch.PutState(consensus.NewState(descriptor))
 		}
 	}
 	if err := batch.Commit(); err != nil {
@@ -136,19 +141,18 @@ func Open(config Config) (*Store, error) {
 		startedAt:     config.Clock.Read().Monotonic,
 		tasks:         task.NewGroup(config.Runtime),
 	}
-	lease.AppendRun(&record, s.boot, uint64(s.startSequence))
-	if config.TrustsCopiedDisk {
-		record.Restoration = nil
-	} else if config.IsDiskCopied {
-		config.Logger.Warn("the data directory may be a copy: it counts in a shard only once the other members confirm it; " +
-			"if it has no peer or one is lost for good, and this is the newest copy, restart once with --trust-copied-data")
-		record.Restoration = &wire.Restoration{BootId: uint64(s.boot)}
-		s.isCopyUnconfirmed = true
+	tombstones, err := config.Engine.LoadTombstones()
+	if err != nil {
+		return nil, err
 	}
-	s.peers = lease.NewTable(s.boot, config.MaxClockSkew, &record)
+	if err := s.loadConfirmations(record.Runs, tombstones); err != nil {
+		return nil, err
+	}
+	record.Runs = lease.RunHistory(record.Runs).Append(s.boot, uint64(s.startSequence))
+	s.peers, s.checkpointer.store = lease.NewTable(s.boot, config.MaxClockSkew, &record), s
 	s.replicaConfig = shard.Config{
-		Node: config.Node, MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
-		Counters: &s.counters.Counters, Logger: config.Logger,
+		Config:       consensus.Config{Node: config.Node, Counters: &s.counters.Counters, Logger: config.Logger},
+		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
 	}
 	s.getPool = task.NewPool(s.tasks, 8*config.WorkerCount)
 	s.scanPool = task.NewPool(s.tasks, config.WorkerCount)
@@ -158,16 +162,11 @@ func Open(config Config) (*Store, error) {
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))
 	}
-	if err := s.loadReplicas(); err != nil {
+	if err := s.loadReplicas(tombstones); err != nil {
 		return nil, err
 	}
 	// Peers tell this run from the previous one by a sequence number that has risen.
-	data, err := record.MarshalVT()
-	if err != nil {
-		return nil, err
-	}
-	config.Log.SetMetadata(data)
-	if _, err := config.Log.Sync(); err != nil {
+	if _, err := s.syncWithRecords(&record, nil); err != nil {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -175,6 +174,7 @@ func Open(config Config) (*Store, error) {
 	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.maintainLog)
+	s.runPeriodically(lease.HeartbeatInterval, s.checkpointer.maintain)
 	s.runPeriodically(throttleInterval, s.reactToLoad)
 	s.runPeriodically(reclaimInterval, s.reclaimSpace)
 	return s, nil

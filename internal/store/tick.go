@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/shard"
 )
@@ -22,10 +23,6 @@ const (
 )
 
 func (s *Store) tick() {
-	if s.isCopyUnconfirmed && !slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return replica.Status().HasUnloggedRestore }) {
-		s.isCopyUnconfirmed = false
-		s.config.Logger.Info("accepted the data directory as current")
-	}
 	s.tickClock()
 	now := s.config.Clock.Read()
 	if s.pause.recordTick(now.Monotonic) {
@@ -72,9 +69,9 @@ func (w *worker) startTicking(slot *slot) {
 }
 
 // concernsIdleReplicas reports whether idle replicas, last ticked under previous, need a tick under current.
-func (w *worker) concernsIdleReplicas(previous, current *shard.Conditions) bool {
+func (w *worker) concernsIdleReplicas(previous, current *consensus.Conditions) bool {
 	return previous.Peers == nil || previous.Peers.Version != current.Peers.Version ||
-		previous.IsClockHealthy != current.IsClockHealthy || previous.IsDiskStalled != current.IsDiskStalled ||
+		previous.IsClockHealthy() != current.IsClockHealthy() || previous.IsDiskStalled != current.IsDiskStalled ||
 		previous.IsDraining != current.IsDraining ||
 		current.Now.Monotonic-previous.Now.Monotonic >= min(idleTickInterval, w.store.config.GCInterval)
 }

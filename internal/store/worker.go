@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
@@ -47,7 +48,7 @@ type worker struct {
 	// active slots have input for this cycle. waiting slots have messages that wait for a sync.
 	active, waiting []*slot
 	spareInbox      []input
-	conditions      shard.Conditions
+	conditions      consensus.Conditions
 	batch           *mvcc.Batch
 	reader          *mvcc.Reader
 	cache           *shard.Cache
@@ -58,7 +59,7 @@ type worker struct {
 	isBlocked bool
 	// ticking slots are not idle. All slots were last ticked under tickedConditions.
 	ticking          []*slot
-	tickedConditions shard.Conditions
+	tickedConditions consensus.Conditions
 	messages         messageBudget
 	// created holds the right halves of this cycle's splits.
 	created []*wire.ShardState
@@ -170,7 +171,7 @@ func (w *worker) dispatch(item input) {
 func (w *worker) activateSynced() {
 	w.waiting = slices.DeleteFunc(w.waiting, func(slot *slot) bool {
 		if slot.replica != nil {
-			if sequence, isWaiting := slot.replica.AwaitedSequence(); isWaiting && sequence > w.conditions.SyncedSequence {
+			if sequence, isWaiting := slot.replica.Member.AwaitedSequence(); isWaiting && sequence > w.conditions.SyncedSequence {
 				return false
 			}
 			w.activate(slot)
@@ -186,7 +187,7 @@ func (w *worker) advanceReplicas() {
 			continue
 		}
 		slot.replica.Advance()
-		if _, isWaiting := slot.replica.AwaitedSequence(); isWaiting && !slot.isWaiting {
+		if _, isWaiting := slot.replica.Member.AwaitedSequence(); isWaiting && !slot.isWaiting {
 			slot.isWaiting = true
 			w.waiting = append(w.waiting, slot)
 		}

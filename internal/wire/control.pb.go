@@ -105,6 +105,7 @@ type ControlRequest struct {
 	//	*ControlRequest_LegacyJoin
 	//	*ControlRequest_LegacyReport
 	//	*ControlRequest_LegacyReportBatch
+	//	*ControlRequest_Checkpoint
 	//	*ControlRequest_GetCatalogInfo
 	//	*ControlRequest_Restore
 	//	*ControlRequest_TenantReservation
@@ -344,6 +345,15 @@ func (x *ControlRequest) GetLegacyReportBatch() []byte {
 	return nil
 }
 
+func (x *ControlRequest) GetCheckpoint() *CheckpointRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_Checkpoint); ok {
+			return x.Checkpoint
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetGetCatalogInfo() *GetCatalogInfoRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetCatalogInfo); ok {
@@ -486,6 +496,11 @@ type ControlRequest_LegacyReportBatch struct {
 	LegacyReportBatch []byte `protobuf:"bytes,17,opt,name=legacy_report_batch,json=legacyReportBatch,proto3,oneof"`
 }
 
+type ControlRequest_Checkpoint struct {
+	// -> checkpoint.
+	Checkpoint *CheckpointRequest `protobuf:"bytes,30,opt,name=checkpoint,proto3,oneof"`
+}
+
 type ControlRequest_GetCatalogInfo struct {
 	// -> catalog_info.
 	GetCatalogInfo *GetCatalogInfoRequest `protobuf:"bytes,40,opt,name=get_catalog_info,json=getCatalogInfo,proto3,oneof"`
@@ -549,6 +564,8 @@ func (*ControlRequest_LegacyReport) isControlRequest_Operation() {}
 
 func (*ControlRequest_LegacyReportBatch) isControlRequest_Operation() {}
 
+func (*ControlRequest_Checkpoint) isControlRequest_Operation() {}
+
 func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
 
 func (*ControlRequest_Restore) isControlRequest_Operation() {}
@@ -574,6 +591,7 @@ type ControlResponse struct {
 	NodeId         uint64          `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Report         *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
+	Checkpoint     *Checkpoint     `protobuf:"bytes,30,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	CatalogInfo    *CatalogInfo    `protobuf:"bytes,40,opt,name=catalog_info,json=catalogInfo,proto3" json:"catalog_info,omitempty"`
 	// tenant is unset although a tenant has the name, because the caller's token is for another ID.
 	TenantHidden bool `protobuf:"varint,41,opt,name=tenant_hidden,json=tenantHidden,proto3" json:"tenant_hidden,omitempty"`
@@ -698,6 +716,13 @@ func (x *ControlResponse) GetClusterVersion() *ClusterVersion {
 func (x *ControlResponse) GetReport() *ReportResponse {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -3452,7 +3477,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x93\x0f\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe0\x0f\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3481,13 +3506,16 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vlegacy_join\x18\r \x01(\fH\x00R\n" +
 	"legacyJoin\x12%\n" +
 	"\rlegacy_report\x18\x0e \x01(\fH\x00R\flegacyReport\x120\n" +
-	"\x13legacy_report_batch\x18\x11 \x01(\fH\x00R\x11legacyReportBatch\x12Y\n" +
+	"\x13legacy_report_batch\x18\x11 \x01(\fH\x00R\x11legacyReportBatch\x12K\n" +
+	"\n" +
+	"checkpoint\x18\x1e \x01(\v2).driftproof.internal.v1.CheckpointRequestH\x00R\n" +
+	"checkpoint\x12Y\n" +
 	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
 	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12a\n" +
 	"\x12tenant_reservation\x18* \x01(\v20.driftproof.internal.v1.TenantReservationRequestH\x00R\x11tenantReservation\x12O\n" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettingsB\v\n" +
-	"\toperation\"\xd6\b\n" +
+	"\toperation\"\x9a\t\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -3503,7 +3531,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\anode_id\x18\n" +
 	" \x01(\x04R\x06nodeId\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12>\n" +
-	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12F\n" +
+	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12B\n" +
+	"\n" +
+	"checkpoint\x18\x1e \x01(\v2\".driftproof.internal.v1.CheckpointR\n" +
+	"checkpoint\x12F\n" +
 	"\fcatalog_info\x18( \x01(\v2#.driftproof.internal.v1.CatalogInfoR\vcatalogInfo\x12#\n" +
 	"\rtenant_hidden\x18) \x01(\bR\ftenantHidden\x12A\n" +
 	"\ftoken_tenant\x180 \x01(\v2\x1e.driftproof.internal.v1.TenantR\vtokenTenant\x12I\n" +
@@ -3794,27 +3825,29 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*RetentionSamples_Sample)(nil),    // 39: driftproof.internal.v1.RetentionSamples.Sample
 	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
 	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
-	(*GetCatalogInfoRequest)(nil),      // 42: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),             // 43: driftproof.internal.v1.RestoreRequest
-	(*TenantReservationRequest)(nil),   // 44: driftproof.internal.v1.TenantReservationRequest
-	(*GetSettingsRequest)(nil),         // 45: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 46: driftproof.internal.v1.ChangeSettingsRequest
-	(*Directory)(nil),                  // 47: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 48: driftproof.internal.v1.ClusterVersion
-	(*CatalogInfo)(nil),                // 49: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 50: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 51: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 52: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 53: driftproof.internal.v1.ClusterHealth
-	(*RecoveryWait)(nil),               // 54: driftproof.internal.v1.RecoveryWait
-	(*Route)(nil),                      // 55: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 56: driftproof.internal.v1.Descriptor
-	(*WaitingReplica)(nil),             // 57: driftproof.internal.v1.WaitingReplica
-	(*NodeMetrics)(nil),                // 58: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 59: driftproof.internal.v1.TenantRate
-	(*AbsentNodes)(nil),                // 60: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 61: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 62: driftproof.internal.v1.Code
+	(*CheckpointRequest)(nil),          // 42: driftproof.internal.v1.CheckpointRequest
+	(*GetCatalogInfoRequest)(nil),      // 43: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 44: driftproof.internal.v1.RestoreRequest
+	(*TenantReservationRequest)(nil),   // 45: driftproof.internal.v1.TenantReservationRequest
+	(*GetSettingsRequest)(nil),         // 46: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 47: driftproof.internal.v1.ChangeSettingsRequest
+	(*Directory)(nil),                  // 48: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 49: driftproof.internal.v1.ClusterVersion
+	(*Checkpoint)(nil),                 // 50: driftproof.internal.v1.Checkpoint
+	(*CatalogInfo)(nil),                // 51: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 52: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 53: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 54: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 55: driftproof.internal.v1.ClusterHealth
+	(*RecoveryWait)(nil),               // 56: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 57: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 58: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 59: driftproof.internal.v1.WaitingReplica
+	(*NodeMetrics)(nil),                // 60: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 61: driftproof.internal.v1.TenantRate
+	(*AbsentNodes)(nil),                // 62: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 63: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 64: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3833,77 +3866,79 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
 	28, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
 	41, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
-	42, // 16: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	43, // 17: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	44, // 18: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
-	45, // 19: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	46, // 20: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	3,  // 21: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 22: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 23: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 24: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 25: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	47, // 26: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	48, // 27: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	27, // 28: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	49, // 29: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	3,  // 30: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
-	16, // 31: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 32: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29, // 33: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	50, // 34: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
-	0,  // 35: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 36: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	51, // 37: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 38: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	48, // 39: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	52, // 40: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
-	18, // 41: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	48, // 42: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	53, // 43: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	54, // 44: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
-	51, // 45: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	55, // 46: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 47: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	51, // 48: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 49: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	56, // 50: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 51: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	48, // 52: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	57, // 53: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	58, // 54: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	59, // 55: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 56: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 57: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	47, // 58: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 59: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	56, // 60: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	48, // 61: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	60, // 62: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	50, // 63: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	59, // 64: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 65: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 66: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	55, // 67: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	51, // 68: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	56, // 69: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	48, // 70: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	48, // 71: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	61, // 72: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 73: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 74: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 75: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 76: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	51, // 77: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 78: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 79: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	62, // 80: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 81: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	42, // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
+	43, // 17: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	44, // 18: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	45, // 19: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
+	46, // 20: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	47, // 21: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	3,  // 22: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 23: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 24: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 25: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 26: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	48, // 27: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	49, // 28: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	27, // 29: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	50, // 30: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
+	51, // 31: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	3,  // 32: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
+	16, // 33: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 34: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	29, // 35: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	52, // 36: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 37: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 38: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	53, // 39: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 40: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	49, // 41: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	54, // 42: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 43: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	49, // 44: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	55, // 45: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	56, // 46: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	53, // 47: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	57, // 48: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 49: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	53, // 50: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 51: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	58, // 52: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 53: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	49, // 54: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	59, // 55: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	60, // 56: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	61, // 57: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 58: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 59: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	48, // 60: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 61: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	58, // 62: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	49, // 63: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	62, // 64: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	52, // 65: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	61, // 66: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 67: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 68: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	57, // 69: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	53, // 70: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	58, // 71: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	49, // 72: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	49, // 73: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	63, // 74: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 75: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 76: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 77: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 78: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	53, // 79: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 80: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 81: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	64, // 82: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 83: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3915,6 +3950,7 @@ func file_internal_wire_control_proto_init() {
 	file_internal_wire_monitor_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_request_proto_init()
+	file_internal_wire_restart_proto_init()
 	file_internal_wire_shard_proto_init()
 	file_internal_wire_version_proto_init()
 	file_internal_wire_control_proto_msgTypes[0].OneofWrappers = []any{
@@ -3937,6 +3973,7 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_LegacyJoin)(nil),
 		(*ControlRequest_LegacyReport)(nil),
 		(*ControlRequest_LegacyReportBatch)(nil),
+		(*ControlRequest_Checkpoint)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),
 		(*ControlRequest_Restore)(nil),
 		(*ControlRequest_TenantReservation)(nil),

@@ -33,6 +33,21 @@ func (d *Descriptor) FindByID(id keyspace.ReplicaID) *Replica {
 	return nil
 }
 
+// FindByRole returns the first replica with role, or nil.
+func (d *Descriptor) FindByRole(role Role) *Replica {
+	for _, replica := range d.GetReplicas() {
+		if replica.Role == role {
+			return replica
+		}
+	}
+	return nil
+}
+
+// IsJoint reports whether the shard is in a joint configuration.
+func (d *Descriptor) IsJoint() bool {
+	return d.FindByRole(Role_ROLE_INCOMING) != nil || d.FindByRole(Role_ROLE_OUTGOING) != nil
+}
+
 // HasRemoved reports whether id was once a member of the shard and no longer is. That is permanent.
 func (d *Descriptor) HasRemoved(id keyspace.ReplicaID) bool {
 	return uint64(id) < d.GetNextReplicaId() && d.FindByID(id) == nil
@@ -48,6 +63,9 @@ func (r *Replica) Node() keyspace.NodeID { return keyspace.NodeID(r.GetNodeId())
 func (r *Replica) IsVoter() bool {
 	return r != nil && r.Role != Role_ROLE_LEARNER && r.Role != Role_ROLE_DEPARTING
 }
+
+// IsLastingVoter reports whether the replica still votes after a joint configuration ends.
+func (r *Replica) IsLastingVoter() bool { return r.IsVoter() && r.Role != Role_ROLE_OUTGOING }
 
 // IsStable reports whether no membership change is in progress.
 func (d *Descriptor) IsStable() bool {

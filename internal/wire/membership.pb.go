@@ -40,11 +40,6 @@ type Identity struct {
 	QuarantinedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=quarantined_node_ids,json=quarantinedNodeIds,proto3" json:"quarantined_node_ids,omitempty"`
 	// The data of the last of quarantined_node_ids may not have been renamed yet.
 	IsQuarantinePending bool `protobuf:"varint,8,opt,name=is_quarantine_pending,json=isQuarantinePending,proto3" json:"is_quarantine_pending,omitempty"`
-	// Identifies the files that the node last ran on. A copy of them has another fingerprint.
-	// Empty from when the node finds a copy until the store has recorded that.
-	Fingerprint string `protobuf:"bytes,9,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// Names the marker file that the fingerprint covers. 0 before the first.
-	MarkerNumber uint64 `protobuf:"varint,10,opt,name=marker_number,json=markerNumber,proto3" json:"marker_number,omitempty"`
 	// Stored no later than node_id, except by a build of cluster version 1.
 	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -135,20 +130,6 @@ func (x *Identity) GetIsQuarantinePending() bool {
 		return x.IsQuarantinePending
 	}
 	return false
-}
-
-func (x *Identity) GetFingerprint() string {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return ""
-}
-
-func (x *Identity) GetMarkerNumber() uint64 {
-	if x != nil {
-		return x.MarkerNumber
-	}
-	return 0
 }
 
 func (x *Identity) GetClusterVersion() *ClusterVersion {
@@ -419,7 +400,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/version.proto\"\xdc\x03\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/version.proto\"\xa1\x03\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -432,11 +413,10 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\vhas_storage\x18\x06 \x01(\bR\n" +
 	"hasStorage\x120\n" +
 	"\x14quarantined_node_ids\x18\a \x03(\x04R\x12quarantinedNodeIds\x122\n" +
-	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12 \n" +
-	"\vfingerprint\x18\t \x01(\tR\vfingerprint\x12#\n" +
-	"\rmarker_number\x18\n" +
-	" \x01(\x04R\fmarkerNumber\x12O\n" +
-	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\"\x83\x03\n" +
+	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12O\n" +
+	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\x83\x03\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +

@@ -32,8 +32,6 @@ func (m *Identity) CloneVT() *Identity {
 	r.Plan = m.Plan.CloneVT()
 	r.HasStorage = m.HasStorage
 	r.IsQuarantinePending = m.IsQuarantinePending
-	r.Fingerprint = m.Fingerprint
-	r.MarkerNumber = m.MarkerNumber
 	r.ClusterVersion = m.ClusterVersion.CloneVT()
 	if rhs := m.QuarantinedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -185,18 +183,6 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
-	}
-	if m.MarkerNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkerNumber))
-		i--
-		dAtA[i] = 0x50
-	}
-	if len(m.Fingerprint) > 0 {
-		i -= len(m.Fingerprint)
-		copy(dAtA[i:], m.Fingerprint)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fingerprint)))
-		i--
-		dAtA[i] = 0x4a
 	}
 	if m.IsQuarantinePending {
 		i--
@@ -560,13 +546,6 @@ func (m *Identity) SizeVT() (n int) {
 	}
 	if m.IsQuarantinePending {
 		n += 2
-	}
-	l = len(m.Fingerprint)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.MarkerNumber != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkerNumber))
 	}
 	if m.ClusterVersion != nil {
 		l = m.ClusterVersion.SizeVT()
@@ -961,57 +940,6 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQuarantinePending = bool(v != 0)
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Fingerprint = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkerNumber", wireType)
-			}
-			m.MarkerNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MarkerNumber |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -2025,61 +1953,6 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsQuarantinePending = bool(v != 0)
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Fingerprint = stringValue
-			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkerNumber", wireType)
-			}
-			m.MarkerNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MarkerNumber |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)

@@ -360,10 +360,10 @@ type ShardState struct {
 	Splits []*EntryID `protobuf:"bytes,9,rep,name=splits,proto3" json:"splits,omitempty"`
 	// The right half of the last split, until the next membership change; else 0. Both halves have had the same members since.
 	SplitOffShardId uint64 `protobuf:"varint,10,opt,name=split_off_shard_id,json=splitOffShardId,proto3" json:"split_off_shard_id,omitempty"`
-	// The restores that an applied entry has named, at most one for each member.
-	RestoredMembers []*RestoredMember `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A run that each member's disk must include, as of the last promotion of a learner (R5).
+	MemberRuns    []*Witness `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -459,64 +459,11 @@ func (x *ShardState) GetSplitOffShardId() uint64 {
 	return 0
 }
 
-func (x *ShardState) GetRestoredMembers() []*RestoredMember {
+func (x *ShardState) GetMemberRuns() []*Witness {
 	if x != nil {
-		return x.RestoredMembers
+		return x.MemberRuns
 	}
 	return nil
-}
-
-// RestoredMember names a member's start on a file copy. An entry that holds it was proposed after that start (S4).
-type RestoredMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoredMember) Reset() {
-	*x = RestoredMember{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoredMember) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoredMember) ProtoMessage() {}
-
-func (x *RestoredMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoredMember.ProtoReflect.Descriptor instead.
-func (*RestoredMember) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *RestoredMember) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *RestoredMember) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
 }
 
 // EntryID identifies an entry of a shard's Raft log.
@@ -530,7 +477,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +489,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +502,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -584,7 +531,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +543,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +556,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -643,7 +590,7 @@ type Reshape struct {
 
 func (x *Reshape) Reset() {
 	*x = Reshape{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +602,7 @@ func (x *Reshape) String() string {
 func (*Reshape) ProtoMessage() {}
 
 func (x *Reshape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +615,7 @@ func (x *Reshape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshape.ProtoReflect.Descriptor instead.
 func (*Reshape) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reshape) GetShard() *Descriptor {
@@ -719,7 +666,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +678,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +691,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -788,7 +735,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +747,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +760,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -895,16 +842,19 @@ type Command struct {
 	// The descriptor generation that watermark, new_descriptor and reshape were computed for.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The result of a membership change.
-	NewDescriptor   *Descriptor       `protobuf:"bytes,9,opt,name=new_descriptor,json=newDescriptor,proto3" json:"new_descriptor,omitempty"`
-	Reshape         *Reshape          `protobuf:"bytes,10,opt,name=reshape,proto3" json:"reshape,omitempty"`
-	RestoredMembers []*RestoredMember `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	NewDescriptor *Descriptor `protobuf:"bytes,9,opt,name=new_descriptor,json=newDescriptor,proto3" json:"new_descriptor,omitempty"`
+	Reshape       *Reshape    `protobuf:"bytes,10,opt,name=reshape,proto3" json:"reshape,omitempty"`
+	// Logs of format version 1 may have it. It has no effect.
+	RestoredMembers [][]byte `protobuf:"bytes,11,rep,name=restored_members,json=restoredMembers,proto3" json:"restored_members,omitempty"`
+	// With the promotion of a learner: updates ShardState.member_runs.
+	MemberRuns    []*Witness `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +866,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[9]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +879,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -995,9 +945,16 @@ func (x *Command) GetReshape() *Reshape {
 	return nil
 }
 
-func (x *Command) GetRestoredMembers() []*RestoredMember {
+func (x *Command) GetRestoredMembers() [][]byte {
 	if x != nil {
 		return x.RestoredMembers
+	}
+	return nil
+}
+
+func (x *Command) GetMemberRuns() []*Witness {
+	if x != nil {
+		return x.MemberRuns
 	}
 	return nil
 }
@@ -1006,7 +963,7 @@ var File_internal_wire_shard_proto protoreflect.FileDescriptor
 
 const file_internal_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/shard.proto\x12\x16driftproof.internal.v1\"\x9d\x01\n" +
+	"\x19internal/wire/shard.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\"\x9d\x01\n" +
 	"\aReplica\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1022,7 +979,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xd1\x03\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xc6\x03\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -1034,11 +991,9 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\bmin_term\x18\b \x01(\x04R\aminTerm\x127\n" +
 	"\x06splits\x18\t \x03(\v2\x1f.driftproof.internal.v1.EntryIDR\x06splits\x12+\n" +
 	"\x12split_off_shard_id\x18\n" +
-	" \x01(\x04R\x0fsplitOffShardId\x12Q\n" +
-	"\x10restored_members\x18\v \x03(\v2&.driftproof.internal.v1.RestoredMemberR\x0frestoredMembersJ\x04\b\x05\x10\x06\"B\n" +
-	"\x0eRestoredMember\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"3\n" +
+	" \x01(\x04R\x0fsplitOffShardId\x12@\n" +
+	"\vmember_runs\x18\f \x03(\v2\x1f.driftproof.internal.v1.WitnessR\n" +
+	"memberRunsJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +
@@ -1066,7 +1021,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xe7\x03\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\x81\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
@@ -1079,8 +1034,10 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"generation\x12I\n" +
 	"\x0enew_descriptor\x18\t \x01(\v2\".driftproof.internal.v1.DescriptorR\rnewDescriptor\x129\n" +
 	"\areshape\x18\n" +
-	" \x01(\v2\x1f.driftproof.internal.v1.ReshapeR\areshape\x12Q\n" +
-	"\x10restored_members\x18\v \x03(\v2&.driftproof.internal.v1.RestoredMemberR\x0frestoredMembersJ\x04\b\x05\x10\x06*b\n" +
+	" \x01(\v2\x1f.driftproof.internal.v1.ReshapeR\areshape\x12)\n" +
+	"\x10restored_members\x18\v \x03(\fR\x0frestoredMembers\x12@\n" +
+	"\vmember_runs\x18\f \x03(\v2\x1f.driftproof.internal.v1.WitnessR\n" +
+	"memberRunsJ\x04\b\x05\x10\x06*b\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1111,42 +1068,42 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_shard_proto_goTypes = []any{
-	(Role)(0),              // 0: driftproof.internal.v1.Role
-	(MergePhase)(0),        // 1: driftproof.internal.v1.MergePhase
-	(MutationKind)(0),      // 2: driftproof.internal.v1.MutationKind
-	(*Replica)(nil),        // 3: driftproof.internal.v1.Replica
-	(*Descriptor)(nil),     // 4: driftproof.internal.v1.Descriptor
-	(*ShardState)(nil),     // 5: driftproof.internal.v1.ShardState
-	(*RestoredMember)(nil), // 6: driftproof.internal.v1.RestoredMember
-	(*EntryID)(nil),        // 7: driftproof.internal.v1.EntryID
-	(*Merge)(nil),          // 8: driftproof.internal.v1.Merge
-	(*Reshape)(nil),        // 9: driftproof.internal.v1.Reshape
-	(*Fence)(nil),          // 10: driftproof.internal.v1.Fence
-	(*Mutation)(nil),       // 11: driftproof.internal.v1.Mutation
-	(*Command)(nil),        // 12: driftproof.internal.v1.Command
+	(Role)(0),          // 0: driftproof.internal.v1.Role
+	(MergePhase)(0),    // 1: driftproof.internal.v1.MergePhase
+	(MutationKind)(0),  // 2: driftproof.internal.v1.MutationKind
+	(*Replica)(nil),    // 3: driftproof.internal.v1.Replica
+	(*Descriptor)(nil), // 4: driftproof.internal.v1.Descriptor
+	(*ShardState)(nil), // 5: driftproof.internal.v1.ShardState
+	(*EntryID)(nil),    // 6: driftproof.internal.v1.EntryID
+	(*Merge)(nil),      // 7: driftproof.internal.v1.Merge
+	(*Reshape)(nil),    // 8: driftproof.internal.v1.Reshape
+	(*Fence)(nil),      // 9: driftproof.internal.v1.Fence
+	(*Mutation)(nil),   // 10: driftproof.internal.v1.Mutation
+	(*Command)(nil),    // 11: driftproof.internal.v1.Command
+	(*Witness)(nil),    // 12: driftproof.internal.v1.Witness
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	8,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	7,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	6,  // 5: driftproof.internal.v1.ShardState.restored_members:type_name -> driftproof.internal.v1.RestoredMember
+	7,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	6,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	12, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.Witness
 	1,  // 6: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
 	4,  // 7: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
 	4,  // 8: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
-	8,  // 9: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
+	7,  // 9: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
 	4,  // 10: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
 	5,  // 11: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
-	10, // 12: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	9,  // 12: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
 	2,  // 13: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	11, // 14: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	10, // 15: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	10, // 14: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	9,  // 15: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
 	4,  // 16: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	9,  // 17: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
-	6,  // 18: driftproof.internal.v1.Command.restored_members:type_name -> driftproof.internal.v1.RestoredMember
+	8,  // 17: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
+	12, // 18: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.Witness
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1159,13 +1116,14 @@ func file_internal_wire_shard_proto_init() {
 	if File_internal_wire_shard_proto != nil {
 		return
 	}
+	file_internal_wire_restart_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

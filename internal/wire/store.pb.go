@@ -47,13 +47,11 @@ type Heartbeat struct {
 	GrantedCeiling uint64 `protobuf:"fixed64,13,opt,name=granted_ceiling,json=grantedCeiling,proto3" json:"granted_ceiling,omitempty"`
 	IsDraining     bool   `protobuf:"varint,14,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The sender's runs, oldest first and ending with this one. Omitted while the receiver is known to have admitted this run.
-	Lineage []*Run `protobuf:"bytes,15,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Runs []*Run `protobuf:"bytes,15,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The sender has started recently, and some replica has yet to catch up.
 	IsCatchingUp bool `protobuf:"varint,16,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The sender sheds requests.
-	IsOverloaded bool `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	// Set if the sender's data directory is, or descends from, a file copy.
-	Restoration   *Restoration `protobuf:"bytes,18,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	IsOverloaded  bool `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,9 +184,9 @@ func (x *Heartbeat) GetIsDraining() bool {
 	return false
 }
 
-func (x *Heartbeat) GetLineage() []*Run {
+func (x *Heartbeat) GetRuns() []*Run {
 	if x != nil {
-		return x.Lineage
+		return x.Runs
 	}
 	return nil
 }
@@ -205,13 +203,6 @@ func (x *Heartbeat) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
-}
-
-func (x *Heartbeat) GetRestoration() *Restoration {
-	if x != nil {
-		return x.Restoration
-	}
-	return nil
 }
 
 // ClockMessage asks a node for its clock, or answers that. Times are in nanoseconds.
@@ -278,176 +269,6 @@ func (x *ClockMessage) GetAnswer() *ClockMessage_Answer {
 	return nil
 }
 
-// Restoration describes the last start of a node on a file copy of its data directory (S4).
-type Restoration struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The run that found the copy.
-	BootId uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	// The nodes that have accepted the disk since, in ascending order.
-	VoucherNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=voucher_node_ids,json=voucherNodeIds,proto3" json:"voucher_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Restoration) Reset() {
-	*x = Restoration{}
-	mi := &file_internal_wire_store_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Restoration) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Restoration) ProtoMessage() {}
-
-func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
-func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Restoration) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
-}
-
-func (x *Restoration) GetVoucherNodeIds() []uint64 {
-	if x != nil {
-		return x.VoucherNodeIds
-	}
-	return nil
-}
-
-// Run is one start of a node on its data directory.
-type Run struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	// The log sequence number that the run found on disk.
-	StartSequence uint64 `protobuf:"varint,2,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Run) Reset() {
-	*x = Run{}
-	mi := &file_internal_wire_store_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Run) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Run) ProtoMessage() {}
-
-func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Run.ProtoReflect.Descriptor instead.
-func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Run) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
-}
-
-func (x *Run) GetStartSequence() uint64 {
-	if x != nil {
-		return x.StartSequence
-	}
-	return 0
-}
-
-// Witness is the highest log sequence number that one peer has advertised.
-type Witness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Witness) Reset() {
-	*x = Witness{}
-	mi := &file_internal_wire_store_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Witness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Witness) ProtoMessage() {}
-
-func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Witness) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *Witness) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
-}
-
-func (x *Witness) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 // PeerRecord is the Raft log's metadata record.
 type PeerRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -455,15 +276,16 @@ type PeerRecord struct {
 	// At or above every ceiling that this node has granted, to itself too.
 	MaxGranted uint64 `protobuf:"fixed64,2,opt,name=max_granted,json=maxGranted,proto3" json:"max_granted,omitempty"`
 	// This node's runs, oldest first.
-	Lineage       []*Run       `protobuf:"bytes,3,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	Restoration   *Restoration `protobuf:"bytes,4,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	Runs []*Run `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Set while the catalog may hold a checkpoint of this node.
+	AllowList     *AllowList `protobuf:"bytes,5,opt,name=allow_list,json=allowList,proto3" json:"allow_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerRecord) Reset() {
 	*x = PeerRecord{}
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +297,7 @@ func (x *PeerRecord) String() string {
 func (*PeerRecord) ProtoMessage() {}
 
 func (x *PeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[5]
+	mi := &file_internal_wire_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +310,7 @@ func (x *PeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRecord.ProtoReflect.Descriptor instead.
 func (*PeerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerRecord) GetWitnesses() []*Witness {
@@ -505,16 +327,16 @@ func (x *PeerRecord) GetMaxGranted() uint64 {
 	return 0
 }
 
-func (x *PeerRecord) GetLineage() []*Run {
+func (x *PeerRecord) GetRuns() []*Run {
 	if x != nil {
-		return x.Lineage
+		return x.Runs
 	}
 	return nil
 }
 
-func (x *PeerRecord) GetRestoration() *Restoration {
+func (x *PeerRecord) GetAllowList() *AllowList {
 	if x != nil {
-		return x.Restoration
+		return x.AllowList
 	}
 	return nil
 }
@@ -534,7 +356,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_wire_store_proto_msgTypes[6]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +368,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[6]
+	mi := &file_internal_wire_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +381,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotHeader) GetState() *ShardState {
@@ -611,7 +433,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_internal_wire_store_proto_msgTypes[7]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +445,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[7]
+	mi := &file_internal_wire_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +458,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SnapshotPart) GetTransferId() uint64 {
@@ -685,7 +507,7 @@ type ClockMessage_Answer struct {
 
 func (x *ClockMessage_Answer) Reset() {
 	*x = ClockMessage_Answer{}
-	mi := &file_internal_wire_store_proto_msgTypes[8]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +519,7 @@ func (x *ClockMessage_Answer) String() string {
 func (*ClockMessage_Answer) ProtoMessage() {}
 
 func (x *ClockMessage_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_store_proto_msgTypes[8]
+	mi := &file_internal_wire_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +553,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"\x96\x05\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xcf\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -750,35 +572,25 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05epoch\x18\f \x01(\x06R\x05epoch\x12'\n" +
 	"\x0fgranted_ceiling\x18\r \x01(\x06R\x0egrantedCeiling\x12\x1f\n" +
 	"\vis_draining\x18\x0e \x01(\bR\n" +
-	"isDraining\x125\n" +
-	"\alineage\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12$\n" +
+	"isDraining\x12/\n" +
+	"\x04runs\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12$\n" +
 	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\x12#\n" +
-	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\x12E\n" +
-	"\vrestoration\x18\x12 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"\xd0\x01\n" +
+	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloadedJ\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
 	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x1a8\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\x03R\baccepted\"P\n" +
-	"\vRestoration\x12\x17\n" +
-	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12(\n" +
-	"\x10voucher_node_ids\x18\x02 \x03(\x04R\x0evoucherNodeIds\"E\n" +
-	"\x03Run\x12\x17\n" +
-	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12%\n" +
-	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequence\"W\n" +
-	"\aWitness\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xea\x01\n" +
+	"\baccepted\x18\x02 \x01(\x03R\baccepted\"\xe5\x01\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
 	"\vmax_granted\x18\x02 \x01(\x06R\n" +
-	"maxGranted\x125\n" +
-	"\alineage\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\alineage\x12E\n" +
-	"\vrestoration\x18\x04 \x01(\v2#.driftproof.internal.v1.RestorationR\vrestoration\"\xe1\x01\n" +
+	"maxGranted\x12/\n" +
+	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
+	"\n" +
+	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowListJ\x04\b\x04\x10\x05\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
@@ -806,35 +618,34 @@ func file_internal_wire_store_proto_rawDescGZIP() []byte {
 	return file_internal_wire_store_proto_rawDescData
 }
 
-var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_store_proto_goTypes = []any{
 	(*Heartbeat)(nil),           // 0: driftproof.internal.v1.Heartbeat
 	(*ClockMessage)(nil),        // 1: driftproof.internal.v1.ClockMessage
-	(*Restoration)(nil),         // 2: driftproof.internal.v1.Restoration
-	(*Run)(nil),                 // 3: driftproof.internal.v1.Run
-	(*Witness)(nil),             // 4: driftproof.internal.v1.Witness
-	(*PeerRecord)(nil),          // 5: driftproof.internal.v1.PeerRecord
-	(*SnapshotHeader)(nil),      // 6: driftproof.internal.v1.SnapshotHeader
-	(*SnapshotPart)(nil),        // 7: driftproof.internal.v1.SnapshotPart
-	(*ClockMessage_Answer)(nil), // 8: driftproof.internal.v1.ClockMessage.Answer
+	(*PeerRecord)(nil),          // 2: driftproof.internal.v1.PeerRecord
+	(*SnapshotHeader)(nil),      // 3: driftproof.internal.v1.SnapshotHeader
+	(*SnapshotPart)(nil),        // 4: driftproof.internal.v1.SnapshotPart
+	(*ClockMessage_Answer)(nil), // 5: driftproof.internal.v1.ClockMessage.Answer
+	(*Run)(nil),                 // 6: driftproof.internal.v1.Run
+	(*Witness)(nil),             // 7: driftproof.internal.v1.Witness
+	(*AllowList)(nil),           // 8: driftproof.internal.v1.AllowList
 	(*ShardState)(nil),          // 9: driftproof.internal.v1.ShardState
 	(*Fence)(nil),               // 10: driftproof.internal.v1.Fence
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
-	3,  // 0: driftproof.internal.v1.Heartbeat.lineage:type_name -> driftproof.internal.v1.Run
-	2,  // 1: driftproof.internal.v1.Heartbeat.restoration:type_name -> driftproof.internal.v1.Restoration
-	8,  // 2: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
-	4,  // 3: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
-	3,  // 4: driftproof.internal.v1.PeerRecord.lineage:type_name -> driftproof.internal.v1.Run
-	2,  // 5: driftproof.internal.v1.PeerRecord.restoration:type_name -> driftproof.internal.v1.Restoration
-	9,  // 6: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
-	10, // 7: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	6,  // 8: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
+	5,  // 1: driftproof.internal.v1.ClockMessage.answer:type_name -> driftproof.internal.v1.ClockMessage.Answer
+	7,  // 2: driftproof.internal.v1.PeerRecord.witnesses:type_name -> driftproof.internal.v1.Witness
+	6,  // 3: driftproof.internal.v1.PeerRecord.runs:type_name -> driftproof.internal.v1.Run
+	8,  // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
+	9,  // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
+	10, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
+	3,  // 7: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }
@@ -842,6 +653,7 @@ func file_internal_wire_store_proto_init() {
 	if File_internal_wire_store_proto != nil {
 		return
 	}
+	file_internal_wire_restart_proto_init()
 	file_internal_wire_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -849,7 +661,7 @@ func file_internal_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_store_proto_rawDesc), len(file_internal_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,20 +169,16 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 
 func TestRestoreStartsAboveTheBackup(t *testing.T) {
 	t.Parallel()
-	f, directory := startFixture(t, localcluster.Config{}), t.TempDir()
-	target := startFixture(t, localcluster.Config{})
+	f, directory := startFixture(t, localcluster.Config{ClockOffset: time.Hour}), t.TempDir()
+	target, used := startFixture(t, localcluster.Config{}), startFixture(t, localcluster.Config{})
 	f.createTenant("acme", "key", "value")
-	// The clocks still agree after the step, so the cluster recovers by itself.
-	f.setClockOffset(time.Hour)
-	var summary backup.Summary
-	require.Eventually(t, func() bool {
-		summary = f.runBackup(directory, "--full")
-		return summary.Timestamp.Time().After(time.Now().Add(time.Hour / 2))
-	}, waitTimeout, pollInterval)
-	require.Contains(t, target.requireFailure("", "restore", directory), "clocks are behind")
+	summary := f.runBackup(directory, "--full")
+	require.Greater(t, time.Until(summary.Timestamp.Time()), time.Hour/2)
 
-	// The target's clocks now trail the backup by 4 s, so the restore has to wait.
-	target.setClockOffset(time.Until(summary.Timestamp.Time()) - 4*time.Second)
+	used.createTenant("other")
+	require.Contains(t, used.requireFailure("", "restore", directory), "not empty")
+	require.Less(t, time.Until(used.runBackup(t.TempDir()).Timestamp.Time()), time.Minute, "a refused restore advanced the cluster's time")
+
 	target.requireSuccess("", "restore", directory)
 	fresh := target.connect()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
@@ -192,8 +188,7 @@ func TestRestoreStartsAboveTheBackup(t *testing.T) {
 	result, err := restored.Get(ctx, []byte("key"))
 	require.NoError(t, err)
 	require.Greater(t, result.Version, summary.Timestamp)
-	// Shards that the restore wrote nothing to are above the backup too, although the clocks have stepped back.
-	target.setClockOffset(0)
+	// Shards that the restore wrote nothing to are above the backup too.
 	operator := target.NewOperator()
 	defer operator.Close()
 	require.NoError(t, operator.VisitShards(ctx, keyspace.FullSpan(), &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP},

@@ -132,9 +132,6 @@ func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
 }
 
 func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.Response {
-	if err := current.store.CheckCopiedSoleNode(); err != nil {
-		return wire.ErrorResponse(err)
-	}
 	timeout := router.DefaultTimeout
 	if request.TimeoutMs > 0 {
 		timeout = time.Duration(request.TimeoutMs) * time.Millisecond

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/bootmemory"
 	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -24,8 +24,6 @@ const (
 	// closeTimeout bounds closing the storage, so that a failed disk cannot keep the process alive.
 	closeTimeout        = 30 * time.Second
 	maintenanceInterval = 100 * time.Millisecond
-	// markerInterval is the greatest age of a copy whose restore can pass for the original.
-	markerInterval = 10 * time.Second
 )
 
 var errRetired = errors.New("the cluster has retired this node's ID")
@@ -43,6 +41,7 @@ type incarnation struct {
 	log        *raftlog.Log
 	network    Network
 	clock      *clustertime.Clock
+	bootMemory *bootmemory.File
 	store      *store.Store
 	controller *controller.Controller
 
@@ -101,37 +100,34 @@ func (c *incarnation) open() (err error) {
 	c.network = config.OpenNetwork(NetworkConfig{
 		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
 	})
+	c.bootMemory = bootmemory.NewFile(config.BootFS, config.BootDirectory, directory.Identity().DiskToken)
 	c.clock = clustertime.New(clustertime.Config{
 		Self: c.id, Source: config.Clock, MaxClockSkew: config.MaxClockSkew, MaxCeilingLead: lease.ComputeMaxCeilingLead(config.MaxClockSkew),
-		ListNodes: func() []*wire.Node { return c.node.router.Directory().Nodes }, DrawSeed: config.Runtime.Uint64,
+		ListNodes: c.node.member.ListActiveNodes, DrawSeed: config.Runtime.Uint64,
 	})
 	c.store, err = store.Open(store.Config{
-		Node:             c.id,
-		Engine:           c.engine,
-		Log:              c.log,
-		Clock:            c.clock,
-		Runtime:          config.Runtime,
-		Network:          c.network,
-		WorkerCount:      config.WorkerCount,
-		CacheBytes:       config.CacheBytes,
-		AdmissionBytes:   config.AdmissionBytes,
-		MaxClockSkew:     config.MaxClockSkew,
-		GCInterval:       config.GCInterval,
-		LogKeepBytes:     config.LogKeepBytes,
-		IsDiskCopied:     directory.IsCopy(),
-		TrustsCopiedDisk: config.TrustCopiedData,
-		IsDiskFull:       c.node.isDiskFull.Load,
-		Logger:           c.logger,
-		OnFatal:          c.tasks.fail,
+		Node:           c.id,
+		Engine:         c.engine,
+		Log:            c.log,
+		Clock:          c.clock,
+		Runtime:        config.Runtime,
+		Network:        c.network,
+		WorkerCount:    config.WorkerCount,
+		CacheBytes:     config.CacheBytes,
+		AdmissionBytes: config.AdmissionBytes,
+		MaxClockSkew:   config.MaxClockSkew,
+		GCInterval:     config.GCInterval,
+		LogKeepBytes:   config.LogKeepBytes,
+		BootMemory:     c.bootMemory,
+		IsIdentityNew:  directory.IsIdentityNew(),
+		Members:        c.node.member,
+		Controller:     c.node.router,
+		IsDiskFull:     c.node.isDiskFull.Load,
+		Logger:         c.logger,
+		OnFatal:        c.tasks.fail,
 	})
 	if err != nil {
 		return err
-	}
-	// The store has durably recorded the copy.
-	if directory.IsCopy() {
-		if err := directory.AcceptCopy(); err != nil {
-			return err
-		}
 	}
 	if config.OnStoreOpen != nil {
 		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store})
@@ -171,6 +167,7 @@ func (c *incarnation) startControl() {
 		MaxClockSkew:    config.MaxClockSkew,
 		RepairDelay:     config.RepairDelay,
 		Policy:          config.Placement,
+		CoverTimestamp:  c.clock.Cover,
 		ProbeStandalone: c.node.member.ProbeStandalone,
 		Plan:            c.node.directory.Identity().Plan,
 		Logger:          c.logger,
@@ -210,19 +207,13 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 	return ids
 }
 
-// maintainDirectory replaces the marker, and deletes the data of former IDs once no shard needs it.
+// maintainDirectory deletes the data of former IDs once no shard needs it.
 // It is the only task that changes the identity.
 func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	directory, runtime := c.node.directory, c.node.config.Runtime
-	for markedAt := runtime.Now(); runtime.Sleep(ctx, maintenanceInterval) == nil; {
+	for runtime.Sleep(ctx, maintenanceInterval) == nil {
 		if err := c.saveClusterVersion(); err != nil {
 			return err
-		}
-		if now := runtime.Now(); now.Sub(markedAt) >= markerInterval {
-			markedAt = now
-			if err := c.replaceMarker(); err != nil {
-				return err
-			}
 		}
 		if c.node.member.IsLost(c.id) {
 			return errRetired
@@ -234,17 +225,7 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 			c.logger.Info("deleted the data of a former node ID", "old_node_id", id)
 		}
 	}
-	return c.replaceMarker()
-}
-
-// replaceMarker tolerates a lack of file descriptors, which client connections can cause.
-func (c *incarnation) replaceMarker() error {
-	err := c.node.directory.ReplaceMarker()
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
-		c.logger.Warn("cannot replace the marker file", "error", err)
-		return nil
-	}
-	return err
+	return nil
 }
 
 // close requires that tasks.ctx is done.
@@ -257,7 +238,7 @@ func (c *incarnation) close() (err error) {
 	}
 	c.tasks.group.Wait()
 	if c.log != nil {
-		err = c.log.Close()
+		err = errors.Join(c.log.Close(), c.bootMemory.Close())
 	}
 	if c.engine != nil {
 		err = errors.Join(err, c.engine.Close())

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -62,8 +63,6 @@ type Config struct {
 
 	Retention, GCInterval, MaxClockSkew time.Duration
 	WorkerCount                         int
-	// TrustCopiedData starts a copied data directory as if it were the original.
-	TrustCopiedData bool
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
 	// Pace is mvcc.Options.Pace.
 	Pace                                          func(urgency float64)
@@ -74,10 +73,12 @@ type Config struct {
 	RepairDelay                                   time.Duration
 	Placement                                     controller.Policy
 
-	FS              vfs.FS
-	FingerprintFile datadir.FingerprintFunction
-	Clock           hlc.Clock
-	Runtime         task.Runtime
+	FS vfs.FS
+	// BootDirectory is a directory of BootFS that outlives the process, but not the boot.
+	BootFS        vfs.FS
+	BootDirectory string
+	Clock         hlc.Clock
+	Runtime       task.Runtime
 	// Caller delivers a request to the Submit method of the node at an address, this node included.
 	Caller router.Caller
 	// Exchanger delivers an announcement to the Member of the node at an address.
@@ -118,7 +119,7 @@ type Node struct {
 
 // Open locks the data directory. The caller must call Run, which releases it.
 func Open(config Config) (*Node, error) {
-	directory, err := datadir.Open(config.FS, config.FingerprintFile, config.DataDirectory, config.Runtime, config.Clock.Read().Wall)
+	directory, err := datadir.Open(config.FS, config.DataDirectory, config.Runtime, config.Clock.Read().Wall)
 	if err != nil {
 		return nil, err
 	}
@@ -199,13 +200,13 @@ func (n *Node) serve(tasks *supervisor) error {
 
 // isIdentityLost reports whether err ends only the node's ID, and not the process.
 func isIdentityLost(err error) bool {
-	return errors.Is(err, store.ErrRolledBack) || errors.Is(err, errRetired)
+	return errors.Is(err, consensus.ErrRolledBack) || errors.Is(err, errRetired)
 }
 
-// CheckReady returns nil while the store is open and may serve, and otherwise a *wire.Error that says why not.
+// CheckReady returns nil while the store is open, and otherwise a *wire.Error that says why not.
 func (n *Node) CheckReady() error {
-	if current := n.current.Load(); current != nil {
-		return current.store.CheckCopiedSoleNode()
+	if n.current.Load() != nil {
+		return nil
 	}
 	return n.describeUnavailable()
 }

@@ -57,7 +57,7 @@ func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
 		DataDirectory: "/data", Address: testAddress, Zone: "a",
 		Retention: time.Minute, GCInterval: time.Second, MaxClockSkew: time.Second,
 		WorkerCount: 1, EngineMemoryBytes: 16 << 20, SegmentBytes: 64 << 10,
-		FS: fileSystem, FingerprintFile: func(string) (string, error) { return "original", nil },
+		FS: fileSystem, BootFS: vfs.NewMem(), BootDirectory: "/",
 		Clock: hlc.NewSystemClock(), Runtime: task.System{}, Caller: pool,
 		OpenNetwork: func(core.NetworkConfig) core.Network { return peerlessNetwork{} },
 		Logger:      slog.New(slog.DiscardHandler),

@@ -2,7 +2,6 @@
 //
 //	LOCK             held by the running process
 //	identity         disk token, start count, cluster ID, node ID, bootstrap plan, cluster version
-//	MARKER-N         an empty file that tells the directory from its copies
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive
 //	engine/, log/    storage; each has an OWNER file with the disk token
@@ -37,22 +36,21 @@ const (
 // Directory is an open, locked data directory. One task at a time may change its identity;
 // Identity and the address book may be used beside that task.
 type Directory struct {
-	fileSystem      vfs.FS
-	fingerprintFile FingerprintFunction
-	path            string
-	runtime         task.Runtime
-	lock            io.Closer
+	fileSystem vfs.FS
+	path       string
+	runtime    task.Runtime
+	lock       io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
 	// absentNodes is published in the same way.
 	absentNodes atomic.Pointer[wire.AbsentNodes]
-	// lastMarkerNumber includes failed attempts, whose marker the identity on disk may already name.
-	lastMarkerNumber uint64
+	// isTokenNew is set once this process has generated a disk token.
+	isTokenNew bool
 }
 
 // Open creates or locks the directory at path, checks that it is complete, and records this start.
 // wallTime is the time since the Unix epoch.
-func Open(fileSystem vfs.FS, fingerprintFile FingerprintFunction, path string, runtime task.Runtime, wallTime time.Duration) (*Directory, error) {
+func Open(fileSystem vfs.FS, path string, runtime task.Runtime, wallTime time.Duration) (*Directory, error) {
 	path = filepath.Clean(path)
 	if err := createDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
@@ -63,22 +61,32 @@ func Open(fileSystem vfs.FS, fingerprintFile FingerprintFunction, path string, r
 	} else if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by another process: %w", path, err)
 	}
-	d := &Directory{fileSystem: fileSystem, fingerprintFile: fingerprintFile, path: path, runtime: runtime, lock: lock}
+	d := &Directory{fileSystem: fileSystem, path: path, runtime: runtime, lock: lock}
 	if err := d.recover(wallTime); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
 	return d, nil
 }
 
-func (d *Directory) recover(wallTime time.Duration) error {
+// ReadIdentity returns the identity of the data directory at path. The error matches fs.ErrNotExist if it has none.
+func ReadIdentity(fileSystem vfs.FS, path string) (*wire.Identity, error) {
+	payload, err := readRecord(fileSystem, fileSystem.PathJoin(path, identityName))
+	if err != nil {
+		return nil, err
+	}
 	identity := &wire.Identity{}
-	payload, err := readRecord(d.fileSystem, d.getPath(identityName))
+	if err := identity.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", identityName, err)
+	}
+	return identity, nil
+}
+
+func (d *Directory) recover(wallTime time.Duration) error {
+	identity, err := ReadIdentity(d.fileSystem, d.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		identity.DiskToken = d.generateToken()
+		identity = &wire.Identity{DiskToken: d.generateToken()}
 	} else if err != nil {
 		return err
-	} else if err := identity.UnmarshalVT(payload); err != nil {
-		return fmt.Errorf("decode %s: %w", identityName, err)
 	}
 	d.identity.Store(identity)
 	if err := d.checkClusterVersion(); err != nil {
@@ -99,7 +107,7 @@ func (d *Directory) recover(wallTime time.Duration) error {
 	}
 	// The clock is a lower bound, so that a start from an old copy of the disk still replaces the
 	// address that peers remember. Otherwise they could not reach it to report the rollback.
-	return d.updateWithNewMarker(func(identity *wire.Identity) {
+	return d.update(func(identity *wire.Identity) {
 		identity.StartCount = max(identity.StartCount+1, uint64(max(wallTime.Milliseconds(), 0)))
 	})
 }
@@ -151,23 +159,10 @@ func (d *Directory) LoadAddresses() ([]*wire.Node, error) {
 	return book.Nodes, nil
 }
 
-// update commits a change of the identity. A copy stays a copy, even one that replaced the files of the open directory.
+// update commits a change of the identity.
 func (d *Directory) update(modify func(*wire.Identity)) error {
-	isOriginal, err := d.checkOriginal()
-	if err != nil {
-		return err
-	}
-	return d.commit(modify, isOriginal)
-}
-
-func (d *Directory) commit(modify func(*wire.Identity), isOriginal bool) (err error) {
 	identity := d.Identity().CloneVT()
 	modify(identity)
-	if !isOriginal {
-		identity.Fingerprint = ""
-	} else if identity.Fingerprint, err = d.readFingerprint(identity); err != nil {
-		return err
-	}
 	payload, err := identity.MarshalVT()
 	if err != nil {
 		return err
@@ -179,7 +174,11 @@ func (d *Directory) commit(modify func(*wire.Identity), isOriginal bool) (err er
 	return nil
 }
 
+// IsIdentityNew reports whether this process created the identity, so that no earlier run can have used it.
+func (d *Directory) IsIdentityNew() bool { return d.isTokenNew }
+
 func (d *Directory) generateToken() string {
+	d.isTokenNew = true
 	return fmt.Sprintf("%016x%016x", d.runtime.Uint64(), d.runtime.Uint64())
 }
 

@@ -25,7 +25,7 @@ const (
 
 func openDirectory(t *testing.T, fileSystem vfs.FS) *Directory {
 	t.Helper()
-	directory, err := Open(fileSystem, fingerprintByContent(fileSystem), testPath, task.System{}, 0)
+	directory, err := Open(fileSystem, testPath, task.System{}, 0)
 	require.NoError(t, err)
 	return directory
 }
@@ -84,9 +84,9 @@ func TestStartCountRisesAfterRollback(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	require.NoError(t, createMember(t, memory).Close())
 	oldCopy := loseUnsynced(memory)
-	original, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, time.Hour)
+	original, err := Open(memory, testPath, task.System{}, time.Hour)
 	require.NoError(t, err)
-	restored, err := Open(oldCopy, fingerprintByContent(oldCopy), testPath, task.System{}, time.Hour+time.Second)
+	restored, err := Open(oldCopy, testPath, task.System{}, time.Hour+time.Second)
 	require.NoError(t, err)
 	require.Greater(t, restored.Identity().StartCount, original.Identity().StartCount)
 }
@@ -104,7 +104,7 @@ func TestWipedDirectoryHasNewToken(t *testing.T) {
 func TestSecondOpenIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
 	directory := openDirectory(t, memory)
-	_, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
+	_, err := Open(memory, testPath, task.System{}, 0)
 	require.ErrorContains(t, err, "locked by another process")
 	require.NoError(t, directory.Close())
 	openDirectory(t, memory)
@@ -130,7 +130,7 @@ func TestIncompleteDirectoryIsRefused(t *testing.T) {
 			require.NoError(t, createMember(t, memory).Close())
 			require.NoError(t, memory.RemoveAll(testPath+"/"+name))
 			for range 2 { // A refused start must not repair the evidence.
-				_, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
+				_, err := Open(memory, testPath, task.System{}, 0)
 				require.ErrorContains(t, err, expected)
 			}
 		})
@@ -141,7 +141,7 @@ func TestStorageOfAnotherNodeIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
 	require.NoError(t, createMember(t, memory).Close())
 	require.NoError(t, writeRecord(memory, testPath+"/log/"+ownerName, []byte("other")))
-	_, err := Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
+	_, err := Open(memory, testPath, task.System{}, 0)
 	require.ErrorContains(t, err, "log/ belongs to disk token other")
 }
 
@@ -157,7 +157,7 @@ func TestDamagedIdentityIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		_, err = file.Write(content)
 		require.NoError(t, err)
-		_, err = Open(memory, fingerprintByContent(memory), testPath, task.System{}, 0)
+		_, err = Open(memory, testPath, task.System{}, 0)
 		return err
 	}
 	for index := range original {
@@ -239,7 +239,7 @@ func TestCrashDuringDeletionOfQuarantinedData(t *testing.T) {
 		require.Empty(t, directory.Identity().QuarantinedNodeIds)
 		names, err := state.List(testPath)
 		require.NoError(t, err)
-		require.ElementsMatch(t, []string{lockName, identityName, formatMarkerName(directory.Identity().MarkerNumber), engineName, logName}, names)
+		require.ElementsMatch(t, []string{lockName, identityName, engineName, logName}, names)
 		requireContent(t, state, engineName, "new")
 	}
 }

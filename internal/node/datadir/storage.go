@@ -95,11 +95,11 @@ func (d *Directory) Quarantine() error {
 			return err
 		}
 	}
-	err := d.commit(func(identity *wire.Identity) {
+	err := d.update(func(identity *wire.Identity) {
 		identity.QuarantinedNodeIds = append(identity.QuarantinedNodeIds, identity.NodeId)
 		identity.IsQuarantinePending = true
 		identity.DiskToken, identity.NodeId, identity.Plan, identity.HasStorage = d.generateToken(), 0, nil, false
-	}, true)
+	})
 	if err != nil {
 		return err
 	}

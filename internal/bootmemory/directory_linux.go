@@ -1,0 +1,3 @@
+package bootmemory
+
+func getDirectoryPrefix() (string, error) { return "/dev/shm/driftproof-", nil }

@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// handoffTimeout bounds a handoff. Raft would resume leading after a failed transfer; this leader must not (T5).
+const handoffTimeout = time.Second
+
+type handoff struct {
+	target         *wire.Replica
+	deadline       time.Duration
+	isTransferring bool
+}
+
+// canSucceed reports whether member is a voter that could serve right away.
+func (l *Leader) canSucceed(member *wire.Replica, progress tracker.Progress) bool {
+	if !member.IsLastingVoter() || member.ID() == l.member.id || progress.State != tracker.StateReplicate {
+		return false
+	}
+	peer := l.member.getPeer(member.Node())
+	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
+}
+
+// chooseSuccessor returns the fit voter with the longest log, or nil.
+func (l *Leader) chooseSuccessor() *wire.Replica {
+	var best *wire.Replica
+	var bestMatch uint64
+	l.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
+		// Equal logs are decided at random, which spreads a node's leaderships.
+		isBetter := progress.Match > bestMatch || (progress.Match == bestMatch && l.member.host.RandomDuration(2) == 0)
+		if l.canSucceed(member, progress) && isBetter {
+			best, bestMatch = member, progress.Match
+		}
+	})
+	return best
+}
+
+// HandOverTo begins a handoff if the leader serves, and target is a fit voter whose node is not overloaded.
+func (l *Leader) HandOverTo(target *wire.Replica) bool {
+	if l.Phase != PhaseServing || !l.canSucceed(target, l.getProgress(target)) || l.member.getPeer(target.Node()).IsOverloaded {
+		return false
+	}
+	l.beginHandoff(target, "a transfer was requested")
+	return true
+}
+
+// HandOverIfPossible begins a handoff if any voter is fit.
+func (l *Leader) HandOverIfPossible(reason string) bool {
+	successor := l.chooseSuccessor()
+	if successor != nil {
+		l.beginHandoff(successor, reason)
+	}
+	return successor != nil
+}
+
+func (l *Leader) handOverOrStepDown(reason string) {
+	if !l.HandOverIfPossible(reason) {
+		l.member.logger.Info("leader steps down", "reason", reason)
+		l.stepDown()
+	}
+}
+
+// beginHandoff stops serving for the rest of the term.
+func (l *Leader) beginHandoff(target *wire.Replica, reason string) {
+	m := l.member
+	m.logger.Debug("leader hands over", "to_node", target.NodeId, "reason", reason)
+	m.config.Counters.Handoffs.Add(1)
+	deadline := m.now() + handoffTimeout + 3*m.host.Conditions().Peers.RoundTrip
+	l.Phase, l.handoff = PhaseHandoff, handoff{target: target, deadline: deadline}
+	l.continueHandoff()
+}
+
+// isTransferDue holds once the proposed writes are answered. A stalled disk would never answer them.
+func (l *Leader) isTransferDue() bool {
+	m := l.member
+	return l.Phase == PhaseHandoff && !l.handoff.isTransferring && (!m.machine.HasProposals() || m.host.Conditions().IsDiskStalled)
+}
+
+func (l *Leader) continueHandoff() {
+	if l.isTransferDue() {
+		l.handoff.isTransferring = true
+		l.release()
+		l.member.raft.TransferLeader(l.handoff.target.ReplicaId)
+	}
+}

@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+type receivedAnswer struct {
+	*wire.RecoveryAnswer
+	node keyspace.NodeID
+	id   keyspace.ReplicaID
+	// destroyedAt is when the first answer with IsDestroyed arrived, or 0.
+	destroyedAt time.Duration
+}
+
+// answerSet holds each member's answer to the latest query that it has answered.
+type answerSet []receivedAnswer
+
+func (s answerSet) find(id keyspace.ReplicaID) *receivedAnswer {
+	if index := slices.IndexFunc(s, func(answer receivedAnswer) bool { return answer.id == id }); index >= 0 {
+		return &s[index]
+	}
+	return nil
+}
+
+func (s *answerSet) record(answer receivedAnswer, now time.Duration) {
+	stored := s.find(answer.id)
+	if stored == nil {
+		*s = append(*s, answer)
+		stored = &(*s)[len(*s)-1]
+	}
+	if answer.Query.Monotonic >= stored.Query.Monotonic {
+		stored.RecoveryAnswer = answer.RecoveryAnswer
+	}
+	if answer.IsDestroyed && stored.destroyedAt == 0 {
+		stored.destroyedAt = now
+	}
+}
+
+// computeBound returns the highest term, floor and entry that the asker, whose own state is own, may have forgotten (R2).
+// If the answers do not suffice, it returns nil and the silent nodes that are to blame.
+func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.RecoveryAnswer, awaited []keyspace.NodeID) {
+	// Only the newest leader knows that a learner has never been a voter, and so has counted in no quorum.
+	for _, answer := range s {
+		if answer.HasLease && !answer.HasPendingPromotion && answer.Shard.FindByID(own.id).GetRole() == wire.Role_ROLE_LEARNER {
+			return &wire.RecoveryAnswer{Term: answer.Term, LastEntry: &wire.EntryID{}}, nil
+		}
+	}
+	required := append(slices.Clip(s), own).listRequired(own.id)
+	if !slices.ContainsFunc(required, (*wire.Replica).IsLastingVoter) && !host.IsUnreplicated() {
+		return nil, []keyspace.NodeID{own.node} // The asker may have committed alone, and added voters that nobody here lists.
+	}
+	required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return host.IsNodeLost(member.Node()) })
+	conditions := host.Conditions()
+	if exempt := conditions.Checkpoint.findExempt(own.Shard, required, conditions.Peers); exempt != nil && !s.isComplete(required, conditions.Peers) {
+		required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return member == exempt })
+		// The exempt member may be the only one that knows who has succeeded a destroyed one.
+		s = slices.DeleteFunc(slices.Clone(s), func(answer receivedAnswer) bool { return answer.IsDestroyed })
+	}
+	if !s.isComplete(required, conditions.Peers) {
+		for _, member := range required {
+			if !conditions.Peers.GetPeer(member.Node()).IsAlive() {
+				awaited = append(awaited, member.Node())
+			}
+		}
+		return nil, awaited
+	}
+	bound = &wire.RecoveryAnswer{LastEntry: &wire.EntryID{}}
+	for _, member := range required {
+		answer := s.find(member.ID())
+		bound.Term, bound.Floor = max(bound.Term, answer.Term), max(bound.Floor, answer.Floor)
+		// A member that does not consider itself a voter cannot be elected. Each quorum has one that does.
+		if answer.Shard.FindByID(answer.id).IsVoter() && compareEntries(answer.LastEntry, bound.LastEntry) > 0 {
+			bound.LastEntry = answer.LastEntry
+		}
+	}
+	return bound, nil
+}
+
+// listRequired returns the members of the newest descriptor, other than asker, that may consider themselves voters.
+// A later descriptor is impossible once they have all answered, because one of them would hold its entry.
+func (s answerSet) listRequired(asker keyspace.ReplicaID) (required []*wire.Replica) {
+	var newest *wire.Descriptor
+	var hasPendingPromotion bool
+	for _, answer := range s {
+		if answer.Shard.GetGeneration() > newest.GetGeneration() || newest == nil {
+			newest, hasPendingPromotion = answer.Shard, false
+		}
+		hasPendingPromotion = hasPendingPromotion || (answer.HasPendingPromotion && answer.Shard.Generation == newest.Generation)
+	}
+	for _, member := range newest.Replicas {
+		if member.ID() != asker && (member.Role != wire.Role_ROLE_LEARNER || hasPendingPromotion) {
+			required = append(required, member)
+		}
+	}
+	return required
+}
+
+// isComplete requires answers to queries that followed the last loss of state of every required member. Otherwise a leader
+// could commit with a forgotten acknowledgement after one member's answer, and lose the unsynced entry before its own.
+func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) bool {
+	var barrier time.Duration
+	for _, member := range required {
+		answer := s.find(member.ID())
+		// A destroyed voter shows that the descriptor is outdated, but not by what.
+		if answer == nil || (answer.IsDestroyed && member.IsVoter()) {
+			return false
+		}
+		barrier = max(barrier, peers.GetPeer(member.Node()).AdmittedAt, answer.destroyedAt)
+	}
+	return !slices.ContainsFunc(required, func(member *wire.Replica) bool { return time.Duration(s.find(member.ID()).Query.Monotonic) <= barrier })
+}
+
+// findExempt returns the one required member that the checkpoint stands in for, or nil (R4).
+// Two such members could have changed the membership between themselves.
+func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, peers *lease.Snapshot) (exempt *wire.Replica) {
+	if c == nil || shard.ID() == keyspace.CatalogShard || !c.Spans.Covers(shard.Span()) {
+		return nil
+	}
+	for _, member := range required {
+		switch index := slices.IndexFunc(c.Peers, func(run *wire.PeerRun) bool { return run.NodeId == member.NodeId }); {
+		case index < 0 && exempt == nil:
+			exempt = member
+		// As leader, an earlier run may have counted the asker and the exempt member, and then lost its own unsynced state.
+		case index < 0 || lease.BootID(c.Peers[index].BootId) != peers.GetPeer(member.Node()).Boot:
+			return nil
+		}
+	}
+	return exempt
+}

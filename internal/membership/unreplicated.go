@@ -1,0 +1,31 @@
+package membership
+
+import (
+	"context"
+	"slices"
+)
+
+// minReplicatedNodeCount is the size from which a cluster gives its shards more than one voter.
+const minReplicatedNodeCount = 3
+
+// IsUnreplicated reports whether the cluster was too small for a second voter when this process started. Only then may
+// a sole voter trust its disk: that could otherwise be from before the cluster grew. It takes no lock.
+func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedSmall.Load() }
+
+// confirmClusterSize asks every seed and every known node, until they have all answered or one knows a third node.
+func (m *Member) confirmClusterSize(ctx context.Context) error {
+	for interval := minPollInterval; !m.IsUnreplicated() && len(m.config.Router.ListNodes()) < minReplicatedNodeCount; interval = min(2*interval, maxPollInterval) {
+		nodes, isComplete := m.config.Router.ListNodes(), true
+		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
+		for _, answer := range m.exchangeWith(ctx, addresses) {
+			if isComplete = isComplete && answer.err == nil; answer.announcement.GetClusterId() != "" {
+				m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, answer.announcement)
+			}
+		}
+		m.isConfirmedSmall.Store(isComplete && len(m.config.Router.ListNodes()) == len(nodes))
+		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+	return m.config.Runtime.NewSignal().Wait(ctx) // Run ends with the first of its loops.
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// RunCopy is Kill, and prepares the node to run a copy of its disk on another machine. The returned function is Kill,
+// and goes back to the original on the first machine, whose boot memory still matches it.
+func (n *Node) RunCopy() (returnToOriginal func()) {
+	n.Kill()
+	image, memory := n.CopyDisk(), n.memory
+	n.MoveDisk()
+	return func() {
+		n.RestoreDisk(image, false)
+		n.memory = memory
+	}
+}
+
+// rollBackWithoutWitness lets a node work with only one other, and then has its older disk meet all but that one.
+func (s *swarm) rollBackWithoutWitness() {
+	node, witness := s.drawNode(), s.drawNode()
+	if !node.IsOpen() || node == witness || !s.isRepaired() {
+		return
+	}
+	s.Logf("  on %s, with witness %s", node, witness)
+	id, image := node.id, node.CopyDisk()
+	rollBack := func() { node.RestoreDisk(image, s.drawBool(0.7)) }
+	if s.drawBool(0.3) {
+		rollBack = node.RunCopy()
+		node.Start()
+		s.Sleep(s.drawDuration(0, 2*time.Second))
+	}
+	setCut := func(isCut bool, side ...*Node) {
+		s.visitCrossingLinks(side, func(out, in *Link) { out.IsCut, in.IsCut = isCut, isCut })
+	}
+	// With one lagging node the catalog stays available, and stores checkpoints.
+	side := drawElement(s.random, []*Node{node, witness}, []*Node{s.drawNode()})
+	setCut(true, side...)
+	// These sleeps outlast the other faults, because each step needs an election.
+	s.Sleep(s.drawDuration(0, 3*time.Second))
+	if s.drawBool(0.3) {
+		image = node.CopyDisk()
+	}
+	s.Sleep(s.drawDuration(0, 2*time.Second))
+	// The cut has unsettled the cluster, so isRepaired cannot tell whether another disk was damaged meanwhile.
+	if node.id == id && !slices.ContainsFunc(s.Nodes, func(other *Node) bool { return other.lostID != 0 || other.remountedID != 0 }) {
+		s.counts["rollback without a witness"]++
+		rollBack()
+		node.mayKeepID = true
+		node.Start()
+	}
+	setCut(false, side...)
+	setCut(true, witness)
+	s.Sleep(s.drawDuration(time.Second, 4*time.Second))
+	s.NewClient().Scan(s.drawTenant(), "", "", Read{})
+	setCut(false, witness)
+}
