@@ -9,8 +9,11 @@ import (
 
 const (
 	// maxTenantSnapshotCount applies separately to a tenant's own tokens and to all other callers, so that neither blocks the other.
-	maxTenantSnapshotCount  = 64
-	maxClusterSnapshotCount = 16384
+	maxTenantSnapshotCount = 1024
+	// From highSnapshotCount in total, that limit falls to reservedTenantSnapshotCount, because a new controller reads them all.
+	highSnapshotCount           = 65536
+	reservedTenantSnapshotCount = 16
+	maxClusterSnapshotCount     = 16384
 	// maxHeldTenantCount keeps the safe point's record, at 15 bytes for each hold, within one transaction.
 	maxHeldTenantCount = 100_000
 
@@ -49,7 +52,7 @@ func (t *transaction) addSnapshot(added *wire.SnapshotRecord) error {
 			unexpiredCount++
 		}
 	}
-	if limit, scope := getSnapshotLimit(added); unexpiredCount >= limit {
+	if limit, scope := getSnapshotLimit(added, snapshots.records.Len()); unexpiredCount >= limit {
 		return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "there are %d snapshots of %s; the limit is %d. Delete one, or let it expire", unexpiredCount, scope, limit)
 	}
 	if expired != nil {
@@ -60,13 +63,15 @@ func (t *transaction) addSnapshot(added *wire.SnapshotRecord) error {
 }
 
 // getSnapshotLimit returns the limit that stored counts toward, and what it applies to.
-func getSnapshotLimit(stored *wire.SnapshotRecord) (limit int, scope string) {
-	switch {
-	case stored.HeldTenantId == 0:
+func getSnapshotLimit(stored *wire.SnapshotRecord, totalCount int) (limit int, scope string) {
+	if stored.HeldTenantId == 0 {
 		return maxClusterSnapshotCount, "the whole cluster"
-	case stored.IsFromTenantToken:
-		return maxTenantSnapshotCount, fmt.Sprintf("tenant %d by its own tokens", stored.HeldTenantId)
-	default:
-		return maxTenantSnapshotCount, fmt.Sprintf("tenant %d", stored.HeldTenantId)
 	}
+	if scope = fmt.Sprint("tenant ", stored.HeldTenantId); stored.IsFromTenantToken {
+		scope += " by its own tokens"
+	}
+	if totalCount >= highSnapshotCount {
+		return reservedTenantSnapshotCount, fmt.Sprintf("%s, and at least %d in total", scope, highSnapshotCount)
+	}
+	return maxTenantSnapshotCount, scope
 }

@@ -25,7 +25,7 @@ func (f *fixture) requireInParallel(count int, call func(index int) (any, error)
 
 func TestSnapshotLimitsAreSeparate(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		for id, limit := range map[uint64]int{f.createTenant("acme").Id: 64, f.createTenant("other").Id: 64, 0: 16384} {
+		for id, limit := range map[uint64]int{f.createTenant("acme").Id: 1024, f.createTenant("other").Id: 1024, 0: 16384} {
 			create := func(int) (any, error) { return f.createSnapshot(id, time.Hour, 0) }
 			requireOneFree := func() {
 				f.requireInParallel(1, create)
@@ -85,7 +85,7 @@ func TestTokenHoldsADeletedTenantForAtMostAWeek(t *testing.T) {
 	})
 }
 
-func TestSafePointFitsATransactionAtTheLimitOfHeldTenants(t *testing.T) {
+func TestSnapshotLimitsBoundTheTotal(t *testing.T) {
 	const limit = 100_000
 	runWithFixture(t, func(f *fixture) {
 		f.requireInParallel(limit+1, func(index int) (any, error) { return f.catalog.CreateTenant(f.ctx, f.newOrigin(), fmt.Sprint(index)) })
@@ -100,6 +100,9 @@ func TestSafePointFitsATransactionAtTheLimitOfHeldTenants(t *testing.T) {
 			_, err = f.createSnapshot(id, time.Hour, 0)
 			require.NoError(f, err)
 		}
-		require.Len(f, f.advanceFor(retention+5*tick).Holds, limit)
+		f.requireInParallel(15, func(int) (any, error) { return f.createSnapshot(2, time.Hour, 0) })
+		_, err = f.createSnapshot(2, time.Hour, 0)
+		require.ErrorContains(f, err, "at least 65536 in total; the limit is 16")
+		require.Len(f, f.advanceFor(retention+5*tick).Holds, limit, "the safe point fits a transaction")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
@@ -68,11 +69,16 @@ func TestTokenExhaustsOnlyItsOwnSnapshots(t *testing.T) {
 	otherCredentials, _ := f.createToken(client.RoleReadOnly, "other")
 	f.requireSnapshotRefusal(credentials, own, 169*time.Hour, own.CreatedAt, "invalid_argument.*168h")
 	tenant := f.connect(credentials).OpenTenant(own)
-	for range 64 {
-		_, err := tenant.CreateSnapshot(f.ctx, 168*time.Hour)
-		require.NoError(t, err)
+	var group errgroup.Group
+	group.SetLimit(32)
+	for range 1024 {
+		group.Go(func() error {
+			_, err := tenant.CreateSnapshot(f.ctx, 168*time.Hour)
+			return err
+		})
 	}
-	f.requireSnapshotRefusal(credentials, own, time.Hour, own.CreatedAt, "limit_exceeded.*the limit is 64")
+	require.NoError(t, group.Wait())
+	f.requireSnapshotRefusal(credentials, own, time.Hour, own.CreatedAt, "limit_exceeded.*the limit is 1024")
 
 	_, err := f.connect(otherCredentials).OpenTenant(other).CreateSnapshot(f.ctx, time.Hour)
 	require.NoError(t, err)
