@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks the models with Spin. Each must pass an exhaustive search, and each mutant must fail an assertion.
-# With --full it adds the larger bounds, which need about 4 GiB each.
+# With --full it adds the larger bounds, which need up to 6 GiB each.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -57,12 +57,96 @@ list_cases() {
 	done
 }
 
+# Sets of nodes are bit masks. A mutant's bounds admit little more than its counterexample, which shortens the search.
+list_restart_cases() {
+	local all_reboot="MAX_TERM=2 MAX_ROLLBACKS=0 REBOOT_NODES=7 LIVENESS"
+	local five_voters="VOTER_COUNT=5 MAX_TERM=2"
+	local replacement="REPLACED=2 MAX_TERM=2 MAX_WRITES=0"
+	local enter_joint="$replacement LAST_GENERATION=JOINT"
+	local leave_joint="$replacement FIRST_GENERATION=JOINT LAST_GENERATION=DEPARTING"
+	local destroyed_leader="REPLACED=2 MAX_WRITES=0 LAST_GENERATION=SHRUNK LEADERS_1=2 LEADERS_2=8 LEADERS_3=4"
+
+	echo pass restart.pml MAX_WRITES=2 LIVENESS
+	echo pass restart.pml MAX_TERM=2 DELAY REQUERY
+	echo pass restart.pml EXCLUDED=4
+	echo pass restart.pml "$all_reboot"
+	echo pass restart.pml "$five_voters" MAX_WRITES=0
+	echo pass restart.pml "$enter_joint" LIVENESS
+	echo pass restart.pml "$leave_joint" LIVENESS
+	echo pass restart_floor.pml ASKER=0 EXCLUDED=2
+	echo pass restart_floor.pml ASKER=1 EXCLUDED=1
+	echo pass restart_floor.pml ASKER=1 EXCLUDED=4
+	echo pass boot_record.pml
+	echo pass checkpoint.pml
+	if [[ $# == 1 ]]; then
+		echo pass restart.pml MAX_WRITES=2 REQUERY LIVENESS
+		echo pass restart.pml DELAY
+		echo pass restart.pml MAX_ROLLBACKS=2 ROLLBACK_NODES=3
+		echo pass restart.pml MAX_ROLLBACKS=2 REQUERY EXCLUDED=4
+		echo pass restart.pml "$five_voters" LEADERS_1=3
+		echo pass restart.pml "$five_voters" LEADERS_1=5 MAX_ROLLBACKS=2 ROLLBACK_NODES=3 MAX_CAMPAIGNS=1
+		echo pass restart.pml "$replacement"
+		echo pass restart.pml "$replacement" ROLLBACK_NODES=8
+		echo pass restart.pml "$replacement" FIRST_GENERATION=ORIGINAL MAX_CAMPAIGNS=1
+		echo pass restart.pml "$leave_joint" REQUERY
+		echo pass restart.pml REPLACED=0 MAX_TERM=2 MAX_WRITES=0
+		echo pass restart.pml REPLACED=2 MAX_TERM=2 FIRST_GENERATION=JOINT MAX_CAMPAIGNS=1
+		echo pass restart.pml REPLACED=2 MAX_TERM=2 MAX_ROLLBACKS=0 LIVENESS
+		echo pass restart.pml "$destroyed_leader"
+		for excluded in 2 4 8; do
+			echo pass restart.pml "$enter_joint" EXCLUDED=$excluded
+			echo pass restart.pml "$leave_joint" EXCLUDED=$excluded
+		done
+		echo pass checkpoint.pml TWO_MACHINES
+		echo fail checkpoint.pml MUTANT=NO_REWRITE TWO_MACHINES
+		echo fail restart.pml MUTANT=COUNT_DESTROYED_VOTER "$destroyed_leader"
+		echo fail restart.pml MUTANT=NO_DESTRUCTION_ORDERING "$destroyed_leader"
+		echo fail restart.pml MUTANT=CHECKPOINT_WITH_DESTROYED "$destroyed_leader" EXCLUDED=2
+	fi
+
+	for mutant in NO_RECOVERY NO_RUN_ORDERING NO_RAISED_TERM NO_VOTE_IN_RAISED_TERM VOTE_BELOW_BOUND CAMPAIGN_BELOW_BOUND \
+		ANSWER_WITHOUT_UNSYNCED CONFIRM_BY_INDEX CONFIRM_BEFORE_SYNC COMMIT_BY_STALE_MATCH; do
+		echo fail restart.pml MUTANT=$mutant MAX_WRITES=2
+	done
+	echo fail restart.pml MUTANT=KEEP_FIRST_BOUND "$all_reboot"
+	echo fail restart.pml MUTANT=MAJORITY_OF_ANSWERS "$five_voters" MAX_WRITES=0 LEADERS_1=2
+	for mutant in OWN_DESCRIPTOR NO_LEARNER; do
+		echo fail restart.pml MUTANT=$mutant "$enter_joint" LEADERS_1=2 LEADERS_2=10
+	done
+	for mutant in NO_DEPARTING_MEMBER NON_VOTER_REPORTS_NOTHING; do
+		echo fail restart.pml MUTANT=$mutant "$leave_joint" LEADERS_1=6 LEADERS_2=6
+	done
+	echo fail restart.pml MUTANT=NON_VOTER_REPORTS_LAST REPLACED=2 MAX_TERM=2 MAX_ROLLBACKS=0 LIVENESS
+	echo fail restart.pml MUTANT=ANSWER_BEFORE_APPLY "$replacement" FIRST_GENERATION=ORIGINAL LAST_GENERATION=DEPARTING LEADERS_1=2 LEADERS_2=10
+	echo fail restart.pml MUTANT=CONFIRM_NEW_REPLICA "$replacement" ROLLBACK_NODES=8
+	echo fail restart.pml MUTANT=LEARNER_WITHOUT_LEASE REPLACED=2 MAX_WRITES=0 ROLLBACK_NODES=8 LEADERS_1=1 LEADERS_2=2 LEADERS_3=1
+	for mutant in CHECKPOINT_WITHOUT_BLOCKING CHECKPOINT_WITHOUT_RUNS CHECKPOINT_WITHOUT_HISTORY CHECKPOINT_OF_UNCONFIRMED; do
+		echo fail restart.pml MUTANT=$mutant EXCLUDED=4
+	done
+	echo fail restart.pml MUTANT=CHECKPOINT_EXEMPTS_MAJORITY "$enter_joint" FIRST_GENERATION=ORIGINAL EXCLUDED=6 LEADERS_1=2 LEADERS_2=10
+
+	for mutant in NO_FLOOR ANSWER_WITHOUT_MAX_GRANTED ANSWER_WITHOUT_HIGH_WATER NO_RUN_ORDERING COUNT_GRANT_OF_OLDER_RUN \
+		FLOOR_NOT_DURABLE CHECKPOINT_WITHOUT_RUNS; do
+		echo fail restart_floor.pml MUTANT=$mutant ASKER=1 EXCLUDED=4
+	done
+	echo fail restart_floor.pml MUTANT=CHECKPOINT_KEEPS_EPOCH ASKER=1 EXCLUDED=1
+	echo fail restart_floor.pml MUTANT=CHECKPOINT_KEEPS_GRANTS ASKER=0 EXCLUDED=2
+	for mutant in ACKNOWLEDGE_BEFORE_RECORD RECORD_WITHOUT_RUN RECORD_BEFORE_CLEARING QUERY_BEFORE_RECORD RUN_WITHOUT_RECORD; do
+		echo fail boot_record.pml MUTANT=$mutant
+	done
+	for mutant in NO_BLOCKING ALLOW_LIST_NOT_DURABLE NO_PEER_RUN PEER_RUN_AFTER_SYNC REWRITE_WITH_PRESENT_RUN NO_HISTORY_CHECK \
+		UPDATE_OF_ANY_HISTORY UNBLOCK_BEFORE_COMMIT REMOVAL_WITHOUT_SYNC_ID STALE_READ NO_WITNESS; do
+		echo fail checkpoint.pml MUTANT=$mutant
+	done
+	echo fail checkpoint.pml MUTANT=WITNESS_NOT_DURABLE TWO_MACHINES
+}
+
 check_case() {
 	local expected=$1 model=$2 actual=incomplete optimization=-O0
 	shift 2
 	[[ $expected == pass ]] && optimization=-O2
 	cd "$(mktemp -d "$build_directory/XXXXXX")"
-	cp "$OLDPWD/$model" .
+	cp "$OLDPWD/$model" "$OLDPWD"/*.h .
 	{
 		spin "${@/#/-D}" -a "$model" &&
 			gcc $optimization -w -DSAFETY -DNOREDUCE -DMEMLIM=6000 -o pan pan.c &&
@@ -86,4 +170,7 @@ build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 export build_directory
 export -f check_case
-list_cases "$@" | xargs -L 1 -P 2 bash -c 'check_case "$@"' check_case
+{
+	list_cases "$@"
+	list_restart_cases "$@"
+} | xargs -L 1 -P 2 bash -c 'check_case "$@"' check_case
