@@ -32,7 +32,7 @@ type Traffic struct {
 // NodeHealth is a live node's last measurement of itself.
 type NodeHealth struct {
 	MaxClockSkew time.Duration
-	// CeilingHeadroom is how far the node's timestamp ceiling is above the timestamps in use. It means nothing on a node without replicas.
+	// CeilingHeadroom is how far the node's timestamp ceiling is above the timestamps in use. It is 0 without a ceiling, and means nothing on a node without replicas.
 	CeilingHeadroom time.Duration
 	// RequestRate is the gets, puts and deletes a second.
 	RequestRate       float64

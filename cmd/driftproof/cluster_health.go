@@ -110,7 +110,7 @@ func formatMeasurements(node client.NodeStatus) []string {
 		return []string{node.ClockOffset.String(), "-", "-", "-"}
 	}
 	headroom := "-"
-	if node.LeaderCount > 0 {
+	if node.LeaderCount > 0 && node.Health.CeilingHeadroom != 0 {
 		headroom = node.Health.CeilingHeadroom.String()
 	}
 	return []string{node.ClockOffset.String(), node.Health.MaxClockSkew.String(), headroom, fmt.Sprintf("%.0f", node.Health.RequestRate)}

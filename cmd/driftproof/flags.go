@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
 )
 
 const (
@@ -98,24 +100,39 @@ func (d *positiveDuration) Set(text string) error {
 }
 
 // timestampValue is the value of a timestamp flag.
-type timestampValue hlc.Timestamp
+type timestampValue struct {
+	given kv.OptionalTimestamp
+	// encoded == given.Encode().
+	encoded hlc.Timestamp
+}
 
 // addTimestampFlag adds a flag that takes a decimal timestamp, an RFC 3339 time, or a negative
 // duration from now such as -5m. The result is 0 if and only if the flag is absent.
 func addTimestampFlag(command *cobra.Command, name, usage string) *hlc.Timestamp {
-	timestamp := new(hlc.Timestamp)
-	command.Flags().Var((*timestampValue)(timestamp), name, usage+" (decimal, RFC 3339, or relative such as -5m)")
-	return timestamp
+	value := &timestampValue{}
+	command.Flags().Var(value, name, usage+" (decimal, RFC 3339, or relative such as -5m)")
+	return &value.encoded
 }
 
-func (v *timestampValue) String() string { return hlc.Timestamp(*v).String() }
+func (v *timestampValue) String() string { return v.given.Value.String() }
 func (v *timestampValue) Type() string   { return "timestamp" }
 
 func (v *timestampValue) Set(text string) error {
 	timestamp, err := parseTimestamp(text, time.Now())
-	// Every layer reads 0 as "none". No shard issues 1, so it behaves as an explicit 0 should.
-	*v = timestampValue(max(timestamp, 1))
+	v.given = kv.Explicit(timestamp)
+	v.encoded = v.given.Encode()
 	return err
+}
+
+// formatError returns the text of command's error, with its timestamp flags as they were given.
+func formatError(command *cobra.Command, err error) string {
+	text := err.Error()
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if value, isTimestamp := flag.Value.(*timestampValue); isTimestamp {
+			text = value.given.CorrectText(text)
+		}
+	})
+	return text
 }
 
 func parseTimestamp(text string, now time.Time) (hlc.Timestamp, error) {

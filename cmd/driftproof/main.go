@@ -17,8 +17,8 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	root := newRootCommand()
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return validateFlags(command, os.Args[1:]) }
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "driftproof:", err)
+	if command, err := root.ExecuteContextC(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "driftproof:", formatError(command, err))
 		os.Exit(1)
 	}
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -58,6 +60,9 @@ func newTenantDeleteCommand() *cobra.Command {
 				id = tenant.Info().ID
 			}
 			deletedAt, err := cluster.DeleteTenant(ctx, name, id)
+			if errors.Is(err, client.ErrOutcomeUnknown) {
+				return fmt.Errorf("%w\nRetry with 'driftproof tenant delete %s --id %d', which cannot delete a later tenant of that name", err, name, id)
+			}
 			if err != nil {
 				return err
 			}

@@ -44,6 +44,7 @@ type monitor struct {
 type summary struct {
 	*wire.ClusterHealth
 	safePoint, watermarkShard uint64
+	isWatermarkShardIdle      bool
 }
 
 func describeNodeHealth(entry *nodeEntry, now time.Time) *wire.NodeHealth {
@@ -77,7 +78,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		traffic.OverloadedRate += metrics.OverloadedRate
 		result.GarbageWriteCount += metrics.GarbageWriteCount
 		if metrics.WatermarkShardId != 0 && (result.watermarkShard == 0 || metrics.Watermark < result.Watermark) {
-			result.Watermark, result.watermarkShard = metrics.Watermark, metrics.WatermarkShardId
+			result.Watermark, result.watermarkShard, result.isWatermarkShardIdle = metrics.Watermark, metrics.WatermarkShardId, metrics.WatermarkShardIdle
 		}
 		if metrics.LogStalled && entry.report.ClockHealthy {
 			stalledNodes = append(stalledNodes, entry.node.Id)
@@ -180,7 +181,7 @@ func (m *monitor) recordSample(current summary, now time.Time) (newWarnings []st
 	if m.oldestSnapshot != nil {
 		permitted = min(permitted, m.oldestSnapshot.Timestamp)
 	}
-	if current.Watermark >= permitted {
+	if current.Watermark >= permitted || current.isWatermarkShardIdle {
 		m.laggingSince = time.Time{}
 	} else if current.Watermark != m.watermark || m.laggingSince.IsZero() {
 		m.watermark, m.laggingSince = current.Watermark, now

@@ -43,6 +43,7 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 	for _, replica := range replicas {
 		if replica.IsLeader && replica.IsServing && (metrics.WatermarkShardId == 0 || uint64(replica.Watermark) < metrics.Watermark) {
 			metrics.Watermark, metrics.WatermarkShardId = uint64(replica.Watermark), replica.Route.Shard.ShardId
+			metrics.WatermarkShardIdle = !replica.HasGarbage
 		}
 	}
 	m.stats, m.sampledAt, m.metrics = stats, now, metrics

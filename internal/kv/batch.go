@@ -83,15 +83,22 @@ func (t *Tenant) coverKeys(tenant keyspace.TenantID, keys [][]byte) (spans []key
 }
 
 // readKeys fills results at view's timestamp. It returns the first refusal, if any.
+//
+// The first round gets only the length of a value above an equal share of MaxBatchBytes, so an oversized batch is refused without reading it.
 func (t *Tenant) readKeys(ctx context.Context, view readView, keys [][]byte, results []Result) *wire.Response {
 	var refusal atomic.Pointer[wire.Response]
 	var valueBytes atomic.Int64
-	t.session.db.runParallel(len(keys), func(index int) {
+	omittedBytes := make([]int, len(keys))
+	readKey := func(index, maxValueBytes int) {
 		if refusal.Load() != nil {
 			return
 		}
-		response := t.session.db.sendRequest(ctx, view.newRequest(wire.Operation_OPERATION_GET, keys[index]))
-		if total := valueBytes.Add(int64(len(response.Value))); total > MaxBatchBytes {
+		request := view.newRequest(wire.Operation_OPERATION_GET, keys[index])
+		request.MaxValueBytes = uint32(maxValueBytes)
+		response := t.session.db.sendRequest(ctx, request)
+		countedBytes := omittedBytes[index]
+		omittedBytes[index] = int(response.OmittedValueBytes)
+		if total := valueBytes.Add(int64(len(response.Value) + omittedBytes[index] - countedBytes)); total > MaxBatchBytes {
 			response = wire.Refusef(wire.Code_CODE_TOO_LARGE, "the values have at least %d bytes; the limit is %d", total, MaxBatchBytes)
 		}
 		if !isReadComplete(response) {
@@ -99,7 +106,15 @@ func (t *Tenant) readKeys(ctx context.Context, view readView, keys [][]byte, res
 			return
 		}
 		results[index] = decodeResult(response)
-	})
+	}
+	t.session.db.runParallel(len(keys), func(index int) { readKey(index, MaxBatchBytes/len(keys)) })
+	var omittedIndexes []int
+	for index, byteCount := range omittedBytes {
+		if byteCount > 0 {
+			omittedIndexes = append(omittedIndexes, index)
+		}
+	}
+	t.session.db.runParallel(len(omittedIndexes), func(position int) { readKey(omittedIndexes[position], 0) })
 	if response := refusal.Load(); response != nil {
 		return response
 	}

@@ -128,10 +128,25 @@ func (o OptionalTimestamp) Encode() hlc.Timestamp {
 // encodedZeroPattern matches the encoding of an explicit 0 in a message. No real timestamp or version is 1.
 var encodedZeroPattern = regexp.MustCompile(`\b(timestamp|version) 1\b`)
 
-// correctMessage makes a refusal of a request that carried o name an explicit 0 as the caller gave it.
+// CorrectText makes the error text of a request that carried o name an explicit 0 as the caller gave it.
+func (o OptionalTimestamp) CorrectText(text string) string {
+	if o.IsSet && o.Value == 0 {
+		return encodedZeroPattern.ReplaceAllString(text, "$1 0")
+	}
+	return text
+}
+
 func (o OptionalTimestamp) correctMessage(response *wire.Response) *wire.Response {
-	if o.IsSet && o.Value == 0 && response.Message != "" {
-		response.Message = encodedZeroPattern.ReplaceAllString(response.Message, "$1 0")
+	if o.IsSet && response.Message != "" {
+		response.Message = o.CorrectText(response.Message)
 	}
 	return response
+}
+
+// CorrectError is CorrectText for an error of this package, or nil.
+func (o OptionalTimestamp) CorrectError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return o.correctMessage(wire.ErrorResponse(err)).Err()
 }

@@ -54,7 +54,7 @@ func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at Optio
 		tenant = deleted.ID
 	}
 	if err != nil {
-		return Snapshot{}, err
+		return Snapshot{}, at.CorrectError(err)
 	}
 	return t.session.createSnapshot(ctx, tenant, ttl, at)
 }
@@ -99,7 +99,7 @@ func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, 
 		s.db.startRelease(request, ttl)
 	}
 	if err != nil {
-		return Snapshot{}, at.correctMessage(wire.ErrorResponse(err)).Err()
+		return Snapshot{}, at.CorrectError(err)
 	}
 	return decodeSnapshot(response.GetSnapshot()), nil
 }

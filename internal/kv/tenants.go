@@ -79,7 +79,7 @@ func (s *Session) GetTenant(ctx context.Context, name string) (TenantInfo, error
 // GetTenantAt returns the tenant that had name at timestamp.
 func (s *Session) GetTenantAt(ctx context.Context, name string, timestamp hlc.Timestamp) (TenantInfo, error) {
 	info, _, err := s.Tenant(name, 0).resolveName(ctx, Explicit(timestamp).Encode(), 0)
-	return info, err
+	return info, Explicit(timestamp).CorrectError(err)
 }
 
 // ListTenants returns all tenants at one timestamp, in name order.
@@ -93,7 +93,7 @@ func (s *Session) ListTenantsAt(ctx context.Context, at OptionalTimestamp) ([]Te
 	for page := (&wire.ListTenantsRequest{At: uint64(at.Encode())}); ; {
 		response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListTenants{ListTenants: page}})
 		if err != nil {
-			return nil, err
+			return nil, at.CorrectError(err)
 		}
 		for _, tenant := range response.Tenants {
 			tenants = append(tenants, decodeTenant(tenant))

@@ -60,6 +60,9 @@ func (t *Table) EstimateHeadroom(now hlc.Reading) time.Duration {
 		}
 		ceiling = max(second, min(highest, ceiling))
 	}
+	if ceiling == 0 {
+		return 0 // A node without a grant has no ceiling to measure from.
+	}
 	return max(ceiling.Sub(max(now.Timestamp(), hlc.Timestamp(t.demand.Load()))), -time.Minute)
 }
 

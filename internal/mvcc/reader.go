@@ -79,18 +79,29 @@ func (r *Reader) copyValue() ([]byte, error) {
 
 // Get returns key's newest version at or below at, and false if there is none or it is a tombstone.
 func (r *Reader) Get(tenant keyspace.TenantID, key []byte, at hlc.Timestamp) (Version, bool, error) {
+	version, _, isFound, err := r.GetBounded(tenant, key, at, 0)
+	return version, isFound, err
+}
+
+// GetBounded is Get, but returns only the length of a value above maxValueBytes, unless that is 0.
+func (r *Reader) GetBounded(tenant keyspace.TenantID, key []byte, at hlc.Timestamp, maxValueBytes int) (version Version, omittedBytes int, isFound bool, err error) {
 	if !r.seekVersion(tenant, key, at) {
-		return Version{}, false, r.getError()
+		return Version{}, 0, false, r.getError()
 	}
 	entry := decodeSuffix(r.iterator.Key())
 	if entry.kind == kindDeleted {
-		return Version{}, false, nil
+		return Version{}, 0, false, nil
+	}
+	if maxValueBytes > 0 {
+		if value := r.iterator.LazyValue(); value.Len() > maxValueBytes {
+			return Version{Timestamp: entry.timestamp}, value.Len(), true, nil
+		}
 	}
 	value, err := r.copyValue()
 	if err != nil {
-		return Version{}, false, err
+		return Version{}, 0, false, err
 	}
-	return Version{Timestamp: entry.timestamp, Value: value}, true, nil
+	return Version{Timestamp: entry.timestamp, Value: value}, 0, true, nil
 }
 
 // GetTimestamp returns the timestamp of key's newest version, or 0 if there is none or it is a tombstone.

@@ -125,15 +125,16 @@ func (s *grpcService) MultiGet(ctx context.Context, request *pb.MultiGetRequest)
 
 func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
 	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.ScanResponse, error) {
+		since := decodeOptionalTimestamp(request.Since)
 		page, err := tenant.ScanPage(ctx, kv.ScanQuery{
 			Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: decodeLimit(request.Limit), PageToken: request.PageToken,
-			Since: decodeOptionalTimestamp(request.Since).Encode(),
+			Since: since.Encode(),
 		}, options)
 		items := make([]*pb.Item, len(page.Items))
 		for index, item := range page.Items {
 			items[index] = &pb.Item{Key: item.Key, Value: item.Value, Timestamp: uint64(item.Timestamp), Deleted: item.IsDeleted}
 		}
-		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, err
+		return &pb.ScanResponse{Timestamp: uint64(page.Timestamp), Items: items, NextPageToken: page.NextPageToken}, since.CorrectError(err)
 	})
 }
 

@@ -96,14 +96,15 @@ func decodeMultiGet(in *input) operation {
 }
 
 func decodeScan(in *input) operation {
+	since := in.parseTimestamp("since", in.query.Get("since"))
 	query := kv.ScanQuery{
 		Prefix: []byte(in.query.Get("prefix")), Start: []byte(in.query.Get("start")), End: []byte(in.query.Get("end")),
-		Limit: in.getLimit(), PageToken: in.query.Get("page_token"), Since: in.parseTimestamp("since", in.query.Get("since")).Encode(),
+		Limit: in.getLimit(), PageToken: in.query.Get("page_token"), Since: since.Encode(),
 	}
 	options := in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
 		page, err := tenant.ScanPage(ctx, query, options)
-		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewScanItem)}, err
+		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewScanItem)}, since.CorrectError(err)
 	})
 }
 

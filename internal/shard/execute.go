@@ -86,7 +86,10 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	case wire.Operation_OPERATION_CHECKSUM:
 		response.Checksum, response.ItemCount, err = read.computeChecksum(reader)
 	default:
-		version, isFound, err := reader.Get(tenant, request.Key, read.Timestamp)
+		version, omittedBytes, isFound, err := reader.GetBounded(tenant, request.Key, read.Timestamp, int(request.MaxValueBytes))
+		if omittedBytes > 0 {
+			return &wire.Response{VersionTimestamp: uint64(version.Timestamp), OmittedValueBytes: uint32(omittedBytes)}, nil
+		}
 		if !isFound {
 			version = mvcc.Version{Timestamp: read.Timestamp, Deleted: true}
 		}

@@ -21,6 +21,8 @@ type Status struct {
 	// Watermark is in the engine already, so a sweep may rely on it (G3).
 	Watermark hlc.Timestamp
 	View      *View
+	// HasGarbage is set if a higher watermark would free something. Otherwise the leader raises it rarely.
+	HasGarbage bool
 }
 
 // Route returns the hint that clients get.
@@ -38,6 +40,7 @@ func (r *Replica) currentStatus() Status {
 	return Status{
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
+		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.cleanup.garbageUntil,
 	}
 }
 

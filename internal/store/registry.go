@@ -85,6 +85,8 @@ type ReplicaStatus struct {
 	IsLeader  bool
 	IsServing bool
 	Watermark hlc.Timestamp
+	// HasGarbage is set if a higher watermark would free something.
+	HasGarbage bool
 	// IsMerging is set on both shards from the first step of a merge to the last.
 	IsMerging bool
 	// RequestCount counts the requests that the replica has taken as leader since it was opened.
@@ -98,7 +100,7 @@ type ReplicaStatus struct {
 func describeReplica(replica *shard.Replica) ReplicaStatus {
 	status := replica.Status()
 	return ReplicaStatus{
-		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: status.Watermark,
+		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: status.Watermark, HasGarbage: status.HasGarbage,
 		IsMerging: status.Merge != nil, RequestCount: replica.RequestCount(),
 		IsRecovering: status.Recovery != nil, AwaitedNodes: status.Recovery.GetAwaitedNodes(),
 	}

@@ -267,6 +267,8 @@ type NodeMetrics struct {
 	// The lowest watermark of the shards that the node serves. watermark_shard_id is 0 if it serves none.
 	Watermark        uint64 `protobuf:"fixed64,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	WatermarkShardId uint64 `protobuf:"varint,5,opt,name=watermark_shard_id,json=watermarkShardId,proto3" json:"watermark_shard_id,omitempty"`
+	// That shard has no garbage, so its watermark trails the safe point by design.
+	WatermarkShardIdle bool `protobuf:"varint,30,opt,name=watermark_shard_idle,json=watermarkShardIdle,proto3" json:"watermark_shard_idle,omitempty"`
 	// Requests a second in each bucket of store.Histogram, not cumulative.
 	ReadRates      []float32 `protobuf:"fixed32,6,rep,packed,name=read_rates,json=readRates,proto3" json:"read_rates,omitempty"`
 	WriteRates     []float32 `protobuf:"fixed32,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
@@ -342,6 +344,13 @@ func (x *NodeMetrics) GetWatermarkShardId() uint64 {
 		return x.WatermarkShardId
 	}
 	return 0
+}
+
+func (x *NodeMetrics) GetWatermarkShardIdle() bool {
+	if x != nil {
+		return x.WatermarkShardIdle
+	}
+	return false
 }
 
 func (x *NodeMetrics) GetReadRates() []float32 {
@@ -775,13 +784,14 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\x9c\x03\n" +
+	"\x06change\"\xce\x03\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
 	"\x13garbage_write_count\x18\x03 \x01(\x04R\x11garbageWriteCount\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x06R\twatermark\x12,\n" +
-	"\x12watermark_shard_id\x18\x05 \x01(\x04R\x10watermarkShardId\x12\x1d\n" +
+	"\x12watermark_shard_id\x18\x05 \x01(\x04R\x10watermarkShardId\x120\n" +
+	"\x14watermark_shard_idle\x18\x1e \x01(\bR\x12watermarkShardIdle\x12\x1d\n" +
 	"\n" +
 	"read_rates\x18\x06 \x03(\x02R\treadRates\x12\x1f\n" +
 	"\vwrite_rates\x18\a \x03(\x02R\n" +

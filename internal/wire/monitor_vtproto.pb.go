@@ -130,6 +130,7 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.GarbageWriteCount = m.GarbageWriteCount
 	r.Watermark = m.Watermark
 	r.WatermarkShardId = m.WatermarkShardId
+	r.WatermarkShardIdle = m.WatermarkShardIdle
 	r.OverloadedRate = m.OverloadedRate
 	r.LogStalled = m.LogStalled
 	r.TimeCorrectionMs = m.TimeCorrectionMs
@@ -506,6 +507,18 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WatermarkShardIdle {
+		i--
+		if m.WatermarkShardIdle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.TimeCorrectionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeCorrectionMs))
@@ -1030,6 +1043,9 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	}
 	if m.TimeCorrectionMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeCorrectionMs))
+	}
+	if m.WatermarkShardIdle {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1817,6 +1833,26 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatermarkShardIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatermarkShardIdle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3280,6 +3316,26 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatermarkShardIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatermarkShardIdle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

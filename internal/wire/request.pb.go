@@ -374,6 +374,8 @@ type Request struct {
 	Since uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
 	// A hint: the sender has a fixed number of calls in flight, so a delayed response delays its next request.
 	IsClosedLoop bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
+	// If not 0, a get may return omitted_value_bytes in place of a longer value.
+	MaxValueBytes uint32 `protobuf:"varint,50,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
 	// A scan also returns checksum and since_checksum.
 	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
 	// A write meets the fence before it is checked for duplicates (N3). CODE_TENANT_NOT_FOUND then covers only this attempt.
@@ -606,6 +608,13 @@ func (x *Request) GetIsClosedLoop() bool {
 		return x.IsClosedLoop
 	}
 	return false
+}
+
+func (x *Request) GetMaxValueBytes() uint32 {
+	if x != nil {
+		return x.MaxValueBytes
+	}
+	return 0
 }
 
 func (x *Request) GetWithChecksums() bool {
@@ -842,15 +851,17 @@ type Response struct {
 	VersionTimestamp uint64  `protobuf:"fixed64,6,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
 	Items            []*Item `protobuf:"bytes,7,rep,name=items,proto3" json:"items,omitempty"`
 	// The user key at which a scan continues, in this shard or the next. Empty when the scan is complete.
-	ResumeKey     []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	HasMore       bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	Route         *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
-	Watermark     uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,12,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	ItemCount     uint64 `protobuf:"varint,13,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
-	SinceChecksum uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeKey []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	HasMore   bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Route     *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
+	Watermark uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Checksum  uint64 `protobuf:"fixed64,12,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	ItemCount uint64 `protobuf:"varint,13,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	// The length of a value that max_value_bytes has excluded.
+	OmittedValueBytes uint32 `protobuf:"varint,50,opt,name=omitted_value_bytes,json=omittedValueBytes,proto3" json:"omitted_value_bytes,omitempty"`
+	SinceChecksum     uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -970,6 +981,13 @@ func (x *Response) GetChecksum() uint64 {
 func (x *Response) GetItemCount() uint64 {
 	if x != nil {
 		return x.ItemCount
+	}
+	return 0
+}
+
+func (x *Response) GetOmittedValueBytes() uint32 {
+	if x != nil {
+		return x.OmittedValueBytes
 	}
 	return 0
 }
@@ -1242,7 +1260,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x98\b\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc0\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1277,7 +1295,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12%\n" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
 	"\x05since\x18\x1a \x01(\x06R\x05since\x12$\n" +
-	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12%\n" +
+	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12&\n" +
+	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
@@ -1294,7 +1313,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xea\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x9a\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1311,7 +1330,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\twatermark\x18\v \x01(\x06R\twatermark\x12\x1a\n" +
 	"\bchecksum\x18\f \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\r \x01(\x04R\titemCount\x12%\n" +
+	"item_count\x18\r \x01(\x04R\titemCount\x12.\n" +
+	"\x13omitted_value_bytes\x182 \x01(\rR\x11omittedValueBytes\x12%\n" +
 	"\x0esince_checksum\x18( \x01(\x06R\rsinceChecksum\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"O\n" +

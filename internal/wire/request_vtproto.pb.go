@@ -49,6 +49,7 @@ func (m *Request) CloneVT() *Request {
 	r.HistoryBefore = m.HistoryBefore
 	r.Since = m.Since
 	r.IsClosedLoop = m.IsClosedLoop
+	r.MaxValueBytes = m.MaxValueBytes
 	r.WithChecksums = m.WithChecksums
 	r.ChecksFenceFirst = m.ChecksFenceFirst
 	if rhs := m.Key; rhs != nil {
@@ -180,6 +181,7 @@ func (m *Response) CloneVT() *Response {
 	r.Watermark = m.Watermark
 	r.Checksum = m.Checksum
 	r.ItemCount = m.ItemCount
+	r.OmittedValueBytes = m.OmittedValueBytes
 	r.SinceChecksum = m.SinceChecksum
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -343,6 +345,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxValueBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.WithChecksums {
 		i--
@@ -792,6 +801,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedValueBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedValueBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SinceChecksum != 0 {
 		i -= 8
@@ -1254,6 +1270,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.WithChecksums {
 		n += 3
 	}
+	if m.MaxValueBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxValueBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1383,6 +1402,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.SinceChecksum != 0 {
 		n += 10
+	}
+	if m.OmittedValueBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedValueBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2107,6 +2129,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithChecksums = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2896,6 +2937,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SinceChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedValueBytes", wireType)
+			}
+			m.OmittedValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4174,6 +4234,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithChecksums = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxValueBytes", wireType)
+			}
+			m.MaxValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4949,6 +5028,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SinceChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedValueBytes", wireType)
+			}
+			m.OmittedValueBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedValueBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

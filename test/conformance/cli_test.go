@@ -179,6 +179,11 @@ func testCLIBadInput(t *testing.T, cli commandLine) {
 		"get -t bad k --at 1799331000":                             "(1970-01-01T00:00:06.863Z)",
 		"cert create-node":                                         "expected 'driftproof cert create-node HOST...",
 		"status":                                                   "Did you mean this?\n\tcluster",
+		"get -t bad k --at 0":                                      "timestamp 0",
+		"export -t bad --at 0":                                     "timestamp 0",
+		"snapshot create -t bad --at 0":                            "timestamp 0",
+		"delete -t bad k --if-match 0":                             "version 0,",
+		"delete -t bad k --if-match 1":                             "version 1,",
 		"get -t bad k --at 5m":                                     "--at",
 		"get -t bad k --at 2200-01-01T00:00:00Z":                   "future_timestamp",
 		"get -t bad k --consistency any":                           "lease or quorum",
@@ -250,4 +255,19 @@ func testCLIClusterCheck(t *testing.T, cli commandLine) {
 	require.Equal(t, 1, result.exitCode)
 	require.Contains(t, result.stderr, "5 of 5 shards failed")
 	require.Regexp(t, `unchecked +\d+ +`+killed.Address+` +unavailable`, result.stdout)
+}
+
+func TestTenantDeleteWithAnUnknownOutcomePrintsItsRetry(t *testing.T) {
+	cli := newCommandLine(t, clustertest.Start(t, localcluster.Config{}))
+	_, id := cli.http.createTenant(t, "stalled")
+	setDiskStall := func(milliseconds int) {
+		for range cli.http.cluster.Nodes {
+			cli.http.send(t, "PUT", "/debug/faults", fmt.Sprintf(`{"disk_stall_ms":%d}`, milliseconds)).requireJSON(t, 200)
+		}
+	}
+	setDiskStall(60_000)
+	defer setDiskStall(0)
+	result := cli.run(t, "", "tenant delete stalled --timeout 2s --id", id)
+	require.Contains(t, result.stderr, "outcome_unknown")
+	require.Contains(t, result.stderr, "driftproof tenant delete stalled --id "+id)
 }

@@ -172,6 +172,7 @@ func testHTTPExplicitZeroAndReusedIdempotencyKey(t *testing.T, api *httpClient) 
 
 	api.send(t, "PUT", key, "other", "If-Match", `"0"`).requireError(t, 412, "condition_failed", "expected version 0,")
 	require.Regexp(t, `timestamp 0\b`, string(api.send(t, "GET", key+"?at=0", "").body))
+	require.Regexp(t, `timestamp 0\b`, string(api.send(t, "POST", "/v1/tenants/absent/snapshots", `{"ttl":"1m","at":"0"}`).body))
 }
 
 func testHTTPKeys(t *testing.T, api *httpClient) {
