@@ -18,7 +18,8 @@ Wrong first guesses, found by reasoning or by [the model](restart-model.md):
 
 - A majority of answers suffices. Not with four or five members: a leader that has not answered still counts a forgotten acknowledgement.
 - Any answers after the restart suffice. A leader can commit between two answers and lose the unsynced entry. Queries must follow every member's last start.
-- The longest log among the newest descriptor's voters is the bound. An incoming voter that has not applied its promotion cannot campaign, which deadlocks. It goes by each member's own descriptor.
+- The longest log among the newest descriptor's voters is the bound. An incoming voter that has not applied its promotion cannot campaign, which deadlocks. Leaving out those that do not vote by their own descriptor loses the entry by which an outgoing leader demoted itself. They report their last committed entry.
+- A learner can trust a leader with a lease. That made durability depend on clock rates.
 - The bound is fixed. If it was an unsynced entry that its holder then lost, nobody can be elected. Later rounds may lower it.
 
 The simulator then found two waits that named no node (reshape seeds 35 and 6): a bounded member whose bound came from a node that was

@@ -21,7 +21,7 @@ func answerRecoveryQuery(host Host, shard keyspace.ShardID, from keyspace.NodeID
 		return
 	}
 	if answer := describe(); answer != nil {
-		answer.Query = query.Control.RecoveryQuery
+		answer.Query, answer.Floor = query.Control.RecoveryQuery, max(answer.Floor, uint64(host.Conditions().Peers.MaxGranted))
 		host.SendMessage(from, shard, query.MakeReply(&wire.ReplicaMessage{RecoveryAnswer: answer}))
 	}
 }
@@ -32,15 +32,19 @@ func (m *Member) describeLog() *wire.RecoveryAnswer {
 	if !m.isActive && m.HasUnappliedEntries() {
 		return nil
 	}
-	status, floor := m.raft.BasicStatus(), max(m.host.Conditions().Peers.MaxGranted, m.binding.floor)
-	answer := &wire.RecoveryAnswer{Term: status.GetTerm(), LastEntry: getLastEntry(m.log), Shard: m.state.Shard}
+	status, last := m.raft.BasicStatus(), getLastEntry(m.log)
+	answer := &wire.RecoveryAnswer{Term: status.GetTerm(), LastEntry: last, Floor: uint64(m.binding.floor), Shard: m.state.Shard}
 	if m.leader != nil {
-		floor, answer.HasLease = max(floor, m.leader.HighWater), m.leader.Phase == PhaseServing && m.leader.HasLease()
+		answer.Floor, answer.IsLeader = max(answer.Floor, uint64(m.leader.HighWater)), true
 	}
-	if answer.Floor = uint64(floor); answer.LastEntry.Index == m.state.AppliedIndex {
+	// A member that does not vote cannot be elected either, so nobody must wait for its uncommitted entries.
+	if !m.state.Shard.FindByID(m.id).IsVoter() {
+		answer.LastEntry = getEntryID(m.log, min(status.GetCommit(), last.Index))
+	}
+	if last.Index == m.state.AppliedIndex {
 		return answer
 	}
-	entries, err := m.log.Entries(m.state.AppliedIndex+1, answer.LastEntry.Index+1, math.MaxUint64)
+	entries, err := m.log.Entries(m.state.AppliedIndex+1, last.Index+1, math.MaxUint64)
 	if err != nil {
 		m.host.Fail(err)
 		return nil

@@ -44,11 +44,8 @@ func (s *answerSet) record(answer receivedAnswer, now time.Duration) {
 // computeBound returns the highest term, floor and entry that the asker, whose own state is own, may have forgotten (R2).
 // If the answers do not suffice, it returns nil and the silent nodes that are to blame.
 func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.RecoveryAnswer, awaited []keyspace.NodeID) {
-	// Only the newest leader knows that a learner has never been a voter, and so has counted in no quorum.
-	for _, answer := range s {
-		if answer.HasLease && !answer.HasPendingPromotion && answer.Shard.FindByID(own.id).GetRole() == wire.Role_ROLE_LEARNER {
-			return &wire.RecoveryAnswer{Term: answer.Term, LastEntry: &wire.EntryID{}}, nil
-		}
+	if leader := s.findLeaderOfLearner(own.id); leader != nil {
+		return &wire.RecoveryAnswer{Term: leader.Term, LastEntry: &wire.EntryID{}}, nil
 	}
 	required := append(slices.Clip(s), own).listRequired(own.id)
 	if !slices.ContainsFunc(required, (*wire.Replica).IsLastingVoter) && !host.IsUnreplicated() {
@@ -73,12 +70,26 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	for _, member := range required {
 		answer := s.find(member.ID())
 		bound.Term, bound.Floor = max(bound.Term, answer.Term), max(bound.Floor, answer.Floor)
-		// A member that does not consider itself a voter cannot be elected. Each quorum has one that does.
-		if answer.Shard.FindByID(answer.id).IsVoter() && compareEntries(answer.LastEntry, bound.LastEntry) > 0 {
+		if compareEntries(answer.LastEntry, bound.LastEntry) > 0 {
 			bound.LastEntry = answer.LastEntry
 		}
 	}
 	return bound, nil
+}
+
+// findLeaderOfLearner returns the answer of a leader that shows that asker has never been a voter, and so has
+// counted in no quorum. A majority's answers must show that this leader had no successor when asker restarted.
+func (s answerSet) findLeaderOfLearner(asker keyspace.ReplicaID) *wire.RecoveryAnswer {
+	for _, leader := range s {
+		isInTerm := func(member *wire.Replica) bool {
+			answer := s.find(member.ID())
+			return answer != nil && answer.Term == leader.Term
+		}
+		if leader.IsLeader && !leader.HasPendingPromotion && leader.Shard.FindByID(asker).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
+			return leader.RecoveryAnswer
+		}
+	}
+	return nil
 }
 
 // listRequired returns the members of the newest descriptor, other than asker, that may consider themselves voters.

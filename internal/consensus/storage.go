@@ -60,10 +60,14 @@ func HasEntry(log Log, index, term uint64) bool {
 	return err == nil && storedTerm == term
 }
 
-func getLastEntry(log Log) *wire.EntryID {
-	index, _ := log.LastIndex()
+func getEntryID(log Log, index uint64) *wire.EntryID {
 	term, _ := log.Term(index)
 	return &wire.EntryID{Index: index, Term: term}
+}
+
+func getLastEntry(log Log) *wire.EntryID {
+	index, _ := log.LastIndex()
+	return getEntryID(log, index)
 }
 
 // alignLog makes the log continue the applied state. They differ in a new

@@ -636,12 +636,12 @@ func (x *RecoveryQuery) GetMonotonic() int64 {
 	return 0
 }
 
-// RecoveryAnswer has only query and is_destroyed if the sender has no state.
+// RecoveryAnswer has only query, floor and is_destroyed if the sender has no state.
 type RecoveryAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *RecoveryQuery         `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The end of the sender's log, synced or not.
+	// The end of the sender's log, synced or not. A sender that is no voter reports its last committed entry.
 	LastEntry *EntryID `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	// At or above every ceiling that the sender has granted, and every timestamp that it has used.
 	Floor uint64 `protobuf:"fixed64,4,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -649,8 +649,7 @@ type RecoveryAnswer struct {
 	Shard *Descriptor `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The log holds an unapplied entry that starts a joint configuration.
 	HasPendingPromotion bool `protobuf:"varint,6,opt,name=has_pending_promotion,json=hasPendingPromotion,proto3" json:"has_pending_promotion,omitempty"`
-	// The sender is the serving leader, and has a lease.
-	HasLease bool `protobuf:"varint,7,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	IsLeader            bool `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The sender's replica was removed or merged away.
 	IsDestroyed   bool `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -729,9 +728,9 @@ func (x *RecoveryAnswer) GetHasPendingPromotion() bool {
 	return false
 }
 
-func (x *RecoveryAnswer) GetHasLease() bool {
+func (x *RecoveryAnswer) GetIsLeader() bool {
 	if x != nil {
-		return x.HasLease
+		return x.IsLeader
 	}
 	return false
 }
@@ -847,7 +846,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x06R\x05floor\x128\n" +
 	"\x05shard\x18\x05 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x122\n" +
 	"\x15has_pending_promotion\x18\x06 \x01(\bR\x13hasPendingPromotion\x12\x1b\n" +
-	"\thas_lease\x18\a \x01(\bR\bhasLease\x12!\n" +
+	"\tis_leader\x18\a \x01(\bR\bisLeader\x12!\n" +
 	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\"%\n" +
 	"\n" +
 	"RolledBack\x12\x17\n" +

@@ -221,7 +221,7 @@ func (m *RecoveryAnswer) CloneVT() *RecoveryAnswer {
 	r.Floor = m.Floor
 	r.Shard = m.Shard.CloneVT()
 	r.HasPendingPromotion = m.HasPendingPromotion
-	r.HasLease = m.HasLease
+	r.IsLeader = m.IsLeader
 	r.IsDestroyed = m.IsDestroyed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -840,9 +840,9 @@ func (m *RecoveryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.HasLease {
+	if m.IsLeader {
 		i--
-		if m.HasLease {
+		if m.IsLeader {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1172,7 +1172,7 @@ func (m *RecoveryAnswer) SizeVT() (n int) {
 	if m.HasPendingPromotion {
 		n += 2
 	}
-	if m.HasLease {
+	if m.IsLeader {
 		n += 2
 	}
 	if m.IsDestroyed {
@@ -2632,7 +2632,7 @@ func (m *RecoveryAnswer) UnmarshalVT(dAtA []byte) error {
 			m.HasPendingPromotion = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLease", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeader", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2649,7 +2649,7 @@ func (m *RecoveryAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasLease = bool(v != 0)
+			m.IsLeader = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDestroyed", wireType)
@@ -4190,7 +4190,7 @@ func (m *RecoveryAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.HasPendingPromotion = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLease", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeader", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4207,7 +4207,7 @@ func (m *RecoveryAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasLease = bool(v != 0)
+			m.IsLeader = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDestroyed", wireType)
