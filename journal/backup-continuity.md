@@ -25,6 +25,13 @@ The stored key has the timestamp and the request ID. The timestamp alone would n
 ceiling, both histories continue from the same ceiling and issue the same timestamps. The root is still needed, because a tenant that
 exists only in the base is never scanned, and its ID would be issued again later.
 
+The commands of 11d02b0 and of this change ran alternately against one cluster with 400,000 values of 1,000 bytes, at a load average of about 90:
+
+| Backup | Without checksums | With checksums |
+| --- | --- | --- |
+| Full | 0.89, 0.98, 1.02 s | 1.19, 0.94, 1.27 s |
+| Incremental, no change | 0.09, 0.09, 0.11 s | 0.10, 0.15, 0.10 s |
+
 ## What follows a mismatch
 
 A diverged base is refused, like an expired one: an operator should know before the newest backup becomes that of a rolled-back cluster.

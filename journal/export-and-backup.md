@@ -78,3 +78,6 @@ The run renews that deadline. If it passes, the existing steps of a deletion fen
 
 One file for each tenant makes the file system the checkpoint: a file gets its name only when it is durable, so a resumed run skips those that exist.
 A checkpoint inside a file (reasoned) would save at most the 16 tenants in progress. One snapshot of the cluster replaces 9,000 snapshots of tenants.
+
+9,000 tenants of 10 keys took 22.0 s with one at a time, 7.1, 5.7 and 5.1 s with 16, and 2.7 s with 64. A backup of them, which syncs 17 files
+instead of 9,000, took 1.0 s. The default is 16 because each large tenant in progress needs about 10 MiB.
