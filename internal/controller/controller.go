@@ -150,26 +150,15 @@ func (c *Controller) Handle(ctx context.Context, request *wire.Request) *wire.Re
 	replica, hasReplica := c.config.Store.GetReplica(keyspace.CatalogShard)
 	switch {
 	case replica.IsLeader && current != nil:
-		return encodeControlResult(current.handleRequest(ctx, control))
+		return wire.EncodeResult(current.handleRequest(ctx, control))
 	case replica.IsLeader && startError != nil:
 		response = wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the controller on node %d cannot start: %v", c.config.Node, *startError)
 	case hasReplica && request.AllowFollower && control.GetReport() != nil:
 		c.config.Router.Learn(&wire.Directory{Routes: []*wire.Route{replica.Route}})
-		return encodeControlResult(c.relay.forwardReport(ctx, &c.config, control.GetReport()))
+		return wire.EncodeResult(c.relay.forwardReport(ctx, &c.config, control.GetReport()))
 	default:
 		response = wire.Refusef(wire.Code_CODE_REDIRECT, "node %d does not run the controller", c.config.Node)
 	}
 	response.Route = replica.Route
 	return response
-}
-
-func encodeControlResult(result *wire.ControlResponse, err error) *wire.Response {
-	if err != nil {
-		return wire.ErrorResponse(err)
-	}
-	value, err := result.MarshalVT()
-	if err != nil {
-		return wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN, "encoding the control response: %v", err)
-	}
-	return &wire.Response{Value: value}
 }

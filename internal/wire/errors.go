@@ -57,6 +57,18 @@ func ErrorResponse(err error) *Response {
 	return &Response{Code: Code_CODE_UNAVAILABLE, Message: err.Error()}
 }
 
+// EncodeResult returns the response for err or, if that is nil, the one whose value is result.
+func EncodeResult(result interface{ MarshalVT() ([]byte, error) }, err error) *Response {
+	if err != nil {
+		return ErrorResponse(err)
+	}
+	value, err := result.MarshalVT()
+	if err != nil {
+		return Refusef(Code_CODE_OUTCOME_UNKNOWN, "encoding the response: %v", err)
+	}
+	return &Response{Value: value}
+}
+
 // Err returns nil for CODE_OK and an *Error otherwise.
 func (r *Response) Err() error {
 	if r.Code == Code_CODE_OK {

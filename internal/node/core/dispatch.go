@@ -76,14 +76,14 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return current.scanAppliedCatalog(request) })
 	case wire.Operation_OPERATION_INSPECT_NODE:
 		if current == nil {
-			respond(setRequestID(encodeResult(n.describeProcess(), nil), request))
+			respond(setRequestID(wire.EncodeResult(n.describeProcess(), nil), request))
 			return
 		}
-		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return encodeResult(current.handleInspection(request)) })
+		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.handleInspection(request)) })
 	case wire.Operation_OPERATION_SURVEY_STATUS:
-		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.getSurveyStatus()) })
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.getSurveyStatus()) })
 	case wire.Operation_OPERATION_DECLARE_LOST:
-		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return encodeResult(current.handleDeclaration(request)) })
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.handleDeclaration(request)) })
 	default:
 		respond(&wire.Response{Id: request.Id})
 	}

@@ -37,17 +37,6 @@ type statusSurvey struct {
 	status *wire.ClusterStatus
 }
 
-func encodeResult(result interface{ MarshalVT() ([]byte, error) }, err error) *wire.Response {
-	var value []byte
-	if err == nil {
-		value, err = result.MarshalVT()
-	}
-	if err != nil {
-		return wire.ErrorResponse(err)
-	}
-	return &wire.Response{Value: value}
-}
-
 func decodeLostNodes(request *wire.Request) ([]uint64, error) {
 	absent := &wire.AbsentNodes{}
 	if err := absent.UnmarshalVT(request.Value); err != nil {
@@ -93,7 +82,7 @@ func (n *Node) inspectNodes(ctx context.Context, nodes []*wire.Node, lostIDs []u
 	config := &n.config
 	ctx, cancel := config.Runtime.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	value, reports := encodeResult(&wire.AbsentNodes{LostNodeIds: lostIDs}, nil).Value, make([]*wire.NodeReport, len(nodes))
+	value, reports := wire.EncodeResult(&wire.AbsentNodes{LostNodeIds: lostIDs}, nil).Value, make([]*wire.NodeReport, len(nodes))
 	task.RunParallel(config.Runtime, len(nodes), len(nodes), func(index int) {
 		id, report := nodes[index].Id, &wire.NodeReport{}
 		response, err := config.Caller.Call(ctx, nodes[index].Address, &wire.Request{
