@@ -64,7 +64,7 @@ func TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy(t *testing.T) {
 
 // The copy has logged the promotion of the only witness, but still lists it as a learner. The lagging voter
 // does not list it at all and would grant its vote, so the copy could win a term that the witness has led.
-func TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches(t *testing.T) {
+func TestCopiedDiskDoesNotCampaignBeforeItsLearnerAnswers(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9, NetworkLatency: 10 * time.Millisecond}, func(c *Cluster) {
 		f := newSplitFixture(c)
 		copied, added := f.acknowledging, f.findSpare(f.leader)
@@ -195,7 +195,7 @@ func TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion(t *testing.T) {
 	})
 }
 
-// The answer would be exact, like that of any lagging follower. S4 forbids it nevertheless.
+// The answer would be exact, like that of any lagging follower. R3 forbids it nevertheless.
 func TestUnconfirmedCopyAnswersNoFollowerRead(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9, Retention: 20 * time.Second}, func(c *Cluster) {
 		f := newSettledFixture(c)

@@ -52,7 +52,7 @@ func TestLaggingReplicaFollowsAMovedLeader(t *testing.T) {
 	})
 }
 
-// The followers are bound to the moved leader when they apply a member that never vouches for it.
+// The followers are bound to the moved leader when they apply a member that never answers it.
 func TestMovedLeaderSurvivesAddingADeadLearner(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
 		f := newSettledFixture(c)
@@ -83,7 +83,7 @@ func TestMovedClusterServesWithALearnerThatWasAlreadyDead(t *testing.T) {
 	})
 }
 
-// The removal is proposed before the entry that names the restores is committed, so the dead learner must vouch again.
+// The removal is proposed while the voters recover, and the dead learner never answers them.
 func TestMovedClusterSurvivesRemovingADeadLearner(t *testing.T) {
 	runScenario(t, Config{NodeCount: 9}, func(c *Cluster) {
 		f := newSplitFixture(c)

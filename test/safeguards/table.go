@@ -18,19 +18,18 @@ const lostRightHalf = `expected within .* the right half serves a read`
 // staleLease is a message of the simulator, which sees the leaders of all terms.
 const staleLease = `served a current read of shard \d+ in term \d+, after term \d+ had a leader`
 
-// trustOutdatedEstimates removes the check that stops a stepped clock until the next heartbeat, which would hide other removals.
-var trustOutdatedEstimates = edit{"internal/lease/clock.go", "peer.heartbeatAt >= steppedAt", "true"}
-
-var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, versionSafeguards, backupSafeguards, regressionSafeguards, securitySafeguards)
+var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, restartSafeguards, versionSafeguards, backupSafeguards, regressionSafeguards, securitySafeguards)
 
 // These edits are part of several safeguards.
 var (
 	watermarkRecheck = edit{"internal/shard/execute.go", "read.getOldestTimestamp() < read.view.watermark.Load()", "false"}
 	demandFilter     = edit{"internal/lease/heartbeat.go", "timestamp > now.Timestamp()", "true"}
-	peerDiskCheck    = edit{"internal/shard/replica.go", "!r.isDiskConfirmed(from)", "false"}
-	ownDiskCheck     = edit{"internal/shard/election.go", " && r.isDiskConfirmed(r.config.Node)", ""}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
 	skipAbsorbCheck = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
-	unanimousVote   = edit{"internal/shard/election.go", "r.recordVote(from, message)", "true"}
-	witnessWait     = edit{"internal/shard/replica.go", "r.host.Conditions().WaitsForWitnesses", "false"}
+	// skipRecovery makes every replica trust its disk (R1 to R3).
+	skipRecovery = edit{"internal/consensus/member.go", "m.host.IsSpanConfirmed(m.state.Shard.Span())", "true"}
+	// skipClusterClockCheck leaves only the checks between two nodes (T6).
+	skipClusterClockCheck = edit{"internal/clustertime/clock.go", "t.getCorrection(now), !c.isVerified(t, now)", "t.getCorrection(now), false"}
+	skipPeerClockCheck    = edit{"internal/lease/clock.go", " && peer.clock.Admits(now.Offset(), s.maxClockSkew)", ""}
+	skipGrantClockCheck   = edit{"internal/lease/heartbeat.go", " && peer.clock.Admits(now.Offset(), t.maxClockSkew)", ""}
 )

@@ -6,12 +6,12 @@ var promiseSafeguards = []safeguard{
 		name: "ceiling-check", guard: inSimulation("TestIsolatedLeaderServesNoReadAboveItsCeiling"), expected: wrongRead,
 		edits: []edit{
 			{"internal/shard/ceiling.go", "isBlocked := timestamp > r.getTimestampLimit()", "isBlocked := false"},
-			{"internal/shard/apply.go", " || mutation.Timestamp > ceiling", ""},
+			{"internal/shard/invariants.go", " || mutation.Timestamp > ceiling", ""},
 		},
 	},
 	{
 		name: "floor", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/failover"), expected: wrongRead,
-		edits: []edit{{"internal/shard/ceiling.go", ", r.getVoteFloor())", ")"}},
+		edits: []edit{{"internal/consensus/leader.go", ", m.binding.getVoteFloor())", ")"}},
 	},
 	{
 		name: "pending-write-wait", guard: inSimulation("TestReadWaitsForAPendingWrite"), expected: wrongRead,
@@ -19,7 +19,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "sync-before-acknowledgement", guard: inSimulation("TestUnsyncedWriteIsNotAcknowledged"), expected: lostWrite,
-		edits: []edit{{"internal/shard/cycle.go", "waiting.sequence > r.host.Conditions().SyncedSequence", "false"}},
+		edits: []edit{{"internal/consensus/cycle.go", "waiting.sequence > m.host.Conditions().SyncedSequence", "false"}},
 	},
 	{
 		name: "session-timestamp", guard: inSimulation("TestSessionTimestampOrdersOperationsAcrossShards"), expected: belowSession,
@@ -30,7 +30,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "skew-check", guard: inSimulation("TestLeaderWithWrongClockIssuesNoTimestamp"), expected: wrongTimestamp,
-		edits: []edit{trustOutdatedEstimates, {"internal/lease/clock.go", "return own >= e.low-maxClockSkew", "return true || own >= e.low-maxClockSkew"}},
+		edits: []edit{skipClusterClockCheck, skipPeerClockCheck, skipGrantClockCheck},
 	},
 	{
 		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,
@@ -61,6 +61,6 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "old-disk-detection", guard: inSimulation("TestRolledBackDiskDoesNotHideAnAcknowledgedWrite"), expected: wrongRead,
-		edits: []edit{{"internal/lease/table.go", "author != peer.Boot", "author != peer.Boot && false"}, witnessWait},
+		edits: []edit{{"internal/lease/runs.go", "return run.BootId == witness.BootId", "return true"}, skipRecovery},
 	},
 }

@@ -20,33 +20,29 @@ var regressionSafeguards = []safeguard{
 	{
 		name: "fix-lost-release", guard: inSimulation("TestLostReleaseDoesNotLeaveAShardWithoutALeader"), expected: `expected within .* a successor takes a put`,
 		edits: []edit{
-			{"internal/shard/election.go", "r.promise.ledTerm != 0 && r.promise.ledTerm >= e.leaderTerm", "false"},
-			{"internal/shard/election.go", "r.now() >= e.nextInquiryAt && r.isBound()", "false"},
+			{"internal/consensus/election.go", "m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm", "false"},
+			{"internal/consensus/election.go", "m.now() >= e.nextInquiryAt && m.binding.isBound()", "false"},
 		},
 	},
 	{
 		name: "fix-unverified-demand", guard: inSimulation("TestUnverifiedClockLeavesNoCeilingDemand"), expected: wrongTimestamp,
-		edits: []edit{{"internal/shard/ceiling.go", "!isBlocked || r.state.Shard.HasQuorum(r.agreesWithClock)", "true"}, demandFilter},
+		edits: []edit{{"internal/shard/ceiling.go", "!isBlocked || r.state.Shard.HasQuorum(r.Member.AgreesWithClock)", "true"}, demandFilter, skipClusterClockCheck},
 	},
 	{
 		name: "fix-demand-from-clock", guard: inSimulation("TestSuccessiveClockStepsLeaveNoDemand"), expected: `clock-bound violated|expected within .* a new tenant takes a put`,
-		edits: []edit{trustOutdatedEstimates, demandFilter},
+		edits: []edit{skipClusterClockCheck, demandFilter},
 	},
 	{
-		name: "fix-rollback-lineage", guard: inSimulation("TestRollbackIsDetectedAfterAnIsolatedRun"), expected: `the cluster settles: .* under an intact ID`,
-		edits: []edit{{"internal/lease/table.go", "author != peer.Boot", "_ = author; origin.Lineage[len(origin.Lineage)-1].StartSequence < peer.sequence"}},
+		name: "fix-rollback-run-history", guard: inSimulation("TestRollbackIsDetectedAfterAnIsolatedRun"), expected: `the cluster settles: .* under an intact ID`,
+		edits: []edit{{"internal/lease/runs.go", "return run.BootId == witness.BootId", "return run != h[len(h)-1] || run.BootId == witness.BootId"}},
 	},
 	{
-		name: "fix-bound-pre-candidate", guard: test{"internal/shard", "TestPreCandidateDoesNotBind"}, expected: `confirmed a binding and then campaigned`,
-		edits: []edit{{"internal/shard/promise.go", "status.RaftState != raft.StateFollower", "status.RaftState == raft.StateLeader"}},
+		name: "fix-bound-pre-candidate", guard: test{"internal/consensus", "TestPreCandidateDoesNotBind"}, expected: `confirmed a binding and then campaigned`,
+		edits: []edit{{"internal/consensus/promise.go", "status.RaftState != raft.StateFollower", "status.RaftState == raft.StateLeader"}},
 	},
 	{
 		name: "fix-epoch-without-heartbeats", guard: test{"internal/lease", "TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime"}, expected: `expected: false\s+actual  : true`,
-		edits: []edit{{"internal/lease/table.go", " || now.Monotonic-peer.heartbeatAt >= 3*Period", ""}},
-	},
-	{
-		name: "fix-learner-witness-wait", guard: inSimulation("TestRepairOnNodeThatWasCopiedBeforeJoining"), expected: `the cluster settles: .*ROLE_LEARNER`,
-		edits: []edit{{"internal/shard/leader.go", "r.proposeRestoredMembers()", ""}},
+		edits: []edit{{"internal/lease/table.go", " || now.Monotonic-peer.HeartbeatAt >= 3*Period", ""}},
 	},
 	{
 		name: "fix-read-below-old-write", guard: inSimulation("TestCurrentReadDoesNotMoveBelowAnOldPendingWrite"), expected: wrongTimestamp,
@@ -62,10 +58,10 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `is not less than or equal to "180"`,
-		edits: []edit{{"internal/shard/election.go", " + 4*r.host.Conditions().SyncLatency", ""}},
+		edits: []edit{{"internal/consensus/election.go", " + 4*conditions.SyncLatency", ""}},
 	},
 	{
 		name: "fix-handoff-election", guard: inSimulation("TestHandoffCostsOneElection"), expected: `expected: 0xc\s+actual  : `,
-		edits: []edit{{"internal/shard/promise.go", "release.GetCommit() != 0", "false"}},
+		edits: []edit{{"internal/consensus/promise.go", "if release.HasSuccessor {", "if false {"}},
 	},
 }

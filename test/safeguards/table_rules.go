@@ -5,23 +5,23 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "T3-read-raises-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/same_leader"), expected: wrongRead,
 		edits: []edit{{"internal/shard/read.go", "if !r.acquire(call, given, timestamp) {",
-			"defer func(previous hlc.Timestamp) { l.highWater = previous }(l.highWater)\nif !r.acquire(call, given, timestamp) {"}},
+			"defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nif !r.acquire(call, given, timestamp) {"}},
 	},
 	{
 		name: "T5-release-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/handoff"), expected: wrongRead,
-		edits: []edit{{"internal/shard/handoff.go", "max(p.floor, l.highWater)", "p.floor"}},
+		edits: []edit{{"internal/consensus/leader.go", "b.raiseFloor(l.HighWater)", ""}},
 	},
 	{
 		name: "T5-no-read-after-release", guard: inSimulation("TestLeaderServesNothingAfterItsRelease"), expected: staleLease,
-		edits: []edit{{"internal/shard/read.go", "l.phase != phaseServing", "l.phase < phaseServing"}},
+		edits: []edit{{"internal/shard/read.go", "if !l.isServing() ||", "if l.Phase < 2 ||"}},
 	},
 	{
 		name: "T7-future-timestamp", guard: inSimulation("TestFutureReadDoesNotRaiseLaterTimestamps"), expected: wrongTimestamp,
-		edits: []edit{{"internal/shard/ceiling.go", "if timestamp <= r.leader.highWater {", "if true {"}},
+		edits: []edit{{"internal/shard/ceiling.go", "if timestamp <= r.leader.HighWater {", "if true {"}},
 	},
 	{
 		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
-		edits: []edit{{"internal/shard/followers.go", "r.now() < r.getSupport().leaseUntil", "true"}},
+		edits: []edit{{"internal/consensus/support.go", "l.member.now() < l.getSupport().leaseUntil", "true"}},
 	},
 	{
 		name: "T9-fresh-timestamp", guard: inSimulation("TestFreshScanIncludesAWriteOnAFasterShard"), expected: `current-reads violated.*a current scan`,
@@ -42,15 +42,15 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "B3-no-vote-while-bound", guard: inSimulation("TestBoundFollowerDoesNotVote"), expected: staleLease,
-		edits: []edit{{"internal/shard/election.go", "case raftpb.MsgPreVote, raftpb.MsgVote:", "case raftpb.MsgPreVote, raftpb.MsgVote:\nreturn true"}},
+		edits: []edit{{"internal/consensus/member.go", "case raftpb.MsgPreVote, raftpb.MsgVote:", "case raftpb.MsgPreVote, raftpb.MsgVote:\nreturn true"}},
 	},
 	{
 		name: "B4-no-vote-after-restart", guard: inSimulation("TestRestartedFollowerDoesNotVoteDuringItsFormerLease"), expected: staleLease,
-		edits: []edit{{"internal/shard/replica.go", "r.host.Conditions().WaitsForLeases", "false"}, witnessWait},
+		edits: []edit{{"internal/consensus/member.go", "m.host.Conditions().WaitsForLeases", "false"}},
 	},
 	{
 		name: "B5-vote-carries-floor", guard: inSimulation("TestWriteIsStampedAboveAReadThatOnlyAVoterGranted"), expected: wrongRead,
-		edits: []edit{{"internal/shard/election.go", "response.RejectHint = new(uint64(r.getVoteFloor()))", ""}},
+		edits: []edit{{"internal/consensus/election.go", ", Floor: uint64(m.binding.getVoteFloor())", ""}},
 	},
 	{
 		name: "B5-floor-after-restart", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/power_loss"), expected: wrongRead,
@@ -74,15 +74,15 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-replay-before-removal", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/removed"), expected: lostRightHalf,
-		edits: []edit{{"internal/shard/replica.go", "r.isRemovalKnown && !r.HasUnappliedEntries()", "r.isRemovalKnown"}},
+		edits: []edit{{"internal/shard/replica.go", " && !r.Member.HasUnappliedEntries()", ""}},
 	},
 	{
 		name: "S1-replay-before-merged-away", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/merged_away"), expected: lostRightHalf,
-		edits: []edit{{"internal/store/lifecycle.go", " && !replica.HasUnappliedEntries()", ""}},
+		edits: []edit{{"internal/store/lifecycle.go", " && !replica.Member.HasUnappliedEntries()", ""}},
 	},
 	{
 		name: "S1-no-stateless-member", guard: inSimulation("TestChainedSplitsRecoverAfterADiskLoss"), expected: lostRightHalf,
-		edits: []edit{{"internal/shard/reshape.go", "case r.mayHaveStatelessMember():", "case false:"}},
+		edits: []edit{{"internal/shard/reshape.go", "case r.leader.HasUnmatchedMember():", "case false:"}},
 	},
 	{
 		name: "S1-handoff-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
@@ -126,7 +126,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-merge-carries-retries", guard: inSimulation("TestFirstAttemptAfterAMergeFindsItsRetry"), expected: `the request was applied twice`,
-		edits: []edit{{"internal/shard/reshape.go", "l.retryHighWater = l.highWater", ""}},
+		edits: []edit{{"internal/shard/reshape.go", "l.retryHighWater = l.HighWater", ""}},
 	},
 	{
 		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
@@ -167,54 +167,6 @@ var ruleSafeguards = []safeguard{
 	{
 		name: "S2-absorb-needs-freeze", guard: inSimulation("TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost"), expected: wrongRead,
 		edits: []edit{skipAbsorbCheck},
-	},
-	{
-		name: "S4-copy-waits-for-witnesses", guard: inSimulation("TestCopiedDiskWaitsForItsVotersWhenAllClocksStepBack"), expected: wrongRead,
-		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousVote},
-	},
-	{
-		name: "S4-logged-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatOnlyItsLogNames/clocks_step_back"), expected: wrongRead,
-		edits: []edit{peerDiskCheck, ownDiskCheck, unanimousVote},
-	},
-	{
-		name: "S4-later-voter-vouches", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,
-		edits: []edit{peerDiskCheck, unanimousVote},
-	},
-	{
-		name: "S4-own-vote", guard: inSimulation("TestCopiedDiskDoesNotCampaignBeforeItsLearnerVouches"), expected: wrongRead,
-		edits: []edit{ownDiskCheck, unanimousVote},
-	},
-	{
-		name: "S4-unanimous-vote", guard: inSimulation("TestCopiedLeaderKeepsItsLastWrite"), expected: wrongRead,
-		edits: []edit{unanimousVote},
-	},
-	{
-		name: "S4-voucher-for-acknowledgements", guard: inSimulation("TestDeposedLeaderDoesNotCountACopiedDisk"), expected: `(durability|exact-reads) violated`,
-		edits: []edit{peerDiskCheck},
-	},
-	{
-		name: "S4-sole-voter-campaign", guard: inSimulation("TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion"), expected: `the copy campaigned`,
-		edits: []edit{ownDiskCheck},
-	},
-	{
-		name: "S4-sole-voter", guard: inSimulation("TestCopiedSoleVoterWaitsForLaterVoters"), expected: `both led shard`,
-		edits: []edit{{"internal/shard/restoration.go", "return hasOtherVoter(r.state.Shard, node)", "return true"}},
-	},
-	{
-		name: "S4-sole-leader", guard: inSimulation("TestCopyThatLoggedTheLastVoterRemovalDoesNotServe"), expected: `exact-reads violated`,
-		edits: []edit{{"internal/shard/ceiling.go", " || r.isCopiedSoleVoter()", ""}},
-	},
-	{
-		name: "S4-marker-is-replaced", guard: test{"internal/node/datadir", "TestRestoreThatSkipsUnchangedFilesIsACopy"}, expected: `Should be true`,
-		edits: []edit{{"internal/node/datadir/fingerprint.go", " && name != markerName", " && false"}},
-	},
-	{
-		name: "S4-follower-read", guard: inSimulation("TestUnconfirmedCopyAnswersNoFollowerRead"), expected: `the unconfirmed copy answered`,
-		edits: []edit{{"internal/shard/replica.go", " && r.isDiskConfirmed(r.config.Node)", ""}},
-	},
-	{
-		name: "S4-restoration-is-durable", guard: inSimulation("TestCopiedDiskDoesNotVoteInAShardThatItJoinedAfterTheCopy"), expected: wrongRead,
-		edits: []edit{{"internal/lease/table.go", " restoration: record.Restoration,", ""}},
 	},
 	{
 		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving`,
