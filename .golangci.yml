@@ -40,7 +40,8 @@ linters:
         io:
           list-mode: lax
           files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/framing/*.go", "**/internal/router/*.go",
-            "**/internal/clustertime/*.go", "**/internal/bootmemory/*.go", "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
+            "**/internal/clustertime/*.go", "**/internal/bootmemory/*.go",
+            "**/internal/membudget/*.go", "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/clusterversion
@@ -107,6 +108,7 @@ linters:
           allow:
             - github.com/driftproof/driftproof/internal/auth
             - github.com/driftproof/driftproof/internal/batchconn
+            - github.com/driftproof/driftproof/internal/membudget
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/framing
             - github.com/driftproof/driftproof/internal/clusterversion
@@ -126,6 +128,7 @@ linters:
             - github.com/driftproof/driftproof/internal/auth
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/connlimit
+            - github.com/driftproof/driftproof/internal/membudget
             - github.com/driftproof/driftproof/internal/dashboard
             - github.com/driftproof/driftproof/internal/faults
             - github.com/driftproof/driftproof/internal/clusterversion

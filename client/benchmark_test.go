@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func startInstantNode(b *testing.B) string {
 			}
 			respond(response)
 		}
-	}))
+	}, membudget.New(membudget.MinCapacity)))
 	return address
 }
 

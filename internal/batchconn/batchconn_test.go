@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -29,6 +30,12 @@ func echoValues(requests []*wire.Request, respond func(*wire.Response)) {
 	for _, request := range requests {
 		respond(&wire.Response{Id: request.Id, Value: request.Value})
 	}
+}
+
+func newLargeBudget() *membudget.Budget { return membudget.New(1 << 30) }
+
+func newDefaultHandler(submit SubmitFunction) framing.Handler {
+	return NewHandler(submit, newLargeBudget())
 }
 
 func startServer(t testing.TB, address string, service framing.Handler) (actualAddress string, stop func()) {
@@ -80,7 +87,7 @@ func startCall(ctx context.Context, pool *Pool, address string, request *wire.Re
 
 func TestConcurrentCallsGetTheirOwnResponsesInBatches(t *testing.T) {
 	var batchCount atomic.Int64
-	pool, address := startPool(t, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+	pool, address := startPool(t, newDefaultHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		batchCount.Add(1)
 		echoValues(requests, respond)
 	}))
@@ -101,7 +108,7 @@ func TestConcurrentCallsGetTheirOwnResponsesInBatches(t *testing.T) {
 }
 
 func TestCallsBeyondTheQueueLimitWait(t *testing.T) {
-	pool, address := startPool(t, NewHandler(echoValues))
+	pool, address := startPool(t, newDefaultHandler(echoValues))
 	value := make([]byte, maxBatchBytes+1)
 	var callers sync.WaitGroup
 	for range 3 * maxQueuedBatches {
@@ -116,7 +123,7 @@ func TestCallsBeyondTheQueueLimitWait(t *testing.T) {
 
 func TestCallerMayReuseBuffersAfterCancellation(t *testing.T) {
 	held := make(chan heldRequest, 1)
-	remote, address := startPool(t, NewHandler(holdRequests(held)))
+	remote, address := startPool(t, newDefaultHandler(holdRequests(held)))
 	local := NewPool(Config{LocalAddress: address, Local: holdRequests(held)})
 	defer local.Close()
 	for _, pool := range []*Pool{remote, local} {
@@ -133,7 +140,7 @@ func TestCallerMayReuseBuffersAfterCancellation(t *testing.T) {
 }
 
 func TestUnansweredCallExpiresWithoutContextDeadline(t *testing.T) {
-	pool, address := startPool(t, NewHandler(holdRequests(make(chan heldRequest, 1))))
+	pool, address := startPool(t, newDefaultHandler(holdRequests(make(chan heldRequest, 1))))
 	// The timeout exceeds the silence limit, so only answered pings keep the call from failing as silent.
 	_, err := pool.Call(context.Background(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TimeoutMs: 600})
 	require.ErrorIs(t, err, errExpired)
@@ -142,7 +149,7 @@ func TestUnansweredCallExpiresWithoutContextDeadline(t *testing.T) {
 
 func TestRestartedServerIsUnresolvedThenNotSentThenReachable(t *testing.T) {
 	held := make(chan heldRequest, 1)
-	address, stop := startServer(t, "127.0.0.1:0", NewHandler(holdRequests(held)))
+	address, stop := startServer(t, "127.0.0.1:0", newDefaultHandler(holdRequests(held)))
 	pool := NewPool(Config{})
 	defer pool.Close()
 	outstanding := startCall(t.Context(), pool, address, newPut(nil))
@@ -153,7 +160,7 @@ func TestRestartedServerIsUnresolvedThenNotSentThenReachable(t *testing.T) {
 	require.NotErrorIs(t, err, router.ErrNotSent)
 	_, err = pool.Call(t.Context(), address, newPut(nil))
 	require.ErrorIs(t, err, router.ErrNotSent)
-	startServer(t, address, NewHandler(echoValues))
+	startServer(t, address, newDefaultHandler(echoValues))
 	awaitSuccess(t, pool, address)
 }
 
@@ -186,7 +193,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 func startGatedPool(t *testing.T, gate func([]byte) []byte) (*Pool, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	framingtest.Serve(t, gatedListener{listener, gate}, ServiceName, NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+	framingtest.Serve(t, gatedListener{listener, gate}, ServiceName, newDefaultHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
 			respond(&wire.Response{Id: request.Id, Value: make([]byte, request.Limit)})
 		}
@@ -266,7 +273,7 @@ func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
 
 func TestCloseFailsOutstandingAndLaterCalls(t *testing.T) {
 	held := make(chan heldRequest, 1)
-	pool, address := startPool(t, NewHandler(holdRequests(held)))
+	pool, address := startPool(t, newDefaultHandler(holdRequests(held)))
 	outstanding := startCall(t.Context(), pool, address, newPut(nil))
 	<-held
 	pool.Close()
@@ -281,7 +288,7 @@ func TestCloseFailsOutstandingAndLaterCalls(t *testing.T) {
 func TestServerShedsRequestsBeyondItsLimit(t *testing.T) {
 	held, limits := make(chan heldRequest, 1), defaultLimits
 	limits.activeCount = 1
-	pool, address := startPool(t, newHandler(holdRequests(held), limits))
+	pool, address := startPool(t, newHandler(holdRequests(held), newLargeBudget(), limits))
 	for range 2 {
 		admitted := startCall(t.Context(), pool, address, newPut(nil))
 		first := <-held
@@ -293,18 +300,18 @@ func TestServerShedsRequestsBeyondItsLimit(t *testing.T) {
 	}
 }
 
-type stalledWriter struct{}
+type stalledWriter struct{ streamWriter }
 
 func (stalledWriter) Wake()     {}
 func (stalledWriter) WriteNow() {}
 
 func TestServerBoundsUnsentResponses(t *testing.T) {
-	stream := &serverStream{writer: stalledWriter{}, limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000}}
+	stream := &serverStream{writer: stalledWriter{}, budget: newLargeBudget(), limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000}}
 	batch := &wire.RequestBatch{}
 	for range 10 {
 		batch.Requests = append(batch.Requests, newPut(make([]byte, 2000)))
 	}
-	stream.submitBatch(batch.Requests, batch.SizeVT(), echoValues)
+	stream.submitBatch(batch.Requests, &activeBatch{submit: echoValues, size: batch.SizeVT()})
 	require.Zero(t, stream.activeBytes)
 	require.Len(t, stream.queue, 10)
 	require.Len(t, stream.queue[2].response.Value, 2000)
@@ -318,7 +325,7 @@ func TestServerBoundsUnsentResponses(t *testing.T) {
 }
 
 func TestServerRefusesAnOversizedBatch(t *testing.T) {
-	address, _ := startServer(t, "127.0.0.1:0", NewHandler(echoValues))
+	address, _ := startServer(t, "127.0.0.1:0", newDefaultHandler(echoValues))
 	stream, err := framingtest.Open(t.Context(), t, framing.Dialer{}, address, ServiceName)
 	require.NoError(t, err)
 	large := newPut(make([]byte, maxBatchBytes))

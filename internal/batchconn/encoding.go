@@ -17,6 +17,8 @@ const (
 	maxRequestFields = 1 << 16
 	// requestsField is the number of RequestBatch.requests.
 	requestsField protowire.Number = 1
+	// requestPrefixBytes covers the tag and the length of a batch's first request, and its ID, which is its first field.
+	requestPrefixBytes = 20
 )
 
 // encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
@@ -61,6 +63,19 @@ func decodeBatch(data []byte) ([]*wire.Request, error) {
 	var batch wire.RequestBatch
 	err := batch.UnmarshalVTUnsafe(data)
 	return batch.Requests, err
+}
+
+// findLargeRequest reports whether a frame of size bytes that starts with prefix is not a batch of small requests, and returns its request's ID.
+func findLargeRequest(prefix []byte, size int) (id uint64, isLarge bool) {
+	if size <= maxBatchBytes {
+		return 0, false
+	}
+	var numbers [4]uint64 // A tag, the request's length, a tag and the ID.
+	for index := range numbers {
+		number, length := protowire.ConsumeVarint(prefix)
+		numbers[index], prefix = number, prefix[max(length, 0):]
+	}
+	return numbers[3], numbers[1] > maxBatchBytes || size > 2*maxBatchBytes
 }
 
 // decodeResponses replaces the content of batch, and returns frame if the caller may reuse it, or nil. Each value gets its

@@ -11,8 +11,10 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -26,6 +28,8 @@ type Config struct {
 	// Calls to LocalAddress go to Local without a socket, if Local is not nil.
 	LocalAddress string
 	Local        SubmitFunction
+	// LocalBudget, unless it is nil, counts large requests to Local as a stream's handler does.
+	LocalBudget *membudget.Budget
 }
 
 // SubmitFunction starts requests and takes ownership of them. It does not block. It calls respond
@@ -75,6 +79,13 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 }
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	if budget := p.config.LocalBudget; len(request.Value) > maxBatchBytes && budget != nil {
+		heldBytes, err := budget.AdmitRequest(ctx, int64(len(request.Value)), membudget.LimitWait(time.Duration(request.TimeoutMs)*time.Millisecond))
+		if err != nil {
+			return wire.ErrorResponse(err), nil
+		}
+		defer budget.Release(heldBytes)
+	}
 	responses := make(chan *wire.Response, 1)
 	p.config.Local([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { responses <- response })
 	select {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -31,23 +32,28 @@ var defaultLimits = streamLimits{activeCount: 1 << 16, activeBytes: 256 << 20, p
 const responseOverheadBytes = 256
 
 // NewHandler serves streams of ServiceName. It answers OPERATION_PING itself and passes the rest to submit.
-func NewHandler(submit SubmitFunction) framing.Handler { return newHandler(submit, defaultLimits) }
+// A node's streams share budget, whose capacity is at least membudget.MinCapacity.
+func NewHandler(submit SubmitFunction, budget *membudget.Budget) framing.Handler {
+	return newHandler(submit, budget, defaultLimits)
+}
 
-func newHandler(submit SubmitFunction, limits streamLimits) framing.Handler {
+func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLimits) framing.Handler {
 	return func(stream *framing.Stream) error {
-		state := &serverStream{writer: stream, limits: limits, receiverWake: make(chan struct{}, 1)}
+		state := &serverStream{writer: stream, budget: budget, limits: limits, receiverWake: make(chan struct{}, 1)}
+		defer state.releaseMemory()
 		stream.StartWriter(state.takeResponses)
 		go state.closeWhenIdle(stream)
 		for state.awaitCapacity(stream.Context()) {
-			frame, err := stream.ReadFrame(nil)
+			frame, heldBytes, err := state.receiveFrame(stream)
 			if err != nil {
 				return err
 			}
 			requests, err := decodeBatch(frame)
 			if err != nil {
+				budget.Release(heldBytes)
 				return err
 			}
-			state.submitBatch(requests, len(frame), submit)
+			state.submitBatch(requests, &activeBatch{submit: submit, size: len(frame), heldBytes: heldBytes})
 		}
 		return nil
 	}
@@ -57,11 +63,14 @@ func newHandler(submit SubmitFunction, limits streamLimits) framing.Handler {
 type streamWriter interface {
 	Wake()
 	WriteNow()
+	Close()
+	Context() context.Context
 }
 
 // serverStream is the state of one client's stream.
 type serverStream struct {
 	writer streamWriter
+	budget *membudget.Budget
 	limits streamLimits
 	// receiverWake has capacity 1.
 	receiverWake chan struct{}
@@ -73,6 +82,13 @@ type serverStream struct {
 	unsentBytes int
 	// hasReceived is set by each batch, and cleared by closeWhenIdle.
 	hasReceived bool
+	deferred    []deferredRead
+	// holderCount is the number of responses in queue that hold memory. writing is the memory of those in the socket's backlog.
+	holderCount int
+	writing     heldMemory
+	// stopWatch is not nil exactly while one of those two is not zero.
+	stopWatch func()
+	isClosed  bool
 
 	// batch belongs to takeResponses.
 	batch wire.ResponseBatch
@@ -81,6 +97,19 @@ type serverStream struct {
 type queuedResponse struct {
 	response *wire.Response
 	cost     int
+	memory   heldMemory
+}
+
+// activeBatch counts as active until its last request is answered, because they share one buffer. The stream's mutex guards it.
+type activeBatch struct {
+	submit SubmitFunction
+	size   int
+	// heldBytes are large bytes of the budget.
+	heldBytes       int64
+	unansweredCount int
+	// reads are the requests that may be deferred. deferredAt is when the first one was.
+	reads      []*wire.Request
+	deferredAt time.Time
 }
 
 // closeWhenIdle returns when stream has ended. A client pings while it waits for a response, and dials again for its next call.
@@ -115,75 +144,105 @@ func (s *serverStream) awaitCapacity(ctx context.Context) bool {
 	}
 }
 
-// submitBatch keeps size active until the last request is answered, because they share one buffer.
-func (s *serverStream) submitBatch(requests []*wire.Request, size int, submit SubmitFunction) {
+func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch) {
 	admitted := requests[:0]
 	s.mutex.Lock()
 	s.hasReceived = true
-	for _, request := range requests {
+	for index, request := range requests {
 		switch {
 		case request.Operation == wire.Operation_OPERATION_PING:
-			s.enqueueResponse(&wire.Response{Id: request.Id})
+			s.enqueueResponse(&wire.Response{Id: request.Id}, nil, 0)
 		case s.activeCount >= s.limits.activeCount || s.activeBytes >= s.limits.activeBytes:
 			refusal := wire.Refusef(wire.Code_CODE_OVERLOADED, "the stream has %d requests and %d bytes in progress; the limits are %d and %d",
 				s.activeCount, s.activeBytes, s.limits.activeCount, s.limits.activeBytes)
 			refusal.Id = request.Id
-			s.enqueueResponse(refusal)
+			s.enqueueResponse(refusal, nil, 0)
 		default:
 			s.activeCount++
 			admitted = append(admitted, request)
+			if request.IsSheddable() && request.Operation >= wire.Operation_OPERATION_GET {
+				batch.reads = append(slices.Grow(batch.reads, len(requests)-index), request)
+			}
 		}
 	}
-	unansweredCount := len(admitted)
-	if unansweredCount < len(requests) {
+	if batch.unansweredCount = len(admitted); len(admitted) < len(requests) {
 		s.writer.Wake()
 	}
-	if unansweredCount == 0 {
+	if len(admitted) == 0 {
+		s.mutex.Unlock()
+		s.budget.Release(batch.heldBytes)
+		return
+	}
+	s.activeBytes += batch.size
+	s.mutex.Unlock()
+	batch.submit(admitted, func(response *wire.Response) { s.finishRequest(batch, response, 0) })
+}
+
+// finishRequest sends response, or defers its read. It takes over prepaidBytes of the budget.
+func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response, prepaidBytes int64) {
+	s.mutex.Lock()
+	if !s.enqueueResponse(response, batch, prepaidBytes) {
 		s.mutex.Unlock()
 		return
 	}
-	s.activeBytes += size
+	s.activeCount--
+	if batch.unansweredCount--; batch.unansweredCount == 0 {
+		s.activeBytes -= batch.size
+		s.budget.Release(batch.heldBytes)
+	}
+	isFirst, isLast := len(s.queue) == 1, s.activeCount == 0
 	s.mutex.Unlock()
-	submit(admitted, func(response *wire.Response) {
-		s.mutex.Lock()
-		s.activeCount--
-		if unansweredCount--; unansweredCount == 0 {
-			s.activeBytes -= size
-		}
-		s.enqueueResponse(response)
-		isFirst, isLast := len(s.queue) == 1, s.activeCount == 0
-		s.mutex.Unlock()
-		if isFirst && isLast && len(response.Items) == 0 { // No other response can join it, and it is not a page.
-			s.writer.WriteNow()
-		} else if isFirst {
-			s.writer.Wake()
-		}
-	})
+	if isFirst && isLast && len(response.Items) == 0 { // No other response can join it, and it is not a page.
+		s.writer.WriteNow()
+	} else if isFirst {
+		s.writer.Wake()
+	}
 }
 
-// enqueueResponse requires s.mutex.
-func (s *serverStream) enqueueResponse(response *wire.Response) {
-	if s.unsentBytes > s.limits.dropBytes && (len(response.Value) > 0 || len(response.Items) > 0) {
-		id := response.Id
-		response = wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
-			"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.unsentBytes, s.limits.dropBytes)
-		response.Id = id
+// enqueueResponse returns false if it has deferred the read instead. batch may be nil for a response without data. It requires s.mutex.
+func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBatch, prepaidBytes int64) bool {
+	if s.isClosed {
+		s.budget.Release(prepaidBytes)
+		return true
 	}
-	cost := response.SizeVT() + responseOverheadBytes
-	s.unsentBytes += cost
-	s.queue = append(s.queue, queuedResponse{response, cost})
+	queued := queuedResponse{response, response.SizeVT() + responseOverheadBytes, heldMemory{largeBytes: prepaidBytes}}
+	if len(response.Value) > 0 || len(response.Items) > 0 {
+		var isReserved bool
+		switch queued.memory, isReserved = s.reserveResponse(int64(queued.cost), prepaidBytes); {
+		case !isReserved && s.deferRead(batch, response.Id, int64(queued.cost)):
+			return false
+		case s.unsentBytes > s.limits.dropBytes:
+			queued.response = describeRefusal(wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN,
+				"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.unsentBytes, s.limits.dropBytes), response.Id)
+			queued.cost = queued.response.SizeVT() + responseOverheadBytes
+		}
+	}
+	s.unsentBytes += queued.cost
+	s.queue = append(s.queue, queued)
+	if queued.memory != (heldMemory{}) {
+		if s.holderCount++; s.stopWatch == nil {
+			s.watchWrite(maxBatchBytes)
+		}
+	}
+	return true
 }
 
 // takeResponses is the stream's framing.Source.
 func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bool) {
 	responses, cost := s.batch.Responses[:0], 0
 	s.mutex.Lock()
+	s.writing.release(s.budget) // The socket has accepted the previous batch.
 	for _, queued := range s.queue {
 		if cost > 0 && cost+queued.cost > maxBatchBytes {
 			break
 		}
 		responses, cost = append(responses, queued.response), cost+queued.cost
+		if queued.memory != (heldMemory{}) {
+			s.holderCount--
+			s.writing.add(queued.memory)
+		}
 	}
+	s.watchWrite(cost)
 	if hasMore = len(responses) < len(s.queue); hasMore {
 		clear(s.queue[:len(responses)])
 		s.queue = s.queue[len(responses):]
@@ -194,6 +253,7 @@ func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bo
 		notify(s.receiverWake)
 	}
 	s.unsentBytes -= cost
+	hasMore = hasMore || s.writing != (heldMemory{}) // The next call releases it.
 	s.mutex.Unlock()
 	if len(responses) == 0 {
 		return buffer, false

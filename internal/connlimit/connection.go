@@ -100,8 +100,8 @@ func (c *Connection) Close() error {
 	return err
 }
 
-// closeSocket returns once the descriptor is free. It does nothing on a nil connection.
-func (c *Connection) closeSocket() {
+// Abort closes the socket, so that its server fails and calls Close. It does nothing on a nil connection.
+func (c *Connection) Abort() {
 	if c != nil {
 		_ = c.TCPConn.Close() // It fails only if the server has closed it too.
 	}

@@ -106,7 +106,7 @@ func (l listener) Accept() (net.Conn, error) {
 // admitNew adds accepted to Unauthenticated and returns 0, or returns what is left of the grace period of the connection to evict.
 func (l *Limiter) admitNew(accepted *Connection) (delay time.Duration) {
 	var evicted *Connection
-	defer func() { evicted.closeSocket() }()
+	defer func() { evicted.Abort() }()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	accepted.acceptedAt = l.readClock()
@@ -125,7 +125,7 @@ func (l *Limiter) admitNew(accepted *Connection) (delay time.Duration) {
 // promoteConnection moves promoted to class, unless it is closed or has reached that class.
 func (l *Limiter) promoteConnection(promoted *Connection, class Class, owner any) error {
 	var evicted *Connection
-	defer func() { evicted.closeSocket() }()
+	defer func() { evicted.Abort() }()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if promoted.owner == nil || promoted.getClass() >= class {

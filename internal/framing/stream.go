@@ -96,15 +96,39 @@ func (s *Stream) ReadFrame(buffer []byte) ([]byte, error) {
 	return frame, err
 }
 
-func (s *Stream) readFrame(frame []byte, maxBytes int) ([]byte, error) {
+// PeekFrame returns the size of the next frame and up to prefixBytes of its start, which stay valid until the next read.
+func (s *Stream) PeekFrame(prefixBytes int) (size int, prefix []byte, err error) {
+	if _, size, err = s.peekHeader(wire.MaxMessageBytes); err != nil {
+		return 0, nil, err
+	}
+	if prefix, err = s.reader.Peek(HeaderBytes + min(size, prefixBytes)); err != nil {
+		return 0, nil, err
+	}
+	return size, prefix[HeaderBytes:], nil
+}
+
+// DiscardFrame skips the frame whose size PeekFrame has returned.
+func (s *Stream) DiscardFrame(size int) error {
+	_, err := s.reader.Discard(HeaderBytes + size)
+	return err
+}
+
+func (s *Stream) peekHeader(maxBytes int) (header uint32, size int, err error) {
 	headerBytes, err := s.reader.Peek(HeaderBytes)
 	if err != nil {
-		return nil, err
+		return 0, 0, err
 	}
-	header := binary.BigEndian.Uint32(headerBytes)
-	size := int(header &^ errorFlag)
-	if size > maxBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "a frame has %d bytes; the limit is %d", size, maxBytes)
+	header = binary.BigEndian.Uint32(headerBytes)
+	if size = int(header &^ errorFlag); size > maxBytes {
+		return 0, 0, status.Errorf(codes.ResourceExhausted, "a frame has %d bytes; the limit is %d", size, maxBytes)
+	}
+	return header, size, nil
+}
+
+func (s *Stream) readFrame(frame []byte, maxBytes int) ([]byte, error) {
+	header, size, err := s.peekHeader(maxBytes)
+	if err != nil {
+		return nil, err
 	}
 	_, _ = s.reader.Discard(HeaderBytes) // Buffered bytes cannot fail.
 	if size <= s.reader.Buffered() {

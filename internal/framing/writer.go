@@ -27,6 +27,13 @@ type writer struct {
 	mutex sync.Mutex
 	// source is nil before StartWriter and after Close.
 	source Source
+	// buffer is the source's last result while unsent, its end, is not empty. hasMore came with it.
+	buffer  *[]byte
+	hasMore bool
+
+	// partMutex guards writes of unsent, and is never held while blocking.
+	partMutex sync.Mutex
+	unsent    []byte
 }
 
 // StartWriter sends what source has queued now, and again after each Wake and WriteNow. It may be called once.
@@ -89,22 +96,35 @@ func (s *Stream) writeOnce() (hasMore bool) {
 	if s.writer.source == nil || s.ctx.Err() != nil {
 		return false
 	}
-	buffer := writeBuffers.Get().(*[]byte)
-	if *buffer, hasMore = s.writer.source((*buffer)[:0]); len(*buffer) > 0 {
-		if _, err := s.connection.Write(*buffer); err != nil {
+	w := &s.writer
+	w.partMutex.Lock()
+	defer w.partMutex.Unlock()
+	if len(w.unsent) == 0 {
+		w.buffer = writeBuffers.Get().(*[]byte)
+		*w.buffer, w.hasMore = w.source((*w.buffer)[:0])
+		w.unsent = *w.buffer
+	}
+	// A large frame is written in parts, because the socket's backlog is a copy.
+	if part := w.unsent[:min(len(w.unsent), 2*TargetWriteBytes)]; len(part) > 0 {
+		if _, err := s.connection.Write(part); err != nil {
 			s.cancel(err)
 		}
+		if w.unsent = w.unsent[len(part):]; len(w.unsent) > 0 {
+			return true
+		}
 	}
-	if cap(*buffer) <= maxPooledBytes {
-		writeBuffers.Put(buffer)
+	if cap(*w.buffer) <= maxPooledBytes {
+		writeBuffers.Put(w.buffer)
 	}
-	return hasMore
+	w.buffer, w.unsent = nil, nil
+	return w.hasMore
 }
 
-// reportError tells the other end why the stream ends, if the socket accepts that at once. It cannot
-// split a frame: each Write holds whole frames, and TLS and the socket both serialize them.
+// reportError tells the other end why the stream ends, if the socket accepts that at once and it splits no frame.
 func (s *Stream) reportError(err error) {
-	if s.ctx.Err() == nil {
+	s.writer.partMutex.Lock()
+	defer s.writer.partMutex.Unlock()
+	if s.ctx.Err() == nil && len(s.writer.unsent) == 0 {
 		_, _ = s.connection.Write(encodeError(err))
 	}
 }

@@ -19,6 +19,12 @@ func WithReservation(ctx context.Context, reservation Reservation) context.Conte
 	return context.WithValue(ctx, reservationKey{}, reservation)
 }
 
+// GetReservation returns the reservation of ctx, or nil.
+func GetReservation(ctx context.Context) Reservation {
+	reservation, _ := ctx.Value(reservationKey{}).(Reservation)
+	return reservation
+}
+
 // reserveResult returns response, or a refusal in its place. The response to a write has no data, and is never replaced.
 func reserveResult(ctx context.Context, response *wire.Response) *wire.Response {
 	byteCount := len(response.Value)
@@ -28,7 +34,7 @@ func reserveResult(ctx context.Context, response *wire.Response) *wire.Response 
 	if byteCount == 0 {
 		return response
 	}
-	if reservation, hasReservation := ctx.Value(reservationKey{}).(Reservation); hasReservation {
+	if reservation := GetReservation(ctx); reservation != nil {
 		if err := reservation.Reserve(int64(byteCount)); err != nil {
 			return wire.ErrorResponse(err)
 		}

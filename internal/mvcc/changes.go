@@ -59,7 +59,7 @@ func (r *Reader) ScanChangesWithChecksums(span keyspace.Span, since, at hlc.Time
 		switch {
 		case newest.timestamp <= since:
 		case newest.kind == kindValue:
-			value, err := cursor.iterator.ValueAndErr()
+			value, err := r.fetchValue(cursor.iterator)
 			if err != nil {
 				return nil, nil, err
 			}

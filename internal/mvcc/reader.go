@@ -19,6 +19,8 @@ const (
 	MaxPageItems = 10_000
 	// maxPageBytes ends a page after the item that reaches it.
 	maxPageBytes = 1 << 20
+	// A value above largeValueBytes takes far longer to copy than to admit.
+	largeValueBytes = 256 << 10
 )
 
 // Reader is a consistent view of the batches committed before NewReader, for one goroutine. It pins
@@ -72,8 +74,16 @@ func (r *Reader) getError() error {
 	return r.engine.fail(r.iterator.Error())
 }
 
+// fetchValue returns the current value of iterator, which stays valid until that moves.
+func (r *Reader) fetchValue(iterator *pebble.Iterator) ([]byte, error) {
+	if value, admit := iterator.LazyValue(), r.engine.options.AdmitLargeValue; value.Len() > largeValueBytes && admit != nil {
+		defer admit(int64(value.Len()))()
+	}
+	return iterator.ValueAndErr()
+}
+
 func (r *Reader) copyValue() ([]byte, error) {
-	value, err := r.iterator.ValueAndErr()
+	value, err := r.fetchValue(r.iterator)
 	return bytes.Clone(value), r.engine.fail(err)
 }
 

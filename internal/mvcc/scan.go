@@ -94,7 +94,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 				if bounded != nil && bounded.isFull() {
 					return prefix, nil
 				}
-				value, err := cursor.iterator.ValueAndErr()
+				value, err := r.fetchValue(cursor.iterator)
 				if err != nil {
 					return nil, err
 				}

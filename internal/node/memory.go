@@ -1,8 +1,13 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/driftproof/driftproof/internal/membudget"
 )
 
 // garbagePercent lets the heap grow to five times its live size between collections. The soft
@@ -11,7 +16,9 @@ const garbagePercent = 400
 
 // getReserve returns the part of the budget for what neither share counts: the executable, and the
 // blocks that malloc keeps after a backlog of memtables has displaced them from the cache.
-func getReserve(budget ByteSize) ByteSize { return min((max(budget, 256<<20)-256<<20)/4, 256<<20) }
+func getReserve(budget ByteSize) ByteSize {
+	return min(max((max(budget, 256<<20)-256<<20)/4, min(budget/8, 32<<20)), 256<<20)
+}
 
 // getEngineShare returns the part of the budget for the engine's block cache and memtables.
 func getEngineShare(budget ByteSize) ByteSize { return (budget - getReserve(budget)) / 2 }
@@ -21,6 +28,20 @@ func getCacheShare(budget ByteSize) ByteSize { return budget / 8 }
 
 // getRequestShare returns the part of the budget for requests in progress. It always fits a few of the largest.
 func getRequestShare(budget ByteSize) ByteSize { return max(budget/8, 32<<20) }
+
+// getTransferShare returns the capacity of each membudget.Budget.
+func getTransferShare(budget ByteSize) int64 { return max(int64(budget/15), membudget.MinCapacity) }
+
+// newFetchLimit returns an mvcc.Options.AdmitLargeValue that lets readers fetch capacity bytes at once.
+func newFetchLimit(capacity int64) func(byteCount int64) (release func()) {
+	fetching := semaphore.NewWeighted(capacity)
+	return func(byteCount int64) func() {
+		byteCount = min(byteCount, capacity)
+		_ = fetching.Acquire(context.Background(), byteCount) // It fails only with its context.
+		membudget.AwaitHeap(byteCount)
+		return func() { fetching.Release(byteCount) }
+	}
+}
 
 // configureGarbageCollector fits the Go heap into budget. GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(budget ByteSize) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -30,6 +31,7 @@ import (
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/node/core"
 	"github.com/driftproof/driftproof/internal/pacing"
 	"github.com/driftproof/driftproof/internal/server"
@@ -65,6 +67,9 @@ type process struct {
 
 	descriptors descriptorPlan
 	connections *connlimit.Limiter
+	// A gRPC or HTTP call holds its memory while it waits for other nodes' streams, so a budget for both could deadlock.
+	callBudget, streamBudget *membudget.Budget
+
 	pacer       *pacing.Pacer
 	node        *core.Node
 	peerService transport.Service
@@ -105,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	defer pacer.Close()
 	p := newProcess(config, endpoints, pacing.NewFS())
 	p.pacer, p.descriptors = pacer, planDescriptors(descriptorLimit, config.Memory)
+	p.callBudget, p.streamBudget = membudget.New(getTransferShare(config.Memory)), membudget.New(getTransferShare(config.Memory))
 	p.connections = connlimit.New(p.descriptors.connectionLimits)
 	if err := p.loadCertificates(); err != nil {
 		return err
@@ -114,6 +120,7 @@ func Run(ctx context.Context, config Config) error {
 		GetClusterID: p.getClusterID,
 		LocalAddress: endpoints.grpcAdvertised,
 		Local:        p.submitRequests,
+		LocalBudget:  p.streamBudget,
 	})
 	defer pool.Close()
 	bootDirectory, err := bootmemory.CreateDirectory()
@@ -165,6 +172,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
+		AdmitLargeValue:   newFetchLimit(getTransferShare(p.config.Memory) / 2),
 		Pace:              p.pacer.Pace,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
@@ -221,10 +229,13 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 	db := kv.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
 	registry := newRegistry(p.readSample)
 	registerConnectionMetrics(registry, p.connections)
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "driftproof_memory_waits_total", Help: "Large requests and responses that had to wait for memory."},
+		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
 	api := server.Config{
 		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
 		CheckReady: p.node.CheckReady,
-		Budget:     &server.MemoryBudget{},
+		Budget:     p.callBudget,
 		Metrics:    registry,
 		SetFaults:  p.setFaults,
 		Logger:     p.config.Logger,

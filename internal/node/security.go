@@ -117,7 +117,7 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 	if p.authenticator != nil {
 		submit = p.authenticator.GuardStream(ctx, principal, submit)
 	}
-	return batchconn.NewHandler(submit), batchconn.CheckClusterID(ctx, p.getClusterID())
+	return batchconn.NewHandler(submit, p.streamBudget), batchconn.CheckClusterID(ctx, p.getClusterID())
 }
 
 func (p *process) acceptPeerStream(ctx context.Context) (framing.Handler, error) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 )
 
 // BenchmarkDecodeWriteBatch uses a node without a cluster, which refuses a request once it has decoded it.
@@ -23,4 +25,22 @@ func BenchmarkDecodeWriteBatch(b *testing.B) {
 			}
 		})
 	}
+}
+
+func BenchmarkSmallGet(b *testing.B) {
+	config := newLargeValueConfig()
+	handler, api := NewHTTPHandler(config), pb.NewDriftproofClient(serveGRPC(b, config))
+	b.Run("http", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			require.Equal(b, http.StatusOK, serveRequest(handler, "GET", "/v1/tenants/t/keys/small", "").Code)
+		}
+	})
+	b.Run("grpc", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			_, err := api.Get(b.Context(), &pb.GetRequest{Tenant: "t", Key: []byte("small")})
+			require.NoError(b, err)
+		}
+	})
 }

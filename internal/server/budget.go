@@ -1,42 +1,93 @@
 package server
 
 import (
-	"sync/atomic"
+	"context"
+	"sync"
+	"time"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/connlimit"
+	"github.com/driftproof/driftproof/internal/membudget"
 )
 
-const (
-	// memoryBudgetBytes bounds the results, the gRPC requests and the fixed cost of all calls in progress.
-	memoryBudgetBytes = 256 << 20
-	// smallCallMarginBytes is available beyond that to calls of at most smallBodyBytes, so that large ones do not starve them.
-	smallCallMarginBytes = 64 << 20
-	// callOverheadBytes is the fixed cost of one call: a goroutine, its stream and its buffers.
-	callOverheadBytes = 16 << 10
-)
-
-// MemoryBudget counts the bytes that a node's HTTP and unary gRPC calls hold. The zero value is ready for concurrent use.
-type MemoryBudget struct{ usedBytes atomic.Int64 }
+// callOverheadBytes is the fixed cost of one call: a goroutine's stack and the decoded request.
+const callOverheadBytes = 8 << 10
 
 // reservation is one call's part of a budget. It implements kv.Reservation.
 type reservation struct {
-	budget    *MemoryBudget
-	byteCount atomic.Int64
+	budget *membudget.Budget
+	// connection is closed if a transfer stalls. It may be nil.
+	connection *connlimit.Connection
+
+	mutex      sync.Mutex
+	smallBytes int64
+	// largeBytes is what the call holds, and usedBytes what it needs. usedBytes <= largeBytes, unless the call holds the
+	// whole capacity: the largest valid calls then still succeed on a small node, one at a time.
+	largeBytes, usedBytes int64
+	// refusedBytes is the sum of the large amounts that Reserve has refused.
+	refusedBytes int64
+	// hasLargeRequest is set if largeBytes covers the request, so that the call cannot release them to wait.
+	hasLargeRequest bool
 }
 
 // Reserve never waits, because calls that each hold a part of their results would deadlock.
 func (r *reservation) Reserve(byteCount int64) error {
-	limit := int64(memoryBudgetBytes)
-	if r.byteCount.Add(byteCount) <= smallBodyBytes {
-		limit += smallCallMarginBytes
-	}
-	if r.budget.usedBytes.Add(byteCount) <= limit {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.smallBytes+byteCount <= callOverheadBytes+membudget.SmallBytes {
+		if !r.budget.TryAcquireSmall(byteCount) {
+			return r.budget.DescribeShortage(byteCount)
+		}
+		r.smallBytes += byteCount
 		return nil
 	}
-	r.byteCount.Add(-byteCount)
-	r.budget.usedBytes.Add(-byteCount)
-	return wire.Errorf(wire.Code_CODE_OVERLOADED,
-		"no memory for %d more bytes; the limit for all requests and responses in progress on this node is %d", byteCount, limit)
+	if missing := min(r.usedBytes+byteCount, r.budget.GetCapacity()) - r.largeBytes; missing > 0 {
+		if !r.budget.TryAcquire(missing) {
+			r.refusedBytes += byteCount
+			return r.budget.DescribeShortage(byteCount)
+		}
+		r.largeBytes += missing
+	}
+	r.usedBytes += byteCount
+	return nil
 }
 
-func (r *reservation) release() { r.budget.usedBytes.Add(-r.byteCount.Swap(0)) }
+// receiveLargeRequest waits up to timeout for the memory of a request of byteCount bytes, and then calls read.
+func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, timeout time.Duration, read func() ([]byte, error)) ([]byte, error) {
+	heldBytes, err := r.budget.AdmitRequest(ctx, byteCount, timeout)
+	if err != nil {
+		return nil, err
+	}
+	r.largeBytes, r.usedBytes, r.hasLargeRequest = heldBytes, byteCount, true
+	defer r.watchTransfer(byteCount)()
+	return read()
+}
+
+// awaitRefusedBytes reports whether a read that has failed for lack of memory can be repeated, with that memory reserved.
+// The size of a result is unknown before the read, and the largest one for each read would allow only a few at once.
+func (r *reservation) awaitRefusedBytes(ctx context.Context) bool {
+	if r.refusedBytes == 0 || r.hasLargeRequest {
+		return false
+	}
+	byteCount := min(r.smallBytes+r.usedBytes+r.refusedBytes, r.budget.GetCapacity())
+	r.budget.Release(r.largeBytes)
+	r.largeBytes, r.usedBytes, r.refusedBytes = 0, 0, 0
+	deadline, _ := ctx.Deadline()
+	if r.budget.Acquire(ctx, byteCount, membudget.LimitWait(time.Until(deadline))) != nil {
+		return false
+	}
+	r.largeBytes = byteCount
+	return true
+}
+
+func (r *reservation) watchTransfer(byteCount int64) (stop func()) {
+	return r.budget.WatchTransfer(byteCount, r.connection.Abort)
+}
+
+// release may be called again.
+func (r *reservation) release() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.budget.ReleaseSmall(r.smallBytes)
+	r.budget.Release(r.largeBytes)
+	r.smallBytes, r.largeBytes = 0, 0
+}

@@ -2,15 +2,21 @@ package server
 
 import (
 	"context"
+	"encoding/json"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -32,7 +38,7 @@ func (largeValueCaller) Call(_ context.Context, _ string, request *wire.Request)
 	return response, err
 }
 
-func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
+func newLargeValueConfig() Config {
 	shardRouter := router.New(router.Config{Caller: largeValueCaller{}, Runtime: task.System{}})
 	shardRouter.Learn(&wire.Directory{
 		Nodes: []*wire.Node{{Id: 1, Address: "node"}},
@@ -42,18 +48,51 @@ func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
 	})
 	db, config := kv.New(shardRouter, task.System{}), newUninitializedConfig()
 	config.GetDB = func() (*kv.DB, error) { return db, nil }
+	return config
+}
+
+const multiGetTarget, threeLargeKeys = "/v1/tenants/t/multi-get?at=2", `{"keys":["bGFyZ2U=","bGFyZ2U=","bGFyZ2U="]}`
+
+func TestLargeReadWaitsForMemoryAndIsStreamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newLargeValueConfig()
+		require.True(t, config.Budget.TryAcquire(budgetBytes-1<<20))
+		time.AfterFunc(time.Second, func() { config.Budget.Release(budgetBytes - 1<<20) })
+		recorder := serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, threeLargeKeys)
+		expected, err := json.Marshal(apijson.NewMultiGet(slices.Repeat([][]byte{[]byte("large")}, 3),
+			slices.Repeat([]kv.Result{{Value: make([]byte, 1<<20), Found: true, Timestamp: 2}}, 3)))
+		require.NoError(t, err)
+		require.True(t, recorder.Body.String() == string(expected)+"\n", "the body starts with %.200s", recorder.Body)
+		require.EqualValues(t, 1, config.Budget.GetWaitCount())
+		require.True(t, config.Budget.TryAcquire(budgetBytes), "a finished call holds no memory")
+	})
+}
+
+func TestCallAboveTheCapacityRunsAlone(t *testing.T) {
+	config := newLargeValueConfig()
+	config.Budget = membudget.New(1 << 19)
+	api := pb.NewDriftproofClient(serveGRPC(t, config))
+	_, err := api.Get(t.Context(), &pb.GetRequest{Tenant: "t", Key: []byte("large")})
+	require.NoError(t, err)
+	_, err = api.Put(t.Context(), &pb.PutRequest{Tenant: "t", Key: []byte("k"), Value: make([]byte, 1<<20)})
+	require.NoError(t, err)
+	require.Equal(t, 200, serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, threeLargeKeys).Code)
+}
+
+func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
+	t.Parallel() // Each refusal of a large call follows a wait.
+	config := newLargeValueConfig()
 	handler := NewHTTPHandler(config)
 	connection := serveGRPC(t, config)
 	api := pb.NewDriftproofClient(connection)
 	getCode := func(_ any, err error) codes.Code { return status.Code(err) }
-	const multiGetTarget, threeLargeKeys = "/v1/tenants/t/multi-get?at=2", `{"keys":["bGFyZ2U=","bGFyZ2U=","bGFyZ2U="]}`
 	getLarge, putLarge := &pb.GetRequest{Tenant: "t", Key: []byte("large")}, &pb.PutRequest{Tenant: "t", Key: []byte("k"), Value: make([]byte, 1<<20)}
 	getSmall := &pb.GetRequest{Tenant: "t", Key: []byte("small")}
 
 	require.Equal(t, 200, serveRequest(handler, "POST", multiGetTarget, threeLargeKeys).Code)
 	require.Equal(t, codes.OK, getCode(api.Put(t.Context(), putLarge)))
 	others := &reservation{budget: config.Budget}
-	require.NoError(t, others.Reserve(memoryBudgetBytes-2<<20))
+	require.NoError(t, others.Reserve(budgetBytes-2<<20))
 	requireError(t, serveRequest(handler, "POST", multiGetTarget, threeLargeKeys), 429, "overloaded")
 	require.Equal(t, codes.OK, getCode(api.Get(t.Context(), getLarge)))
 
@@ -62,7 +101,7 @@ func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, getCode(api.Put(t.Context(), putLarge)))
 	require.Equal(t, codes.OK, getCode(api.Get(t.Context(), getSmall)))
 
-	config.Budget.usedBytes.Add(smallCallMarginBytes)
+	require.True(t, config.Budget.TryAcquireSmall(budgetBytes))
 	require.Equal(t, codes.ResourceExhausted, getCode(api.Get(t.Context(), getSmall)))
 	requireError(t, serveRequest(handler, "GET", "/v1/tenants/t/keys/small", ""), 429, "overloaded")
 	require.Equal(t, 200, serveRequest(handler, "GET", "/healthz", "").Code)

@@ -13,7 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/apijson"
@@ -29,6 +30,8 @@ const (
 	transferTimeout = time.Minute
 	// maxHeaderBytes admits three scan bounds of the longest key, percent-encoded, with a page token.
 	maxHeaderBytes = 128 << 10
+	// maxBufferedBytes is above the data of a page, unless that ends with a large value.
+	maxBufferedBytes = 2 << 20
 )
 
 // NewHTTPServer returns a server for NewHTTPHandler(config) whose timeouts end the connections of slow clients.
@@ -58,17 +61,14 @@ func (l *connectionErrorLog) Write(message []byte) (int, error) {
 // NewHTTPHandler returns the HTTP API, the probes, the metrics and the debug endpoints.
 func NewHTTPHandler(config Config) http.Handler {
 	return &httpHandler{
-		config:     &config,
-		routes:     appendNodeRoutes(listAPIRoutes(&config), &config),
-		bodyBudget: semaphore.NewWeighted(bodyBudgetBytes),
+		config: &config,
+		routes: appendNodeRoutes(listAPIRoutes(&config), &config),
 	}
 }
 
 type httpHandler struct {
 	config *Config
 	routes []route
-	// bodyBudget counts the bytes of the large request bodies in memory.
-	bodyBudget *semaphore.Weighted
 }
 
 // response is a complete HTTP response.
@@ -80,6 +80,8 @@ type response struct {
 	// document is the body, as JSON. If it is nil, value is the raw body.
 	document any
 	value    []byte
+	// isStreamed encodes document while it is sent, in place of three copies in memory. It then has no Content-Length.
+	isStreamed bool
 }
 
 func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -89,8 +91,8 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	path := cmp.Or(request.URL.RawPath, request.URL.EscapedPath())
 	route, variables, allowedMethods := findRoute(h.routes, request.Method, path)
 	request, err := h.authorize(request, route, variables)
+	var connection *connlimit.Connection
 	if err == nil && route != nil {
-		var connection *connlimit.Connection
 		if connection, err = beginHTTPRequest(request, route); err != nil {
 			header.Set("Connection", "close")
 		}
@@ -114,10 +116,15 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	default:
 		// The results stay in memory until the client has read them.
-		memory := &reservation{budget: h.config.Budget}
+		memory := &reservation{budget: h.config.Budget, connection: connection}
 		defer memory.release()
 		if result, err = h.serveRoute(request, route, variables, memory); err != nil {
 			result = convertToHTTPError(err)
+			memory.release()
+		}
+		if memory.largeBytes > 0 {
+			result.isStreamed = result.document != nil && memory.usedBytes > maxBufferedBytes && !memory.hasLargeRequest
+			defer memory.watchTransfer(memory.usedBytes)()
 		}
 	}
 	if result.status >= http.StatusBadRequest && hasLargeBody(request) {
@@ -133,14 +140,8 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 	if in.err != nil {
 		return response{}, in.err
 	}
-	reservedBytes, err := h.reserveBody(request, route, timeout)
-	if err != nil {
-		return response{}, err
-	}
-	if reservedBytes > 0 {
-		defer h.bodyBudget.Release(reservedBytes)
-	}
-	if in.body, err = readBody(request, route); err != nil {
+	var err error
+	if in.body, err = receiveBody(request, route, timeout, memory); err != nil {
 		return response{}, err
 	}
 	if route.serveLocally != nil {
@@ -171,7 +172,9 @@ func convertToHTTPError(err error) response {
 
 func writeResponse(writer http.ResponseWriter, result response) {
 	body, contentType := result.value, "application/octet-stream"
-	if result.document != nil {
+	if result.isStreamed {
+		contentType = "application/json"
+	} else if result.document != nil {
 		var encoded bytes.Buffer
 		if err := json.NewEncoder(&encoded).Encode(result.document); err != nil {
 			panic(fmt.Sprintf("encode %T: %v", result.document, err)) // Every document type is encodable.
@@ -180,7 +183,9 @@ func writeResponse(writer http.ResponseWriter, result response) {
 	}
 	header := writer.Header()
 	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(len(body)))
+	if !result.isStreamed {
+		header.Set("Content-Length", strconv.Itoa(len(body)))
+	}
 	if result.timestamp != 0 {
 		header.Set(timestampHeader, result.timestamp.String())
 	}
@@ -191,5 +196,9 @@ func writeResponse(writer http.ResponseWriter, result response) {
 	// The errors below mean that the client is gone.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	writer.WriteHeader(cmp.Or(result.status, http.StatusOK))
+	if result.isStreamed {
+		_ = jsonv2.MarshalWrite(writer, result.document, jsonv1.DefaultOptionsV1())
+		body = []byte{'\n'}
+	}
 	_, _ = writer.Write(body)
 }

@@ -1,44 +1,43 @@
 package server
 
 import (
-	"context"
+	"bytes"
 	"io"
 	"net/http"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	// smallBodyBytes is the longest body that is read without a reservation.
-	smallBodyBytes = 64 << 10
-	// bodyBudgetBytes bounds the sum of all longer bodies that a node holds at once.
-	bodyBudgetBytes = 256 << 20
-
 	maxDiscardBytes = 256 << 20
 	discardTimeout  = 5 * time.Second
 )
 
-// reserveBody refuses a body whose declared length is above the route's limit, and otherwise waits
-// up to timeout for memory. The caller releases reservedBytes from bodyBudget.
-func (h *httpHandler) reserveBody(request *http.Request, route *route, timeout time.Duration) (reservedBytes int64, err error) {
+// receiveBody refuses a body whose declared length is above the route's limit. For a large one, it first waits up to timeout for memory.
+func receiveBody(request *http.Request, route *route, timeout time.Duration, memory *reservation) (body []byte, err error) {
 	length := request.ContentLength
 	if length > route.maxBodyBytes {
-		return 0, refuseLongBody(route, "", length)
+		return nil, refuseLongBody(route, "", length)
 	}
+	var reader io.Reader = request.Body
 	if length < 0 {
-		length = route.maxBodyBytes
+		if body, err = io.ReadAll(io.LimitReader(reader, membudget.SmallBytes+1)); err != nil {
+			return nil, refuseIncompleteBody(err)
+		}
+		if reader, length = io.MultiReader(bytes.NewReader(body), reader), int64(len(body)); length > membudget.SmallBytes {
+			length = route.maxBodyBytes
+		}
 	}
-	if length <= smallBodyBytes {
-		return 0, nil
+	if length <= membudget.SmallBytes {
+		return readBody(reader, request.ContentLength, route)
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), timeout)
-	defer cancel()
-	if h.bodyBudget.Acquire(ctx, length) != nil {
-		return 0, wire.Errorf(wire.Code_CODE_OVERLOADED,
-			"no memory for a body of %d bytes within %s; the limit for all request bodies is %d", length, timeout, bodyBudgetBytes)
-	}
-	return length, nil
+	return memory.receiveLargeRequest(request.Context(), length, timeout, func() ([]byte, error) { return readBody(reader, request.ContentLength, route) })
+}
+
+func refuseIncompleteBody(err error) error {
+	return wire.InvalidArgumentf("the body is incomplete: %v", err)
 }
 
 func refuseLongBody(route *route, qualifier string, length int64) error {
@@ -48,16 +47,16 @@ func refuseLongBody(route *route, qualifier string, length int64) error {
 	return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the body has %s%d bytes; the limit is %d", qualifier, length, route.maxBodyBytes)
 }
 
-// readBody reads a body that reserveBody has admitted.
-func readBody(request *http.Request, route *route) (body []byte, err error) {
-	if request.ContentLength >= 0 {
-		body = make([]byte, request.ContentLength)
-		_, err = io.ReadFull(request.Body, body)
+// readBody reads a body that receiveBody has admitted. declaredLength is negative if it is unknown.
+func readBody(reader io.Reader, declaredLength int64, route *route) (body []byte, err error) {
+	if declaredLength >= 0 {
+		body = make([]byte, declaredLength)
+		_, err = io.ReadFull(reader, body)
 	} else {
-		body, err = io.ReadAll(io.LimitReader(request.Body, route.maxBodyBytes+1))
+		body, err = io.ReadAll(io.LimitReader(reader, route.maxBodyBytes+1))
 	}
 	if err != nil {
-		return nil, wire.InvalidArgumentf("the body is incomplete: %v", err)
+		return nil, refuseIncompleteBody(err)
 	}
 	if length := int64(len(body)); length > route.maxBodyBytes {
 		return nil, refuseLongBody(route, "at least ", length)
@@ -66,7 +65,7 @@ func readBody(request *http.Request, route *route) (body []byte, err error) {
 }
 
 func hasLargeBody(request *http.Request) bool {
-	return request.ContentLength < 0 || request.ContentLength > smallBodyBytes
+	return request.ContentLength < 0 || request.ContentLength > membudget.SmallBytes
 }
 
 // writeThenDiscardBody answers at once, then consumes the body within limits. Many clients send the

@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -34,7 +35,7 @@ type Config struct {
 	// CheckReady returns why the node should get no traffic, or nil. It answers /readyz and the gRPC health service.
 	CheckReady func() error
 	// Budget is required. The HTTP and gRPC servers of a node share one.
-	Budget *MemoryBudget
+	Budget *membudget.Budget
 	// Metrics is served at /metrics.
 	Metrics prometheus.Gatherer
 	// SetFaults is nil without fault injection. /debug/faults and /debug/pprof then do not exist.
@@ -47,7 +48,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// runSession calls operation with a deadline, in a new session that has seen after.
+// runSession calls operation with a deadline, in a new session that has seen after. It repeats a read whose result did not fit the budget.
 func runSession[T any](ctx context.Context, config *Config, timeout time.Duration, after hlc.Timestamp,
 	operation func(context.Context, *kv.Session) (T, error),
 ) (result T, err error) {
@@ -55,13 +56,28 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	if err != nil {
 		return result, err
 	}
+	memory, hasMemory := kv.GetReservation(ctx).(*reservation)
+	if hasMemory && memory.hasLargeRequest && ctx.Err() == nil {
+		// An immediate cancellation would release the memory while copies of the request are still queued for other nodes.
+		delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(defaultTimeout, cancel) })()
+		ctx = delayed
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var scope kv.TenantInfo
 	if principal := auth.GetPrincipal(ctx); principal != nil {
 		scope = principal.GetTenant()
 	}
-	return operation(ctx, db.NewScopedSession(after, scope))
+	for {
+		if result, err = operation(ctx, db.NewScopedSession(after, scope)); wire.CodeOf(err) != wire.Code_CODE_OVERLOADED {
+			return result, err
+		}
+		if !hasMemory || !memory.awaitRefusedBytes(ctx) {
+			return result, err
+		}
+	}
 }
 
 // getTenant returns the tenant that has name and, unless it is 0, id.

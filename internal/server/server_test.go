@@ -23,10 +23,13 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // The requests that need a cluster are tested in test/conformance.
+
+const budgetBytes = 256 << 20
 
 var errNotInitialized = errors.New("the node is not initialized")
 
@@ -34,7 +37,7 @@ func newUninitializedConfig() Config {
 	return Config{
 		GetDB:      func() (*kv.DB, error) { return nil, errNotInitialized },
 		CheckReady: func() error { return errNotInitialized },
-		Budget:     &MemoryBudget{},
+		Budget:     membudget.New(budgetBytes),
 		Metrics:    prometheus.NewRegistry(),
 	}
 }
@@ -72,9 +75,9 @@ func TestDebugEndpointsRequireFaultSetter(t *testing.T) {
 func TestBodyBudget(t *testing.T) {
 	handler := NewHTTPHandler(newUninitializedConfig()).(*httpHandler)
 	const target = "/v1/tenants/t/keys/k?timeout=50ms"
-	large := strings.Repeat("v", smallBodyBytes+1)
+	large := strings.Repeat("v", membudget.SmallBytes+1)
 	requireError(t, serveRequest(handler, "PUT", target, large), 503, "unavailable")
-	require.True(t, handler.bodyBudget.TryAcquire(bodyBudgetBytes), "a finished request holds no memory")
+	require.True(t, handler.config.Budget.TryAcquire(budgetBytes), "a finished request holds no memory")
 	requireError(t, serveRequest(handler, "PUT", target, large), 429, "overloaded")
 	requireError(t, serveRequest(handler, "PUT", target, "small"), 503, "unavailable")
 }
@@ -96,7 +99,7 @@ func TestHTTPStatusOfEveryCode(t *testing.T) {
 }
 
 // serveGRPC serves config on loopback until the test ends, and returns a connection to it.
-func serveGRPC(t *testing.T, config Config) *grpc.ClientConn {
+func serveGRPC(t testing.TB, config Config) *grpc.ClientConn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer(grpc.ForceServerCodecV2(wire.Codec{}))

@@ -18,6 +18,8 @@ const (
 	// estimator, which costs a ping and its acknowledgement for almost every call of a lightly used connection.
 	windowBytes      = 16 << 20
 	writeBufferBytes = 256 << 10
+	// unreadBytes is what a caller may send before the handler reads its message, which opens the window to the message's length.
+	unreadBytes = 64 << 10
 
 	// pingInterval is how long a connection receives nothing before it is probed. It is gRPC's minimum.
 	pingInterval = 10 * time.Second
@@ -30,7 +32,8 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(wire.MaxMessageBytes),
 		// Stop waits for every handshake, by default for two minutes. This also bounds the hello of a stream.
 		grpc.ConnectionTimeout(connectTimeout),
-		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticStreamWindowSize(unreadBytes),
+		grpc.MaxHeaderListSize(2 * unreadBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingInterval / 2, PermitWithoutStream: true}),

@@ -36,9 +36,11 @@ type generatedMessage interface {
 // Name returns the content subtype that every protobuf client sends.
 func (Codec) Name() string { return "proto" }
 
-// Marshal encodes value, into a pooled buffer if it is large.
+// Marshal encodes value, into a pooled buffer if it is large. A mem.BufferSlice is already encoded.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
+	case mem.BufferSlice:
+		return message, nil
 	case generatedMessage:
 		return marshalGenerated(message)
 	case proto.Message:
@@ -65,12 +67,17 @@ func marshalGenerated(message generatedMessage) (mem.BufferSlice, error) {
 
 // Unmarshal replaces value with the message in data, which gRPC reuses after the call.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	return DecodeMessage(data.Materialize(), value)
+}
+
+// DecodeMessage replaces value with the message in data, which value then aliases.
+func DecodeMessage(data []byte, value any) error {
 	switch message := value.(type) {
 	case generatedMessage:
 		message.Reset()
-		return message.UnmarshalVTUnsafe(data.Materialize())
+		return message.UnmarshalVTUnsafe(data)
 	case proto.Message:
-		return proto.Unmarshal(data.Materialize(), message)
+		return proto.Unmarshal(data, message)
 	}
 	return fmt.Errorf("cannot unmarshal into %T: not a protobuf message", value)
 }

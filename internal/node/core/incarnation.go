@@ -141,7 +141,7 @@ func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
 	config := &c.node.config
 	return mvcc.Open(path, mvcc.Options{
 		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, MaxOpenFiles: config.EngineFileLimit, ManualFlush: config.ManualFlush, Pace: config.Pace,
-		SimulateLatency: config.SimulateEngineLatency, Logger: c.logger, OnFatal: c.tasks.fail,
+		AdmitLargeValue: config.AdmitLargeValue, SimulateLatency: config.SimulateEngineLatency, Logger: c.logger, OnFatal: c.tasks.fail,
 	})
 }
 

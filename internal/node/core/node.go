@@ -64,7 +64,8 @@ type Config struct {
 	Retention, GCInterval, MaxClockSkew time.Duration
 	WorkerCount                         int
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
-	// Pace is mvcc.Options.Pace.
+	// AdmitLargeValue and Pace are those of mvcc.Options.
+	AdmitLargeValue                               func(byteCount int64) (release func())
 	Pace                                          func(urgency float64)
 	EngineMemoryBytes, CacheBytes, AdmissionBytes int64
 	EngineFileLimit                               int

@@ -1,0 +1,165 @@
+package batchconn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxFrameWait bounds the wait for a large request's memory, which delays the requests behind it too.
+	maxFrameWait = router.DefaultTimeout / 2
+	// keepaliveInterval is how often a stream that is not being read shows the client's watchdog that the node is alive.
+	keepaliveInterval = pingTicks * tickInterval
+	// maxSmallShare is the inverse of the part of the budget's small bytes that one stream may hold.
+	maxSmallShare = 4
+)
+
+// heldMemory is a part of the budget.
+type heldMemory struct{ smallBytes, largeBytes int64 }
+
+func (m *heldMemory) add(other heldMemory) {
+	m.smallBytes, m.largeBytes = m.smallBytes+other.smallBytes, m.largeBytes+other.largeBytes
+}
+
+func (m *heldMemory) release(budget *membudget.Budget) {
+	budget.ReleaseSmall(m.smallBytes)
+	budget.Release(m.largeBytes)
+	*m = heldMemory{}
+}
+
+// deferredRead is a read whose result was dropped for lack of memory. It is repeated once byteCount bytes are reserved.
+type deferredRead struct {
+	request   *wire.Request
+	batch     *activeBatch
+	byteCount int64
+	deadline  time.Time
+}
+
+// receiveFrame reserves heldBytes for a request above the size of a batch before it reads it. The frame is empty if it was refused.
+func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, heldBytes int64, err error) {
+	size, prefix, err := stream.PeekFrame(requestPrefixBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	if id, isLarge := findLargeRequest(prefix, size); isLarge {
+		if heldBytes, err = s.admitFrame(size); err != nil {
+			s.sendResponse(describeRefusal(err, id))
+			return nil, 0, stream.DiscardFrame(size)
+		}
+		defer s.budget.WatchTransfer(int64(size), stream.Close)()
+	}
+	if frame, err = stream.ReadFrame(nil); err != nil {
+		s.budget.Release(heldBytes)
+	}
+	return frame, heldBytes, err
+}
+
+func (s *serverStream) admitFrame(size int) (heldBytes int64, err error) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		heldBytes, err = s.budget.AdmitRequest(s.writer.Context(), int64(size), maxFrameWait)
+	}()
+	for ticks := time.Tick(keepaliveInterval); ; {
+		select {
+		case <-finished:
+			return heldBytes, err
+		case <-ticks:
+			s.sendResponse(&wire.Response{})
+		}
+	}
+}
+
+func describeRefusal(err error, id uint64) *wire.Response {
+	response := wire.ErrorResponse(err)
+	response.Id = id
+	return response
+}
+
+// sendResponse takes a response without data.
+func (s *serverStream) sendResponse(response *wire.Response) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.enqueueResponse(response, nil, 0)
+	s.writer.Wake()
+}
+
+// reserveResponse returns the memory for a response of cost bytes, and whether it is enough. It takes over prepaidBytes, and requires s.mutex.
+func (s *serverStream) reserveResponse(cost, prepaidBytes int64) (memory heldMemory, isReserved bool) {
+	if cost <= prepaidBytes {
+		return heldMemory{largeBytes: prepaidBytes}, true
+	}
+	s.budget.Release(prepaidBytes)
+	switch unsentBytes := int64(s.unsentBytes) + cost; {
+	case unsentBytes <= membudget.SmallBytes: // The limit on connections allows for this much.
+		return heldMemory{}, true
+	case cost <= membudget.SmallBytes && unsentBytes <= s.budget.GetCapacity()/maxSmallShare && s.budget.TryAcquireSmall(cost):
+		return heldMemory{smallBytes: cost}, true
+	case s.budget.TryAcquire(cost):
+		return heldMemory{largeBytes: cost}, true
+	}
+	return heldMemory{}, false
+}
+
+// deferRead reports whether id is a read that will be repeated. It requires s.mutex.
+func (s *serverStream) deferRead(batch *activeBatch, id uint64, cost int64) bool {
+	index := slices.IndexFunc(batch.reads, func(request *wire.Request) bool { return request.Id == id })
+	if index < 0 || cost > s.budget.GetCapacity() {
+		return false
+	}
+	request := batch.reads[index]
+	if batch.deferredAt.IsZero() {
+		batch.deferredAt = time.Now()
+	}
+	deadline := batch.deferredAt.Add(membudget.LimitWait(time.Duration(request.TimeoutMs) * time.Millisecond))
+	if s.deferred = append(s.deferred, deferredRead{request, batch, cost, deadline}); len(s.deferred) == 1 {
+		go s.repeatDeferredReads(s.writer.Context())
+	}
+	return true
+}
+
+// repeatDeferredReads runs while s.deferred is not empty. A stream waits for one read at a time, so streams take turns.
+func (s *serverStream) repeatDeferredReads(ctx context.Context) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(s.deferred) > 0; s.deferred = s.deferred[1:] {
+		read := s.deferred[0]
+		s.mutex.Unlock()
+		if err := s.budget.Acquire(ctx, read.byteCount, time.Until(read.deadline)); err != nil {
+			s.finishRequest(read.batch, describeRefusal(err, read.request.Id), 0)
+		} else {
+			read.batch.submit([]*wire.Request{read.request}, func(response *wire.Response) { s.finishRequest(read.batch, response, read.byteCount) })
+		}
+		s.mutex.Lock()
+	}
+	s.deferred = nil
+}
+
+// watchWrite restarts the check for a client that holds memory and does not read. It requires s.mutex.
+func (s *serverStream) watchWrite(byteCount int) {
+	if s.stopWatch != nil {
+		s.stopWatch()
+		s.stopWatch = nil
+	}
+	if s.holderCount > 0 || s.writing != (heldMemory{}) {
+		s.stopWatch = s.budget.WatchTransfer(int64(byteCount), s.writer.Close)
+	}
+}
+
+// releaseMemory drops the unsent responses of a stream that has ended, and all later ones.
+func (s *serverStream) releaseMemory() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, queued := range s.queue {
+		s.writing.add(queued.memory)
+	}
+	s.writing.release(s.budget)
+	s.queue, s.holderCount, s.isClosed = nil, 0, true
+	s.watchWrite(0)
+}

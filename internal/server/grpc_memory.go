@@ -1,0 +1,171 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/connlimit"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxRequestFields is above the field count of every valid request.
+	maxRequestFields = 2 * kv.MaxBatchLength
+	// readStepBytes bounds the part of a request that is in gRPC's buffers as well as in its own. Each step costs a round trip.
+	readStepBytes = 8 << 20
+)
+
+// messageReader is implemented by gRPC's server transport stream. RecvMsg, its public counterpart, reveals
+// the length of a message only once all of it is in memory.
+type messageReader interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+}
+
+// admitBeforeDecoding counts a call against the budget, from before its request is read until its response is sent.
+func admitBeforeDecoding(handler grpc.MethodHandler, config *Config) grpc.MethodHandler {
+	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		memory := newCallReservation(ctx, config)
+		response, err := handler(service, kv.WithReservation(ctx, memory), func(request any) error { return receiveRequest(ctx, config, memory, request) }, interceptor)
+		if message, isGenerated := response.(generatedMessage); err == nil && isGenerated && memory.largeBytes > 0 {
+			if size := message.SizeVT(); size > membudget.SmallBytes {
+				return encodeLargeResponse(message, size, memory)
+			}
+		}
+		memory.release()
+		return response, err
+	}
+}
+
+// admitStream is admitBeforeDecoding for a method with one request and a stream of small responses.
+func admitStream(handler grpc.StreamHandler, config *Config) grpc.StreamHandler {
+	return func(service any, stream grpc.ServerStream) error {
+		return handler(service, admittedStream{stream, config})
+	}
+}
+
+type admittedStream struct {
+	grpc.ServerStream
+	config *Config
+}
+
+func (s admittedStream) RecvMsg(request any) error {
+	memory := newCallReservation(s.Context(), s.config)
+	defer memory.release()
+	return receiveRequest(s.Context(), s.config, memory, request)
+}
+
+func newCallReservation(ctx context.Context, config *Config) *reservation {
+	caller, _ := peer.FromContext(ctx)
+	return &reservation{budget: config.Budget, connection: connlimit.FindConnection(caller.LocalAddr)}
+}
+
+// receiveRequest replaces RecvMsg for the only request of a call.
+func receiveRequest(ctx context.Context, config *Config, memory *reservation, request any) error {
+	reader := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
+	header := make([]byte, 5) // A compression flag and a length.
+	if err := reader.ReadMessageHeader(header); err != nil || header[0] != 0 {
+		return status.Error(codes.Internal, "the call has no uncompressed request message")
+	}
+	length := int64(binary.BigEndian.Uint32(header[1:]))
+	if length > wire.MaxMessageBytes {
+		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes; the limit is %d", length, wire.MaxMessageBytes)
+	}
+	if length > membudget.SmallBytes && config.Authenticator != nil { // The interceptor needs the decoded request, and so would let anyone hold the memory.
+		if _, err := (grpcGuard{config.Authenticator}).authorize(ctx, auth.AccessAuthenticated, nil); err != nil {
+			return err
+		}
+	}
+	data, err := receiveMessage(ctx, memory, reader, length)
+	if err != nil {
+		return convertToGRPCError(err)
+	}
+	// An empty batch element has 2 bytes on the wire and over 100 in memory, so the length does not bound the decoded size.
+	if wire.CountFields(data) > maxRequestFields {
+		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE,
+			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kv.MaxBatchLength))
+	}
+	if err := wire.DecodeMessage(data, request); err != nil {
+		return convertToGRPCError(wire.InvalidArgumentf("the request is not a valid protobuf message: %v", err))
+	}
+	if _, isPublicAPI := request.(generatedMessage); isPublicAPI {
+		if err := validateCall(ctx, request.(proto.Message)); err != nil {
+			return convertToGRPCError(err)
+		}
+	}
+	return nil
+}
+
+func receiveMessage(ctx context.Context, memory *reservation, reader messageReader, length int64) ([]byte, error) {
+	if length <= membudget.SmallBytes { // It fits the stream's flow-control window, so it is already on its way.
+		data, err := readMessage(reader, int(length))
+		if err != nil {
+			return nil, err
+		}
+		return data, memory.Reserve(callOverheadBytes + length)
+	}
+	if err := memory.Reserve(callOverheadBytes + membudget.SmallBytes); err != nil {
+		return nil, err
+	}
+	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() ([]byte, error) { return readMessage(reader, int(length)) })
+}
+
+func readMessage(reader messageReader, length int) ([]byte, error) {
+	data := make([]byte, length)
+	for rest := data; len(rest) > 0; {
+		buffers, err := reader.Read(min(len(rest), readStepBytes))
+		if err != nil {
+			return nil, wire.InvalidArgumentf("the request is incomplete: %v", err)
+		}
+		rest = rest[buffers.CopyTo(rest):]
+		buffers.Free()
+	}
+	return data, nil
+}
+
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// encodeLargeResponse returns a buffer that keeps memory reserved until gRPC has sent it, which is after the handler has returned.
+func encodeLargeResponse(message generatedMessage, size int, memory *reservation) (mem.BufferSlice, error) {
+	data := make([]byte, size)
+	if _, err := message.MarshalToSizedBufferVT(data); err != nil {
+		memory.release()
+		return nil, err
+	}
+	// gRPC does not free the buffers of a connection that has failed.
+	abort := func() {
+		memory.connection.Abort()
+		memory.release()
+	}
+	stopWatch := memory.budget.WatchTransfer(int64(size), abort)
+	timer := time.AfterFunc(transferTimeout, func() {
+		stopWatch()
+		abort()
+	})
+	return mem.BufferSlice{mem.NewBuffer(&data, notifyingPool{onPut: func() {
+		stopWatch()
+		timer.Stop()
+		memory.release()
+	}})}, nil
+}
+
+type notifyingPool struct {
+	mem.NopBufferPool
+	onPut func()
+}
+
+func (p notifyingPool) Put(*[]byte) { p.onPut() }
