@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +33,8 @@ func newNodeCommand() *cobra.Command {
 			for index, seed := range config.Seeds {
 				config.Seeds[index] = strings.TrimSpace(seed)
 			}
+			// The loss of a terminal or of the log's reader must not stop a node. systemd would not restart it after either signal.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			return node.Run(command.Context(), config)
 		},
 	}

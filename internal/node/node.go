@@ -253,11 +253,13 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 // serve runs the node and its servers until ctx is done or one of them fails.
 func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	streamServer, grpcServer, httpServer := p.createServers()
+	ctx, stop := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	httpListener = p.startSecurity(ctx, group, httpListener)
 	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
 	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
 	group.Go(func() error {
+		defer stop() // A decommissioned node returns nil, which does not cancel the group.
 		// The servers outlive the store, so that they deliver its answers to the requests in progress.
 		err := p.runAndDrain(ctx)
 		shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)

@@ -95,3 +95,22 @@ func TestReadsSeeMixedWritesDespiteConcurrentReadahead(t *testing.T) {
 	}
 	require.NoError(t, reader.Wait())
 }
+
+func TestWriteThatNeedsMoreAlignmentUsesThePageCache(t *testing.T) {
+	file := openDirectFile(t)
+	require.NoError(t, file.SyncData())
+	buffered := &syncCountingFile{File: file.File}
+	file.File, file.alignment = buffered, 1 // The device now needs more than the file assumes.
+	expected := bytes.Repeat([]byte{1}, largeWriteBytes+1)
+	if _, err := file.direct.WriteAt(make([]byte, len(expected)), 0); err == nil {
+		t.Skipf("O_DIRECT needs no alignment on the file system of %s", os.TempDir())
+	}
+	count, err := file.WriteAt(expected, 0)
+	require.NoError(t, err)
+	require.Equal(t, len(expected), count)
+	require.NoError(t, file.SyncData())
+	require.Equal(t, 1, buffered.syncCount, "the cached write was not synced")
+	content, err := os.ReadFile(file.direct.Name())
+	require.NoError(t, err)
+	require.Equal(t, expected, content)
+}
