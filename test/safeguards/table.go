@@ -4,6 +4,8 @@ import "slices"
 
 func inSimulation(name string) test { return test{"internal/sim", name} }
 
+func inScript(name string) test { return test{"internal/consensus", "TestProtocol/" + name} }
+
 // These are messages of the history checker, which sees only what clients send and receive.
 const (
 	wrongRead      = `exact-reads violated.*key "\w+" showed`
