@@ -144,11 +144,11 @@ func (b *parcelBenchmark) screenRates(ctx context.Context) (float64, error) {
 func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, duration time.Duration) (*runResult, error) {
 	spec := b.spec
 	spec.Rate, spec.Warmup, spec.Duration = math.Ceil(rate), warmup, duration
-	var backlogs []float64
+	var storage storageSamples
 	var observers []observer
 	if b.isFullLength(duration) {
 		observers = append(observers, func(ctx context.Context) (err error) {
-			backlogs, err = sampleBacklog(ctx, b.session.target, duration)
+			storage, err = sampleStorage(ctx, b.session.target, duration)
 			return err
 		})
 	}
@@ -158,30 +158,15 @@ func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, d
 	}
 	if b.isFullLength(duration) {
 		retainedWriteCount := replicaCount * float64(result.classes[writeClass].Count) * b.retention.Seconds() / duration.Seconds()
-		if err := checkBacklog(backlogs, retainedWriteCount); err != nil {
+		if err := checkBacklog(storage.backlogs, retainedWriteCount); err != nil {
 			result.missedLimits = append(result.missedLimits, err.Error())
 		}
 	}
 	fmt.Printf("rate %.0f for %s: %s\n", spec.Rate, duration, result)
-	if len(backlogs) > 0 {
-		fmt.Printf("    garbage backlog over time, in writes: %.0f\n", backlogs)
+	if b.isFullLength(duration) {
+		fmt.Print(storage.formatFigures(spec, float64(result.classes[writeClass].Count), b.retention))
 	}
 	return result, nil
-}
-
-// sampleBacklog returns at least minRetentionPeriods evenly spaced samples.
-func sampleBacklog(ctx context.Context, target *servers, duration time.Duration) ([]float64, error) {
-	samples, start := make([]float64, max(int(duration/backlogSampleInterval), minRetentionPeriods)), time.Now()
-	for index := range samples {
-		err := sleep(ctx, duration*time.Duration(index+1)/time.Duration(len(samples))-time.Since(start))
-		if err != nil {
-			return nil, err
-		}
-		if samples[index], err = target.sumMetric(ctx, "gc_backlog_writes"); err != nil {
-			return nil, err
-		}
-	}
-	return samples, nil
 }
 
 // checkBacklog compares the last third of a run with the middle third, since the first still holds the

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -26,19 +29,24 @@ func (s *servers) readPeakResidentMiB() (peak uint64, err error) {
 	return peak, nil
 }
 
-// measureDiskBytes returns the size of the largest data directory. It skips files that a compaction removes meanwhile.
-func (s *servers) measureDiskBytes() (largest int64) {
-	for _, node := range s.cluster.Nodes {
-		var size int64
+// measureDiskBytes returns the size of the largest data directory.
+func (s *servers) measureDiskBytes() int64 { return int64(slices.Max(s.measureDirectories())) }
+
+// measureDirectories returns the size of each data directory. It counts a file with several hard links
+// once, and skips files that a compaction removes meanwhile.
+func (s *servers) measureDirectories() []float64 {
+	sizes := make([]float64, len(s.cluster.Nodes))
+	for index, node := range s.cluster.Nodes {
+		sizeByInode := map[uint64]float64{}
 		_ = filepath.Walk(node.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil {
-				size += info.Size()
+				sizeByInode[info.Sys().(*syscall.Stat_t).Ino] = float64(info.Size())
 			}
 			return nil
 		})
-		largest = max(largest, size)
+		sizes[index] = sum(slices.Collect(maps.Values(sizeByInode)))
 	}
-	return largest
+	return sizes
 }
 
 // measureRestart kills all nodes, and prints the time from their start until confirmService returns.
