@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -184,5 +185,21 @@ func TestSnapshotDoesNotRaceWithTheSafePoint(t *testing.T) {
 			require.NoError(f, err)
 		}
 		require.InDelta(f, 50, acceptedCount, 45, "both orders must occur")
+	})
+}
+
+func TestSnapshotThatRacesWithARecreationHoldsNoSuccessor(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		tenant, at := f.createTenant("acme"), f.now().Add(500*time.Millisecond)
+		f.cluster.Intercept(func(_ context.Context, _ string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			if request.At == uint64(at) {
+				f.cluster.Intercept(nil)
+				f.deleteTenant(tenant.Id)
+				require.Less(f, f.createTenant("acme").CreatedAt, request.At)
+			}
+			return execute(), nil
+		})
+		_, err := f.createSnapshot(tenant.Id, time.Hour, at)
+		requireCode(f, wire.Code_CODE_TENANT_NOT_FOUND, err)
 	})
 }

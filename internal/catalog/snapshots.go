@@ -89,7 +89,8 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *w
 	if owner == nil { // No shard could be held, so reads at the snapshot would later be below_watermark.
 		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
 	}
-	if origin.IsTenantToken && owner.Id != request.TenantId {
+	// A higher ID is a successor, created since the first read.
+	if owner.Id > request.TenantId || (origin.IsTenantToken && owner.Id != request.TenantId) {
 		return 0, 0, describeAbsenceAtSnapshot(request)
 	}
 	return max(readAt, at), owner.Id, nil
