@@ -18,12 +18,20 @@ func (f *fixture) restartWithSeeds(node *localcluster.Node, seeds ...string) {
 	require.NoError(f.t, node.Restart())
 }
 
+func (f *fixture) listClientFlags() []string {
+	flags := []string{"--endpoints", f.Nodes[0].Address}
+	if f.Security.CAFile != "" {
+		flags = append(flags, "--ca-file", f.Security.CAFile, "--token-file", f.Security.AdminTokenFile)
+	}
+	return flags
+}
+
 // waitForStatus returns the output of 'cluster status' once it contains expected.
 func (f *fixture) waitForStatus(expected string, flags ...string) (output string) {
 	f.t.Helper()
 	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
 		var err error
-		output, err = f.runCommand(slices.Concat([]string{"cluster", "status", "--endpoints", f.Nodes[0].Address}, flags)...)
+		output, err = f.runCommand(slices.Concat([]string{"cluster", "status"}, f.listClientFlags(), flags)...)
 		require.NoError(t, err, output)
 		require.Contains(t, output, expected)
 	}, testTimeout, pollInterval)

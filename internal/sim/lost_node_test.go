@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -67,5 +68,34 @@ func TestOldCopyDoesNotGiveUpAnIDThatAShardNeeds(t *testing.T) {
 		c.Sleep(5 * time.Second)
 		node.RestoreDisk(current, false)
 		node.lostID = 0
+	})
+}
+
+func TestOneDeclarationEndsTheWaitForAMissingZone(t *testing.T) {
+	const nodeCount = 12
+	runScenario(t, Config{NodeCount: nodeCount, ShardCount: nodeCount}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant := client.MustCreateTenant("a")
+		put := client.MustPut(tenant, "key")
+		var missingIDs, declarableIDs []uint64
+		for index, node := range c.Nodes {
+			if node.CutPower(1); index%c.config.ZoneCount == 0 {
+				missingIDs, node.lostID = append(missingIDs, uint64(node.id)), node.id
+			} else {
+				node.Start()
+			}
+		}
+		status, err := client.session.Status(context.Background())
+		require.NoError(c, err)
+		for _, wait := range status.RecoveryWaits {
+			require.NotEmpty(c, wait.Command)
+			declarableIDs = append(declarableIDs, wait.NodeId)
+		}
+		require.ElementsMatch(c, missingIDs, declarableIDs)
+		unconfirmed, err := client.session.DeclareNodesLost(context.Background(), declarableIDs)
+		require.NoError(c, err)
+		require.Empty(c, unconfirmed)
+		c.WaitUntil("every shard serves", func() bool { return len(c.ListRoutes()) == nodeCount+1 })
+		require.Equal(c, put.Timestamp, client.Get(tenant, "key", Read{}).Version)
 	})
 }
