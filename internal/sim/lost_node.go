@@ -27,7 +27,7 @@ func (s *swarm) declareNodeLost() {
 		node.Kill()
 		node.lostID = id
 		if s.NewClient().DeclareLost(id) == nil {
-			s.counts["node declared lost"]++
+			s.counts["return of a lost node"]++
 		} else if node.id == id {
 			node.WipeDisk() // The declaration may still take effect.
 		}

@@ -118,7 +118,7 @@ func TestSeeds(t *testing.T) {
 		"outcome outcome_unknown", "outcome below_watermark", "outcome condition_failed", "outcome tenant_not_found",
 		"outcome disk_full", "outcome ceiling_exhausted", "outcome clock_skew", "outcome future_timestamp", "outcome invalid_argument",
 		"check of durability", "check of timestamp-order", "check of exact-reads", "check of cleanup",
-		"check of clock-bound", "check of current-reads", "return of a displaced node", "node declared lost",
+		"check of clock-bound", "check of current-reads", "return of a displaced node", "return of a lost node", "node declared lost",
 	}
 	for _, fault := range allFaults {
 		expected = append(expected, "fault: "+fault.name)
