@@ -23,7 +23,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["!$test", "**/internal/hlc/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
+          files: ["!$test", "**/internal/hlc/*.go", "**/internal/health/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
             "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
@@ -71,6 +71,7 @@ linters:
             - github.com/driftproof/driftproof/internal/bootmemory
             - github.com/driftproof/driftproof/internal/clustertime
             - github.com/driftproof/driftproof/internal/consensus
+            - github.com/driftproof/driftproof/internal/health
             - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/mvcc
             - github.com/driftproof/driftproof/internal/raftlog
@@ -149,6 +150,7 @@ linters:
             - github.com/driftproof/driftproof/internal/bootmemory
             - github.com/driftproof/driftproof/internal/clustertime
             - github.com/driftproof/driftproof/internal/consensus
+            - github.com/driftproof/driftproof/internal/health
             - github.com/driftproof/driftproof/internal/lease
             - github.com/driftproof/driftproof/internal/membership
             - github.com/driftproof/driftproof/internal/mvcc
@@ -237,7 +239,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(bootmemory|catalog|clustertime|consensus|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
+        path-except: ^internal/(bootmemory|catalog|clustertime|consensus|health|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

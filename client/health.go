@@ -38,6 +38,8 @@ type NodeHealth struct {
 	RequestRate       float64
 	GarbageWriteCount uint64
 	IsDiskFull        bool
+	// DegradedCause is empty unless the node is much slower than its peers: slow_disk, slow_network, slow_process or unreachable.
+	DegradedCause string
 }
 
 func convertMilliseconds[T int64 | float32](milliseconds T) time.Duration {
@@ -64,5 +66,6 @@ func convertNodeHealth(health *wire.NodeHealth) NodeHealth {
 	return NodeHealth{
 		MaxClockSkew: convertMilliseconds(health.GetMaxClockSkewMs()), CeilingHeadroom: convertMilliseconds(health.GetCeilingHeadroomMs()),
 		RequestRate: float64(health.GetRequestRate()), GarbageWriteCount: health.GetGarbageWriteCount(), IsDiskFull: health.GetDiskFull(),
+		DegradedCause: health.GetDegradation().GetCause(),
 	}
 }

@@ -53,6 +53,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&config.RepairDelay, "repair-delay", node.DefaultRepairDelay, "how long a node is down before its replicas are rebuilt elsewhere")
 	flags.Var(&config.SplitSize, "split-size", "size above which a shard splits")
 	flags.IntVar(&config.SplitRate, "split-rate", node.DefaultSplitRate, "requests a second above which a shard splits even if the load is balanced")
+	flags.DurationVar(&config.MinLease, "min-lease", node.DefaultMinLease, "shortest silence after which a busy peer counts as failed")
 	flags.DurationVar(&config.MergeDelay, "merge-delay", node.DefaultMergeDelay, "how long two small shards are cold before they merge")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "enable PUT /debug/faults; only for tests")
 	flags.StringVar(&config.CertDirectory, "cert-dir", "", "directory from 'cert create-node'; makes every connection need TLS and credentials")

@@ -108,7 +108,17 @@ func (m *Member) appendToLog(message *raftpb.Message) {
 	if message.Term != nil {
 		hardState = &raftlog.HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
 	}
-	m.deferUntilSynced(m.log.Append(hardState, message.Entries), message.Responses)
+	sequence := m.log.Append(hardState, message.Entries)
+	// Raft applies only entries that it has been told are stored. A serving leader tells it at once, so that a write which two
+	// followers have synced does not wait for a third disk. Its own acknowledgement, which counts for the commit, still waits.
+	responses := slices.DeleteFunc(message.Responses, func(response *raftpb.Message) bool {
+		isEarly := response.GetType() == raftpb.MsgStorageAppendResp && m.leader != nil && m.leader.Phase == PhaseServing
+		if isEarly {
+			m.stepRaft(response)
+		}
+		return isEarly
+	})
+	m.deferUntilSynced(sequence, responses)
 }
 
 func (m *Member) deferUntilSynced(sequence raftlog.Sequence, messages []*raftpb.Message) {

@@ -111,7 +111,7 @@ func (e *election) scheduleFirstCampaign() {
 	}
 }
 
-// getCampaignDelay orders the voters differently in each shard and term, which spreads a failed node's leaderships.
+// getCampaignDelay orders the voters differently in each shard and term, which spreads a failed node's leaderships. A degraded node goes last.
 func (e *election) getCampaignDelay() time.Duration {
 	m := e.member
 	var rank, count uint64
@@ -122,6 +122,9 @@ func (e *election) getCampaignDelay() time.Duration {
 		if member.ID() == m.id || (member.IsVoter() && member.Node() != e.leaderNode) {
 			count++
 		}
+	}
+	if m.host.Conditions().IsDegraded {
+		return time.Duration(count) * campaignStagger
 	}
 	// The multiplier hashes the ID, whose low bits correlate with the shard's placement.
 	return time.Duration((rank+(m.state.Shard.ShardId*0x9e3779b97f4a7c15)>>40+m.term)%count) * campaignStagger

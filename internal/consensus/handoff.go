@@ -26,23 +26,24 @@ func (l *Leader) canSucceed(member *wire.Replica, progress tracker.Progress) boo
 	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
 }
 
-// chooseSuccessor returns the fit voter with the longest log, or nil.
-func (l *Leader) chooseSuccessor() *wire.Replica {
+// chooseSuccessor returns the fit voter with the longest log whose node is degraded or is not, or nil.
+func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	var best *wire.Replica
 	var bestMatch uint64
 	l.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
-		// Equal logs are decided at random, which spreads a node's leaderships.
-		isBetter := progress.Match > bestMatch || (progress.Match == bestMatch && l.member.host.RandomDuration(2) == 0)
-		if l.canSucceed(member, progress) && isBetter {
-			best, bestMatch = member, progress.Match
+		// Logs that are nearly complete count as equal, and are decided at random, which spreads a node's leaderships.
+		match := min(progress.Match+maxPromotionLag, l.member.state.AppliedIndex)
+		isBetter := match > bestMatch || (match == bestMatch && l.member.host.RandomDuration(2) == 0)
+		if l.canSucceed(member, progress) && l.member.getPeer(member.Node()).IsDegraded == isDegraded && isBetter {
+			best, bestMatch = member, match
 		}
 	})
 	return best
 }
 
-// HandOverTo begins a handoff if the leader serves, and target is a fit voter whose node is not overloaded.
+// HandOverTo begins a handoff if the leader serves, and target is a fit voter whose node is neither overloaded nor degraded.
 func (l *Leader) HandOverTo(target *wire.Replica) bool {
-	if l.Phase != PhaseServing || !l.canSucceed(target, l.getProgress(target)) || l.member.getPeer(target.Node()).IsOverloaded {
+	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.canSucceed(target, l.getProgress(target)) || peer.IsOverloaded || peer.IsDegraded {
 		return false
 	}
 	l.beginHandoff(target, "a transfer was requested")
@@ -51,7 +52,10 @@ func (l *Leader) HandOverTo(target *wire.Replica) bool {
 
 // HandOverIfPossible begins a handoff if any voter is fit.
 func (l *Leader) HandOverIfPossible(reason string) bool {
-	successor := l.chooseSuccessor()
+	return l.tryHandoff(l.chooseSuccessor(false), reason) || l.tryHandoff(l.chooseSuccessor(true), reason)
+}
+
+func (l *Leader) tryHandoff(successor *wire.Replica, reason string) bool {
 	if successor != nil {
 		l.beginHandoff(successor, reason)
 	}

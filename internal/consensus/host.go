@@ -58,6 +58,8 @@ type Conditions struct {
 	IsDiskFull    bool
 	// IsDraining asks leaders to hand over, because the node is about to stop.
 	IsDraining bool
+	// IsDegraded asks leaders to hand over to a member that is not, because the node is slower than its peers.
+	IsDegraded bool
 	// WaitsForLeases keeps a member silent while leaders may count on promises of the node's previous run (B4).
 	WaitsForLeases bool
 	// Checkpoint is nil unless the catalog holds one from before this run that the disk satisfies.

@@ -139,6 +139,7 @@ func (l *Leader) Tick() bool {
 		l.HandOverIfPossible("its disk is stalled")
 	case conditions.IsDraining:
 		l.HandOverIfPossible("its node is stopping")
+	case conditions.IsDegraded && l.tryHandoff(l.chooseSuccessor(false), "its node is slower than its peers"):
 	default:
 		return true
 	}
@@ -153,7 +154,7 @@ func (l *Leader) checkClock() {
 
 func (l *Leader) isIdle() bool {
 	m := l.member
-	return l.Phase == PhaseServing && m.host.Conditions().isFitToLead() && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
+	return l.Phase == PhaseServing && m.host.Conditions().isFitToLead() && !m.host.Conditions().IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
 }
 
 // release frees the followers, and passes on HighWater in place of the ceiling, so that the successor's timestamps do not jump.

@@ -40,6 +40,11 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
 		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(),
 	}
+	if status := stats.Health; status.IsDegraded() {
+		metrics.Degradation = &wire.Degradation{
+			Cause: string(status.Cause), DelayMs: float32(status.Delay.Seconds() * 1000), PeerDelayMs: float32(status.PeerDelay.Seconds() * 1000),
+		}
+	}
 	for _, replica := range replicas {
 		if replica.IsLeader && replica.IsServing && (metrics.WatermarkShardId == 0 || uint64(replica.Watermark) < metrics.Watermark) {
 			metrics.Watermark, metrics.WatermarkShardId = uint64(replica.Watermark), replica.Route.Shard.ShardId

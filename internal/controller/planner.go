@@ -29,7 +29,7 @@ type nodeView struct {
 	zone  string
 	state nodeState
 	mode  wire.NodeMode
-	// isSettled is set once the node has been live with a healthy clock for a while.
+	// isSettled is set once the node has been live with a healthy clock for a while, unless it is degraded.
 	isSettled                    bool
 	isClockUnhealthy, isDiskFull bool
 	// hasMerged is set for Policy.MergeInterval after a merge on the node.

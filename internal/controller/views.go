@@ -98,7 +98,7 @@ func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 	case n.isLive(now):
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
 		view.isCongested, view.surcharge = n.congestion.duration > 0, n.congestion.surcharge
-		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
+		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay && n.report.Metrics.GetDegradation() == nil
 	case n.isRetired:
 		view.state = nodeRetired
 	case n.report == nil && n.silentFor < startTimeout:

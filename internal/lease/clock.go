@@ -17,14 +17,18 @@ const (
 )
 
 // measure uses that the peer read its clock after it had held the echoed heartbeat, and before now.
-func (p *Peer) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
+func (p *peerState) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
 	roundTrip := max(now.Monotonic-time.Duration(heartbeat.EchoMonotonic+heartbeat.EchoAge), 0)
-	// A moving average, so that the one slow sample after a pause hardly counts. All the heartbeats
-	// that queued up during the pause echo the same one, and are that one sample.
-	if heartbeat.EchoMonotonic != p.lastEcho || roundTrip < p.roundTrip {
-		p.roundTrip += (min(roundTrip, maxRoundTrip) - p.roundTrip) / 4
+	// A slow sample counts only if the previous one was slow too, so a pause does not. The heartbeats
+	// that queued up during it arrive together or echo the same one, and are one sample.
+	isNew := heartbeat.EchoMonotonic != p.lastEcho && now.Monotonic-p.sampledAt >= HeartbeatInterval*3/4
+	if p.lastRoundTrip = min(p.lastRoundTrip, roundTrip); isNew || roundTrip < p.roundTrip {
+		p.roundTrip += (min(p.lastRoundTrip, maxRoundTrip) - p.roundTrip) / 4
 	}
-	p.lastEcho = heartbeat.EchoMonotonic
+	if p.lastEcho = heartbeat.EchoMonotonic; isNew {
+		p.lastRoundTrip, p.sampledAt = roundTrip, now.Monotonic
+	}
+	p.delays.link.Observe(roundTrip, now.Monotonic)
 	sample := hlc.EstimateOffset(time.Duration(heartbeat.Wall), roundTrip, now)
 	contradicts := sample.Low > p.clock.High || sample.High < p.clock.Low
 	if !p.hasClock || contradicts || roundTrip <= max(p.clock.High-p.clock.Low, preciseEstimateWidth) {

@@ -1,17 +1,18 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
-	// ceilingWindow is how far a requested ceiling leads the node's timestamps. It is
-	// about as long as a failover, so a successor's floor is hardly ahead of the fastest clock.
-	ceilingWindow = 500 * time.Millisecond
+	// ceilingWindow is the most that a requested ceiling leads the node's timestamps: getCeilingWindow(Period).
+	ceilingWindow = Period * 5 / 4
 	// grantSlack keeps the durable max_granted ahead of the next request, so that a grant rarely waits for a sync.
 	grantSlack = HeartbeatInterval * 3 / 2
 	// maxRoundTrip caps the allowances for a slow network.
@@ -38,14 +39,20 @@ func ComputeMaxCeilingLead(maxClockSkew time.Duration) time.Duration {
 	return 2*maxClockSkew + ceilingWindow/2 + maxRoundTrip + grantSlack
 }
 
+// getCeilingWindow is about as long as a failover under lease, so that a successor's floor is hardly ahead of the fastest clock.
+func getCeilingWindow(lease time.Duration) time.Duration { return cmp.Or(lease, Period) * 5 / 4 }
+
 // chooseCeiling follows the demand, which session timestamps keep near the fastest clock. The window and the
 // round trip count only from a time near the local clock, so repeated failovers cannot add them up.
-func (t *Table) chooseCeiling(now hlc.Reading, roundTrip time.Duration) hlc.Timestamp {
-	clock := now.Timestamp()
-	required := max(clock, hlc.Timestamp(t.demand.Load()))
-	ceiling, minimum := min(required.Add(ceilingWindow), clock.Add(t.maxClockSkew+ceilingWindow/2)), required.Add(time.Millisecond)
+func (t *Table) chooseCeiling(now hlc.Reading, window, roundTrip time.Duration) hlc.Timestamp {
+	required := max(now.Timestamp(), hlc.Timestamp(t.demand.Load()))
+	ceiling, minimum := min(required.Add(window), t.getCeilingLimit(now)), required.Add(time.Millisecond)
 	t.lastRequested.Store(uint64(max(ceiling, minimum)))
 	return max(ceiling.Add(roundTrip), minimum)
+}
+
+func (t *Table) getCeilingLimit(now hlc.Reading) hlc.Timestamp {
+	return now.Timestamp().Add(t.maxClockSkew + ceilingWindow/2)
 }
 
 // EstimateHeadroom returns how far a majority's ceiling is above the timestamps in use, for a shard of three replicas on the best peers.
@@ -72,7 +79,7 @@ func (t *Table) GrantToSelf(now hlc.Reading) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !now.IsUnverified {
-		t.nextMaxGranted = max(t.nextMaxGranted, t.chooseCeiling(now, 0))
+		t.nextMaxGranted = max(t.nextMaxGranted, t.chooseCeiling(now, ceilingWindow, 0))
 	}
 }
 
@@ -82,8 +89,17 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
+	heartbeat.IsBusy = peer.IsAlive() && now.Monotonic-peer.cadence.messagesAt < HeartbeatInterval
+	isFirstAnswer := peer.HeartbeatAt >= peer.cadence.heartbeatAt
+	peer.cadence.frameAt, peer.cadence.heartbeatAt, peer.cadence.isBusy = now.Monotonic, now.Monotonic, heartbeat.IsBusy
+	heartbeat.LinkDelay, heartbeat.CallDelay = int64(peer.delays.link.GetDelay(now.Monotonic)), int64(peer.delays.call.GetDelay(now.Monotonic))
+	window := ceilingWindow
+	if heartbeat.IsBusy {
+		window = getCeilingWindow(peer.heldLease)
+	}
 	if !heartbeat.ClockUnhealthy {
-		heartbeat.RequestedCeiling = uint64(t.chooseCeiling(now, peer.roundTrip))
+		peer.reserved = t.chooseCeiling(now, ceilingWindow, peer.roundTrip)
+		heartbeat.ReservedCeiling, heartbeat.RequestedCeiling = uint64(peer.reserved), uint64(t.chooseCeiling(now, window, peer.roundTrip))
 	}
 	if !peer.isAdmitting || now.Monotonic-peer.HeartbeatAt >= Period {
 		heartbeat.Runs = t.runs
@@ -92,6 +108,12 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 		heartbeat.EchoBootId = uint64(peer.Boot)
 		heartbeat.EchoMonotonic = int64(peer.heartbeatSentAt)
 		heartbeat.EchoAge = int64(now.Monotonic - peer.HeartbeatAt)
+		// A short lease needs frequent heartbeats in both directions. A peer that has gone silent gets no longer one.
+		lease := t.getTimeout(peer)
+		if !heartbeat.IsBusy && isFirstAnswer {
+			lease = Period
+		}
+		heartbeat.Lease, peer.grantedUntil = int64(lease), max(peer.grantedUntil, peer.HeartbeatAt+lease)
 		peer.granted = min(peer.requested, t.maxGranted)
 		heartbeat.Epoch, heartbeat.GrantedCeiling = uint64(peer.Epoch), uint64(peer.granted)
 	}
@@ -100,7 +122,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 
 // Reaction is what the caller must do after a heartbeat.
 type Reaction struct {
-	// IsFirst: the sender's epoch has just begun, and an immediate reply shortens its wait for a grant.
+	// IsFirst: the sender's epoch has just begun, or its link has become idle. An immediate reply shortens its wait for a grant.
 	IsFirst bool
 	// NeedsSync: a grant or a new witness waits for MakeRecord and MarkDurable.
 	NeedsSync bool
@@ -112,11 +134,11 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
 	sentAt := time.Duration(heartbeat.Monotonic)
-	if peer.Boot != boot || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
+	if peer.Boot != boot || peer.hasExited || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
 		return Reaction{}
 	}
-	reaction := Reaction{IsFirst: peer.Epoch == 0, NeedsSync: !peer.IsWitnessDurable}
-	if reaction.IsFirst {
+	reaction := Reaction{IsFirst: peer.Epoch == 0 || (peer.silences.isBusy && !heartbeat.IsBusy), NeedsSync: !peer.IsWitnessDurable}
+	if peer.Epoch == 0 {
 		t.lastEpoch++
 		t.version++
 		peer.Epoch = t.lastEpoch
@@ -124,15 +146,22 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.hasHeartbeat, peer.HeartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
+	peer.IsDegraded, peer.silences.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
+	peer.delays.reported = health.PeerSample{Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay)}
+	if len(heartbeat.ExitTokenHash) > 0 {
+		peer.exitTokenHash = heartbeat.ExitTokenHash
+	}
 	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
 		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) {
 			peer.requested = max(peer.requested, hlc.Timestamp(heartbeat.RequestedCeiling))
+			// The disk covers a full window whatever the lease, so that a short lease does not make reads depend on fast syncs.
+			t.nextMaxGranted = max(t.nextMaxGranted, hlc.Timestamp(heartbeat.ReservedCeiling))
 			peer.isReplyDue = peer.isReplyDue || heartbeat.WantsReply
 		}
-		t.nextMaxGranted = max(t.nextMaxGranted, peer.requested, peer.Grant.Ceiling)
-		reaction.NeedsSync = reaction.NeedsSync || peer.isReplyDue || t.nextMaxGranted > t.maxGranted
+		t.nextMaxGranted = max(t.nextMaxGranted, peer.requested, peer.Grant.Ceiling, min(peer.reserved, peer.Grant.Ceiling.Add(ceilingWindow)))
+		reaction.NeedsSync = reaction.NeedsSync || peer.isReplyDue || max(peer.requested, peer.Grant.Ceiling) > t.maxGranted
 	}
 	t.publish()
 	return reaction
@@ -141,11 +170,9 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 // receiveGrant measures the lease from when this node sent the heartbeat that the grant answers (B4).
 func (t *Table) receiveGrant(peer *peerState, heartbeat *wire.Heartbeat) {
 	if Epoch(heartbeat.Epoch) != peer.Grant.Epoch {
+		peer.Grant = Grant{Epoch: Epoch(heartbeat.Epoch)}
 		t.version++
 	}
-	peer.Grant = Grant{
-		Epoch:      Epoch(heartbeat.Epoch),
-		LeaseUntil: time.Duration(heartbeat.EchoMonotonic) + heldPeriod,
-		Ceiling:    hlc.Timestamp(heartbeat.GrantedCeiling),
-	}
+	peer.heldLease, peer.Grant.Ceiling = time.Duration(heartbeat.Lease), hlc.Timestamp(heartbeat.GrantedCeiling)
+	peer.Grant.LeaseUntil = max(peer.Grant.LeaseUntil, time.Duration(heartbeat.EchoMonotonic)+peer.heldLease*heldPercent/100)
 }

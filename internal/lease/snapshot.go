@@ -33,7 +33,7 @@ type Peer struct {
 	Epoch Epoch
 	Grant Grant
 	// These flags are the peer's own reports.
-	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded bool
+	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded, IsDegraded bool
 	// HeartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
 	HeartbeatAt time.Duration
 
@@ -41,8 +41,10 @@ type Peer struct {
 	roundTrip    time.Duration
 	// lastEcho is the echo_monotonic of the newest sample of roundTrip.
 	lastEcho int64
-	hasClock bool
-	clock    hlc.OffsetEstimate
+	// lastRoundTrip is the lowest since sampledAt.
+	lastRoundTrip, sampledAt time.Duration
+	hasClock                 bool
+	clock                    hlc.OffsetEstimate
 }
 
 // IsAlive reports whether a frame from the peer arrived within the last Period.

@@ -24,18 +24,28 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the time between two heartbeats to one peer.
+	// HeartbeatInterval is the longest time between two heartbeats to one peer.
 	HeartbeatInterval = 100 * time.Millisecond
-	// Period is the silence that ends an epoch, and the time after a start in which a node must not vote.
+	// Period is the longest lease, and so the time after a start in which a node must not vote.
 	Period = 400 * time.Millisecond
-	// heldPeriod is the part of Period that a holder relies on. It tolerates monotonic clocks whose rates differ by 5%.
-	heldPeriod = Period * 95 / 100
+	// heldPercent is the part of a lease that its holder relies on. It tolerates monotonic clocks whose rates differ by 5%.
+	heldPercent = 95
 )
 
 // peerState is the table's record of one other node.
 type peerState struct {
 	Peer
-	receivedAt time.Duration
+	cadence  cadence
+	silences silences
+	delays   delays
+	// grantedUntil is when the last of the leases that this node has granted in Epoch expires.
+	grantedUntil time.Duration
+	// heldLease is the duration of the peer's newest grant, or 0.
+	heldLease time.Duration
+	// reserved is the reserved_ceiling of the last heartbeat to the peer.
+	reserved      hlc.Timestamp
+	exitTokenHash []byte
+	hasExited     bool
 	// sequence is the highest log sequence number that the peer has advertised.
 	sequence uint64
 	// heartbeatSentAt is the peer's monotonic time in its newest heartbeat.
@@ -55,6 +65,7 @@ func (p *peerState) makeWitness() *wire.Witness {
 type Table struct {
 	boot         BootID
 	maxClockSkew time.Duration
+	minLease     time.Duration
 	runs         RunHistory
 
 	snapshot atomic.Pointer[Snapshot]
@@ -78,7 +89,7 @@ type Table struct {
 func NewTable(boot BootID, maxClockSkew time.Duration, record *wire.PeerRecord) *Table {
 	maxGranted := hlc.Timestamp(record.MaxGranted)
 	t := &Table{
-		boot: boot, maxClockSkew: maxClockSkew, runs: record.Runs, allowList: record.AllowList,
+		boot: boot, maxClockSkew: maxClockSkew, minLease: MinLease, runs: record.Runs, allowList: record.AllowList,
 		// Epochs count up from a random number, so they do not repeat across runs.
 		lastEpoch:  Epoch(boot >> 1),
 		endedFloor: maxGranted, maxGranted: maxGranted,
@@ -138,24 +149,9 @@ func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (rem
 		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, Runs: origin.Runs, AdmittedAt: now.Monotonic}, sequence: peer.sequence}
 		t.publish()
 	}
-	peer.sequence, peer.receivedAt = max(peer.sequence, origin.Sequence), max(peer.receivedAt, now.Monotonic)
+	peer.sequence = max(peer.sequence, origin.Sequence)
+	peer.silences.recordFrame(now.Monotonic)
 	return peer.sequence, Admitted
-}
-
-// EndSilentEpochs ends the epoch of each peer that has sent nothing for Period (B4).
-func (t *Table) EndSilentEpochs(now hlc.Reading) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	version := t.version
-	for _, peer := range t.peers {
-		// A peer that sends frames but no heartbeats renews no ceiling, so it must lose its shards too.
-		if peer.Epoch != 0 && (now.Monotonic-peer.receivedAt >= Period || now.Monotonic-peer.HeartbeatAt >= 3*Period) {
-			t.endEpoch(peer)
-		}
-	}
-	if t.version != version {
-		t.publish()
-	}
 }
 
 func (t *Table) endEpoch(peer *peerState) {

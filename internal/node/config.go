@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/controller"
+	"github.com/driftproof/driftproof/internal/lease"
 )
 
 // Defaults of the node command's flags.
@@ -20,6 +22,7 @@ const (
 	DefaultZone          = "default"
 	DefaultRetention     = controller.DefaultRetention
 	DefaultGCInterval    = controller.DefaultGCInterval
+	DefaultMinLease      = lease.MinLease
 	DefaultMaxClockSkew  = controller.DefaultMaxClockSkew
 	DefaultRepairDelay   = controller.DefaultRepairDelay
 	DefaultSplitSize     = ByteSize(controller.DefaultSplitBytes)
@@ -62,8 +65,8 @@ type Config struct {
 	// CertDirectory is empty on an unsecured node.
 	CertDirectory string
 
-	Retention, GCInterval, MaxClockSkew time.Duration
-	Memory                              ByteSize
+	Retention, GCInterval, MaxClockSkew, MinLease time.Duration
+	Memory                                        ByteSize
 
 	RepairDelay, MergeDelay time.Duration
 	SplitSize               ByteSize
@@ -107,6 +110,7 @@ func (c *Config) validate() error {
 	return errors.Join(
 		validateDuration("--retention", c.Retention, catalog.MinRetention, catalog.MaxRetention),
 		validateDuration("--gc-interval", c.GCInterval, minGCInterval, maxGCInterval),
+		validateDuration("--min-lease", cmp.Or(c.MinLease, DefaultMinLease), lease.MinLease, lease.Period),
 		validateDuration("--max-clock-skew", c.MaxClockSkew, minClockSkew, maxClockSkew),
 		validateDuration("--repair-delay", c.RepairDelay, minPlacementDelay, maxPlacementDelay),
 		validateDuration("--merge-delay", c.MergeDelay, minPlacementDelay, maxPlacementDelay),

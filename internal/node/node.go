@@ -164,6 +164,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		Retention:         p.config.Retention,
 		GCInterval:        p.config.GCInterval,
 		MaxClockSkew:      p.config.MaxClockSkew,
+		MinLease:          p.config.MinLease,
 		RepairDelay:       p.config.RepairDelay,
 		Placement:         controller.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
 		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),

@@ -60,6 +60,8 @@ var allFaults = []action[*swarm]{
 	{"cut of one pair", 1, (*swarm).cutPair},
 	{"slow links", 2, (*swarm).delayLinks},
 	{"disk stall", 3, (*swarm).stallDisks},
+	{"slow disk", 2, (*swarm).slowDownDisk},
+	{"repeated pauses", 1, (*swarm).pauseRepeatedly},
 	{"worker stall", 2, (*swarm).stallWorker},
 	{"full disk", 1, (*swarm).fillDisk},
 	{"clock step inside the bound", 1, (*swarm).stepClockInsideBound},
@@ -208,6 +210,23 @@ func (s *swarm) stallDisks() {
 	s.Logf("the stall of %s ends", nodes)
 	for _, node := range nodes {
 		node.StallDisk(0)
+	}
+}
+
+func (s *swarm) slowDownDisk() {
+	node := s.drawNodes()[0]
+	node.SyncDelay = s.drawDuration(0, 250*time.Millisecond)
+	s.sleepUpTo(maxFaultDuration)
+	node.SyncDelay = 0
+}
+
+func (s *swarm) pauseRepeatedly() {
+	node := s.drawNodes()[0]
+	for range 6 {
+		resume := node.Pause()
+		s.sleepUpTo(300 * time.Millisecond)
+		resume()
+		s.sleepUpTo(500 * time.Millisecond)
 	}
 }
 

@@ -65,7 +65,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(node.index%c.config.ZoneCount), Seeds: c.addresses,
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
 		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
-		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes,
+		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, MinLease: c.config.MinLease,
 		FS: disk, BootFS: memory, BootDirectory: "/",
 		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
 		OpenNetwork: func(config core.NetworkConfig) core.Network {
@@ -185,7 +185,7 @@ func (i *instance) runSync(name string, makeDurable func()) error {
 		return nil
 	}
 	c := i.node.cluster
-	c.Sleep(c.drawDuration(c.config.SyncLatency/4, c.config.SyncLatency))
+	c.Sleep(i.node.SyncDelay + c.drawDuration(c.config.SyncLatency/4, c.config.SyncLatency))
 	for i.isAttached() && c.now < i.node.stalledUntil {
 		c.Sleep(min(i.node.stalledUntil-c.now, 100*time.Millisecond))
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	NodeCount, ZoneCount, ShardCount, WorkerCount int
 	Retention, GCInterval, RepairDelay            time.Duration
 	Placement                                     controller.Policy
+	// MinLease defaults to lease.Period, so that a script knows when an epoch ends.
+	MinLease time.Duration
 	// SegmentBytes is the size of a log segment, and of the flushed log that a node keeps.
 	SegmentBytes int64
 	// CacheBytes is the size of the leaders' caches of newest versions. Zero is no cache.
@@ -68,7 +71,7 @@ func (c Config) withDefaults() Config {
 	c.NodeCount, c.ZoneCount = cmp.Or(c.NodeCount, 3), cmp.Or(c.ZoneCount, 3)
 	c.ShardCount, c.WorkerCount = cmp.Or(c.ShardCount, 1), cmp.Or(c.WorkerCount, 2)
 	c.Retention, c.GCInterval = cmp.Or(c.Retention, 2*time.Second), cmp.Or(c.GCInterval, 500*time.Millisecond)
-	c.RepairDelay = cmp.Or(c.RepairDelay, time.Minute)
+	c.RepairDelay, c.MinLease = cmp.Or(c.RepairDelay, time.Minute), cmp.Or(c.MinLease, lease.Period)
 	c.SegmentBytes, c.FlushInterval = cmp.Or(c.SegmentBytes, 32<<10), cmp.Or(c.FlushInterval, 2*time.Second)
 	c.NetworkLatency, c.SyncLatency = cmp.Or(c.NetworkLatency, time.Millisecond), cmp.Or(c.SyncLatency, time.Millisecond)
 	c.SchedulingLatency = cmp.Or(c.SchedulingLatency, 50*time.Microsecond)

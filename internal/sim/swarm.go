@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/task"
 )
 
@@ -83,6 +84,7 @@ func drawConfig(random *rand.Rand) Config {
 		SyncLatency:       drawDuration(time.Microsecond, 200, 2000, 10_000, 30_000),
 		SchedulingLatency: drawDuration(time.Microsecond, 20, 200, 2000), LongLatencyRate: drawElement(random, 0, 0.001, 0.01),
 		LossRate: drawRate(), DuplicationRate: drawRate(), ReorderRate: drawRate(), CallLossRate: drawRate() / 2,
+		MinLease:         lease.MinLease,
 		HasClockErrors:   random.IntN(4) > 0,
 		CommonClockError: drawElement(random, 0, 0, 0, 0, 0, maxCommonClockStep),
 	}

@@ -18,7 +18,7 @@ import (
 type frameKind uint64
 
 const (
-	// frameMessages holds the messages of any number of shards.
+	// frameMessages holds a wire.Heartbeat, which may be empty, and the messages of any number of shards.
 	frameMessages frameKind = iota + 1
 	// frameHeartbeat holds a wire.Heartbeat.
 	frameHeartbeat

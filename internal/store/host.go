@@ -32,6 +32,7 @@ func (s *Store) readConditions() consensus.Conditions {
 		SyncedSequence: s.syncer.getAcknowledgedSequence(),
 		SyncLatency:    time.Duration(s.syncer.lastLatency.Load()),
 		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
+		IsDegraded:     s.health.getStatus().IsDegraded(),
 		IsDraining:     s.isDraining.Load(),
 		IsDiskFull:     s.config.IsDiskFull(),
 		Checkpoint:     s.checkpointer.inherited.Load(),

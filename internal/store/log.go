@@ -100,7 +100,9 @@ func (s *Store) syncLog() {
 		(*waiter).Set()
 	}
 	if sequence > previous {
-		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(s.config.Clock.Read()), diskSlowTimeout)))
+		now := s.config.Clock.Read()
+		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(now), diskSlowTimeout)))
+		s.health.observeSync(s.syncer.getSyncAge(now), now)
 	}
 	s.counters.logSyncs.Add(uint64(sequence - previous))
 	for _, w := range s.workers {

@@ -3,8 +3,8 @@ package store
 import "time"
 
 const (
-	// A tick that comes pauseTimeout after the previous one shows that the process did not run.
-	pauseTimeout = 150 * time.Millisecond
+	// A tick that comes pauseTimeout after the previous one shows that the process did not run. It is below the shortest lease.
+	pauseTimeout = 3 * tickInterval
 	// resumeTickCount ticks are enough to read the frames that arrived meanwhile, or a new heartbeat from each peer.
 	resumeTickCount = 8
 )

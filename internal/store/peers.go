@@ -19,7 +19,10 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 	switch {
 	case reader.err != nil:
 	case kind == frameMessages:
-		if s.admitFrame(from, origin, now) {
+		if heartbeat := reader.readBytes(); heartbeat != nil {
+			reader.err = s.receiveHeartbeat(from, origin, heartbeat, now)
+		}
+		if reader.err == nil && s.admitFrame(from, origin, now) {
 			s.receiveMessages(from, origin.Boot, &reader)
 		}
 	case kind == frameHeartbeat:
@@ -108,17 +111,50 @@ func (s *Store) sendHeartbeats(wantsReply bool) {
 }
 
 func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
+	if heartbeat := s.makeHeartbeat(to, isReply, wantsReply); heartbeat != nil {
+		s.counters.heartbeats.Add(1)
+		s.sendUrgent(to, frameHeartbeat, heartbeat)
+	}
+}
+
+// newMessagesFrame returns a frame with room for bodyBytes, and with a heartbeat if one is due.
+func (s *Store) newMessagesFrame(to keyspace.NodeID, bodyBytes int) []byte {
+	var heartbeat []byte
+	if s.peers.RecordMessages(to, s.config.Clock.Read()) {
+		heartbeat, _ = s.makeHeartbeat(to, true, false).MarshalVT() // No field can fail to encode.
+	}
+	return appendBytes(s.newFrame(frameMessages, len(heartbeat)+bodyBytes), heartbeat)
+}
+
+// HandleExitToken takes what an observer of a peer's process sends after its exit. It reports whether the token ended a run.
+func (s *Store) HandleExitToken(token []byte) bool {
+	isKnown := s.peers.EndExitedRun(token)
+	if isKnown {
+		s.tickWorkers()
+	}
+	return isKnown
+}
+
+// ListPeerNodes returns the nodes that share a shard with this one. The caller must not modify the result.
+func (s *Store) ListPeerNodes() []keyspace.NodeID { return s.registry.getPeerNodes() }
+
+// makeHeartbeat returns nil while the node must stay silent.
+func (s *Store) makeHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) *wire.Heartbeat {
 	now := s.config.Clock.Read()
 	// A stalled worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
 	if s.ctx.Err() != nil || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
-		return
+		return nil
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
 	heartbeat.IsReply, heartbeat.WantsReply, heartbeat.IsDraining = isReply, wantsReply, s.isDraining.Load()
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
 	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()
-	s.counters.heartbeats.Add(1)
-	s.sendUrgent(to, frameHeartbeat, heartbeat)
+	status := s.health.getStatus()
+	heartbeat.Delay, heartbeat.IsDegraded = int64(status.Delay), status.IsDegraded()
+	if len(heartbeat.Runs) > 0 {
+		heartbeat.ExitTokenHash = s.config.ExitTokenHash
+	}
+	return heartbeat
 }
 
 func (s *Store) sendUrgent(to keyspace.NodeID, kind frameKind, message interface{ MarshalVT() ([]byte, error) }) {

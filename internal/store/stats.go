@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/health"
 )
 
 type counters struct {
@@ -23,7 +24,7 @@ type Stats struct {
 	EntriesProposed uint64
 	// Elections counts campaigns that raised the term.
 	Elections uint64
-	// Heartbeats counts the messages that renew ceilings and leases.
+	// Heartbeats counts the frames that only renew ceilings and leases.
 	Heartbeats uint64
 	Handoffs   uint64
 	// Requests counts shard operations, and OverloadedRequests those refused for lack of capacity.
@@ -39,6 +40,7 @@ type Stats struct {
 	CeilingHeadroom time.Duration
 	// TimeCorrection is the time that the node stamps with, less its clock.
 	TimeCorrection time.Duration
+	Health         health.Status
 	// GarbageBacklog is the present number of writes that no sweep has visited.
 	GarbageBacklog uint64
 }
@@ -47,7 +49,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	c, now := &s.counters, s.config.Clock.Read()
 	stats := Stats{
-		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(now), TimeCorrection: now.Correction,
+		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(now), TimeCorrection: now.Correction, Health: s.health.getStatus(),
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
 		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),

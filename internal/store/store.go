@@ -51,6 +51,8 @@ type Config struct {
 	// WorkerCount is the number of tasks that step replicas.
 	WorkerCount  int
 	MaxClockSkew time.Duration
+	// MinLease is the shortest lease on a busy link. 0 is the default.
+	MinLease time.Duration
 	// GCInterval is the time between two watermark entries of one shard.
 	GCInterval time.Duration
 	// LogKeepBytes is how much flushed log stays for followers that are briefly down. 0 is the default.
@@ -60,6 +62,8 @@ type Config struct {
 	// CacheBytes bounds the cache of newest versions.
 	CacheBytes int64
 	BootMemory *bootmemory.File
+	// ExitTokenHash is lease.HashExitToken of the token that an observer sends after this process has exited, or nil.
+	ExitTokenHash []byte
 	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
 	IsIdentityNew bool
 	Members       Members
@@ -94,6 +98,7 @@ type Store struct {
 	claims        claims
 	syncer        syncer
 	confirmations confirmations
+	health        nodeHealth
 	checkpointer  checkpointer
 	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
 	renewal       *task.Trigger
@@ -150,6 +155,7 @@ func Open(config Config) (*Store, error) {
 	}
 	record.Runs = lease.RunHistory(record.Runs).Append(s.boot, uint64(s.startSequence))
 	s.peers, s.checkpointer.store = lease.NewTable(s.boot, config.MaxClockSkew, &record), s
+	s.peers.SetMinLease(config.MinLease)
 	s.replicaConfig = shard.Config{
 		Config:       consensus.Config{Node: config.Node, Counters: &s.counters.Counters, Logger: config.Logger},
 		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,

@@ -6,12 +6,13 @@ import (
 
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/shard"
 )
 
 const (
 	// tickInterval is the resolution of deadlines and election timers.
-	tickInterval = 20 * time.Millisecond
+	tickInterval = lease.RenewalInterval
 	// idleTickInterval is the longest time between two ticks of an idle replica.
 	idleTickInterval = 2 * time.Second
 	// quietTickInterval is how often a worker whose replicas are all idle looks at the node's conditions.
@@ -28,6 +29,10 @@ func (s *Store) tick() {
 	if s.pause.recordTick(now.Monotonic) {
 		s.peers.EndSilentEpochs(now)
 	}
+	for _, node := range s.peers.ListDueRenewals(now) {
+		s.sendHeartbeat(node, true, false)
+	}
+	s.tickHealth(now)
 	s.safePoints.advance(now.Monotonic)
 	if !s.hasCaughtUp.Load() {
 		isBehind := slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().HasCaughtUp })
@@ -72,7 +77,7 @@ func (w *worker) startTicking(slot *slot) {
 func (w *worker) concernsIdleReplicas(previous, current *consensus.Conditions) bool {
 	return previous.Peers == nil || previous.Peers.Version != current.Peers.Version ||
 		previous.IsClockHealthy() != current.IsClockHealthy() || previous.IsDiskStalled != current.IsDiskStalled ||
-		previous.IsDraining != current.IsDraining ||
+		previous.IsDraining != current.IsDraining || previous.IsDegraded != current.IsDegraded ||
 		current.Now.Monotonic-previous.Now.Monotonic >= min(idleTickInterval, w.store.config.GCInterval)
 }
 

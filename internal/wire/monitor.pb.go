@@ -277,8 +277,10 @@ type NodeMetrics struct {
 	LogStalled bool `protobuf:"varint,9,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
 	// The time that the node stamps with, less its clock. It is 0 unless most clocks have stepped, or have been ahead.
 	TimeCorrectionMs int64 `protobuf:"varint,20,opt,name=time_correction_ms,json=timeCorrectionMs,proto3" json:"time_correction_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unset unless the node is much slower than its peers.
+	Degradation   *Degradation `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMetrics) Reset() {
@@ -388,21 +390,90 @@ func (x *NodeMetrics) GetTimeCorrectionMs() int64 {
 	return 0
 }
 
+func (x *NodeMetrics) GetDegradation() *Degradation {
+	if x != nil {
+		return x.Degradation
+	}
+	return nil
+}
+
+// Degradation is a health.Status.
+type Degradation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cause         string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	DelayMs       float32                `protobuf:"fixed32,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	PeerDelayMs   float32                `protobuf:"fixed32,3,opt,name=peer_delay_ms,json=peerDelayMs,proto3" json:"peer_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Degradation) Reset() {
+	*x = Degradation{}
+	mi := &file_internal_wire_monitor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Degradation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Degradation) ProtoMessage() {}
+
+func (x *Degradation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_monitor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Degradation.ProtoReflect.Descriptor instead.
+func (*Degradation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Degradation) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Degradation) GetDelayMs() float32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Degradation) GetPeerDelayMs() float32 {
+	if x != nil {
+		return x.PeerDelayMs
+	}
+	return 0
+}
+
 type NodeHealth struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	MaxClockSkewMs    int64                  `protobuf:"varint,1,opt,name=max_clock_skew_ms,json=maxClockSkewMs,proto3" json:"max_clock_skew_ms,omitempty"`
 	CeilingHeadroomMs int64                  `protobuf:"varint,2,opt,name=ceiling_headroom_ms,json=ceilingHeadroomMs,proto3" json:"ceiling_headroom_ms,omitempty"`
 	// Gets, puts and deletes a second.
-	RequestRate       float32 `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
-	GarbageWriteCount uint64  `protobuf:"varint,4,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
-	DiskFull          bool    `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	RequestRate       float32      `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	GarbageWriteCount uint64       `protobuf:"varint,4,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
+	DiskFull          bool         `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Degradation       *Degradation `protobuf:"bytes,20,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[5]
+	mi := &file_internal_wire_monitor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +485,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[5]
+	mi := &file_internal_wire_monitor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +498,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeHealth) GetMaxClockSkewMs() int64 {
@@ -465,6 +536,13 @@ func (x *NodeHealth) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeHealth) GetDegradation() *Degradation {
+	if x != nil {
+		return x.Degradation
+	}
+	return nil
+}
+
 // ShardSummary has no keys, because a monitor token may read it.
 type ShardSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +558,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[6]
+	mi := &file_internal_wire_monitor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +570,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[6]
+	mi := &file_internal_wire_monitor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +583,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -560,7 +638,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[7]
+	mi := &file_internal_wire_monitor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +650,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[7]
+	mi := &file_internal_wire_monitor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +663,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Traffic) GetUnixMs() int64 {
@@ -669,7 +747,7 @@ type ClusterHealth struct {
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[8]
+	mi := &file_internal_wire_monitor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +759,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[8]
+	mi := &file_internal_wire_monitor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +772,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterHealth) GetTraffic() *Traffic {
@@ -784,7 +862,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xce\x03\n" +
+	"\x06change\"\x95\x04\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -799,14 +877,20 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x0foverloaded_rate\x18\b \x01(\x02R\x0eoverloadedRate\x12\x1f\n" +
 	"\vlog_stalled\x18\t \x01(\bR\n" +
 	"logStalled\x12,\n" +
-	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\"\xd7\x01\n" +
+	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
+	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\"b\n" +
+	"\vDegradation\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +
+	"\rpeer_delay_ms\x18\x03 \x01(\x02R\vpeerDelayMs\"\x9e\x02\n" +
 	"\n" +
 	"NodeHealth\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12!\n" +
 	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12.\n" +
 	"\x13garbage_write_count\x18\x04 \x01(\x04R\x11garbageWriteCount\x12\x1b\n" +
-	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\"\xbb\x01\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12E\n" +
+	"\vdegradation\x18\x14 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\"\xbb\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12(\n" +
@@ -852,30 +936,33 @@ func file_internal_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_internal_wire_monitor_proto_rawDescData
 }
 
-var file_internal_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_monitor_proto_goTypes = []any{
 	(*TenantRate)(nil),            // 0: driftproof.internal.v1.TenantRate
 	(*Settings)(nil),              // 1: driftproof.internal.v1.Settings
 	(*GetSettingsRequest)(nil),    // 2: driftproof.internal.v1.GetSettingsRequest
 	(*ChangeSettingsRequest)(nil), // 3: driftproof.internal.v1.ChangeSettingsRequest
 	(*NodeMetrics)(nil),           // 4: driftproof.internal.v1.NodeMetrics
-	(*NodeHealth)(nil),            // 5: driftproof.internal.v1.NodeHealth
-	(*ShardSummary)(nil),          // 6: driftproof.internal.v1.ShardSummary
-	(*Traffic)(nil),               // 7: driftproof.internal.v1.Traffic
-	(*ClusterHealth)(nil),         // 8: driftproof.internal.v1.ClusterHealth
+	(*Degradation)(nil),           // 5: driftproof.internal.v1.Degradation
+	(*NodeHealth)(nil),            // 6: driftproof.internal.v1.NodeHealth
+	(*ShardSummary)(nil),          // 7: driftproof.internal.v1.ShardSummary
+	(*Traffic)(nil),               // 8: driftproof.internal.v1.Traffic
+	(*ClusterHealth)(nil),         // 9: driftproof.internal.v1.ClusterHealth
 }
 var file_internal_wire_monitor_proto_depIdxs = []int32{
 	0, // 0: driftproof.internal.v1.Settings.limits:type_name -> driftproof.internal.v1.TenantRate
 	0, // 1: driftproof.internal.v1.ChangeSettingsRequest.limit:type_name -> driftproof.internal.v1.TenantRate
-	7, // 2: driftproof.internal.v1.ClusterHealth.traffic:type_name -> driftproof.internal.v1.Traffic
-	7, // 3: driftproof.internal.v1.ClusterHealth.history:type_name -> driftproof.internal.v1.Traffic
-	6, // 4: driftproof.internal.v1.ClusterHealth.unavailable_shards:type_name -> driftproof.internal.v1.ShardSummary
-	6, // 5: driftproof.internal.v1.ClusterHealth.hot_shards:type_name -> driftproof.internal.v1.ShardSummary
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 2: driftproof.internal.v1.NodeMetrics.degradation:type_name -> driftproof.internal.v1.Degradation
+	5, // 3: driftproof.internal.v1.NodeHealth.degradation:type_name -> driftproof.internal.v1.Degradation
+	8, // 4: driftproof.internal.v1.ClusterHealth.traffic:type_name -> driftproof.internal.v1.Traffic
+	8, // 5: driftproof.internal.v1.ClusterHealth.history:type_name -> driftproof.internal.v1.Traffic
+	7, // 6: driftproof.internal.v1.ClusterHealth.unavailable_shards:type_name -> driftproof.internal.v1.ShardSummary
+	7, // 7: driftproof.internal.v1.ClusterHealth.hot_shards:type_name -> driftproof.internal.v1.ShardSummary
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_monitor_proto_init() }
@@ -893,7 +980,7 @@ func file_internal_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_monitor_proto_rawDesc), len(file_internal_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,7 @@ type Heartbeat struct {
 	RequestedCeiling uint64 `protobuf:"fixed64,10,opt,name=requested_ceiling,json=requestedCeiling,proto3" json:"requested_ceiling,omitempty"`
 	// The sender's requests are blocked: answer as soon as the grant is durable.
 	WantsReply bool `protobuf:"varint,11,opt,name=wants_reply,json=wantsReply,proto3" json:"wants_reply,omitempty"`
-	// The sender's epoch for the receiver, or 0. It lasts at least a lease period from echo_monotonic.
+	// The sender's epoch for the receiver, or 0. It lasts at least lease from echo_monotonic.
 	Epoch uint64 `protobuf:"fixed64,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest ceiling that the sender has granted to the receiver in epoch.
 	GrantedCeiling uint64 `protobuf:"fixed64,13,opt,name=granted_ceiling,json=grantedCeiling,proto3" json:"granted_ceiling,omitempty"`
@@ -51,9 +51,22 @@ type Heartbeat struct {
 	// The sender has started recently, and some replica has yet to catch up.
 	IsCatchingUp bool `protobuf:"varint,16,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The sender sheds requests.
-	IsOverloaded  bool `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverloaded bool  `protobuf:"varint,17,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	Lease        int64 `protobuf:"varint,19,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The sender will send some frame about every renewal interval, until a heartbeat says otherwise.
+	IsBusy bool `protobuf:"varint,20,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// With runs: the hash of the token that proves this run's exit, or empty.
+	ExitTokenHash []byte `protobuf:"bytes,21,opt,name=exit_token_hash,json=exitTokenHash,proto3" json:"exit_token_hash,omitempty"`
+	// The fields of health.PeerSample, as the sender measures them.
+	LinkDelay int64 `protobuf:"varint,22,opt,name=link_delay,json=linkDelay,proto3" json:"link_delay,omitempty"`
+	CallDelay int64 `protobuf:"varint,23,opt,name=call_delay,json=callDelay,proto3" json:"call_delay,omitempty"`
+	Delay     int64 `protobuf:"varint,24,opt,name=delay,proto3" json:"delay,omitempty"`
+	// The sender is much slower than its peers.
+	IsDegraded bool `protobuf:"varint,25,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// The ceiling that the sender would ask for under the longest lease, or 0.
+	ReservedCeiling uint64 `protobuf:"fixed64,26,opt,name=reserved_ceiling,json=reservedCeiling,proto3" json:"reserved_ceiling,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -203,6 +216,62 @@ func (x *Heartbeat) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *Heartbeat) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
+func (x *Heartbeat) GetExitTokenHash() []byte {
+	if x != nil {
+		return x.ExitTokenHash
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetLinkDelay() int64 {
+	if x != nil {
+		return x.LinkDelay
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetCallDelay() int64 {
+	if x != nil {
+		return x.CallDelay
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *Heartbeat) GetReservedCeiling() uint64 {
+	if x != nil {
+		return x.ReservedCeiling
+	}
+	return 0
 }
 
 // ClockMessage asks a node for its clock, or answers that. Times are in nanoseconds.
@@ -553,7 +622,7 @@ var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xcf\x04\n" +
+	"\x19internal/wire/store.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\"\xc6\x06\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12 \n" +
@@ -575,7 +644,18 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"isDraining\x12/\n" +
 	"\x04runs\x18\x0f \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12$\n" +
 	"\x0eis_catching_up\x18\x10 \x01(\bR\fisCatchingUp\x12#\n" +
-	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloadedJ\x04\b\x12\x10\x13\"\xd0\x01\n" +
+	"\ris_overloaded\x18\x11 \x01(\bR\fisOverloaded\x12\x14\n" +
+	"\x05lease\x18\x13 \x01(\x03R\x05lease\x12\x17\n" +
+	"\ais_busy\x18\x14 \x01(\bR\x06isBusy\x12&\n" +
+	"\x0fexit_token_hash\x18\x15 \x01(\fR\rexitTokenHash\x12\x1d\n" +
+	"\n" +
+	"link_delay\x18\x16 \x01(\x03R\tlinkDelay\x12\x1d\n" +
+	"\n" +
+	"call_delay\x18\x17 \x01(\x03R\tcallDelay\x12\x14\n" +
+	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
+	"\vis_degraded\x18\x19 \x01(\bR\n" +
+	"isDegraded\x12)\n" +
+	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +

@@ -42,7 +42,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-epoch-without-heartbeats", guard: test{"internal/lease", "TestFramesWithoutHeartbeatsExtendAnEpochForALimitedTime"}, expected: `expected: false\s+actual  : true`,
-		edits: []edit{{"internal/lease/table.go", " || now.Monotonic-peer.HeartbeatAt >= 3*Period", ""}},
+		edits: []edit{{"internal/lease/timeout.go", " || now.Monotonic-peer.HeartbeatAt >= 3*Period", ""}},
 	},
 	{
 		name: "fix-read-below-old-write", guard: inSimulation("TestCurrentReadDoesNotMoveBelowAnOldPendingWrite"), expected: wrongTimestamp,

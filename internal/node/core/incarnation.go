@@ -117,6 +117,7 @@ func (c *incarnation) open() (err error) {
 		AdmissionBytes: config.AdmissionBytes,
 		MaxClockSkew:   config.MaxClockSkew,
 		GCInterval:     config.GCInterval,
+		MinLease:       config.MinLease,
 		LogKeepBytes:   config.LogKeepBytes,
 		BootMemory:     c.bootMemory,
 		IsIdentityNew:  directory.IsIdentityNew(),

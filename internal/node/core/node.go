@@ -61,8 +61,8 @@ type Config struct {
 	// BuildName is wire.Build.Name.
 	BuildName string
 
-	Retention, GCInterval, MaxClockSkew time.Duration
-	WorkerCount                         int
+	Retention, GCInterval, MaxClockSkew, MinLease time.Duration
+	WorkerCount                                   int
 	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
 	// AdmitLargeValue and Pace are those of mvcc.Options.
 	AdmitLargeValue                               func(byteCount int64) (release func())

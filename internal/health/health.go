@@ -1,0 +1,135 @@
+// Package health decides whether a node is so much slower than its peers that it should lead no shard.
+//
+// There is one measure for every cause: the delay that the node adds to a request. It counts only
+// relative to the peers' own, so a cluster that is slow everywhere moves nothing.
+//
+// It is a state machine: its caller supplies time and measurements.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A node is degraded if its delay exceeds delayFactor times its peers', plus delayMargin. The
+	// margin is about what a handoff costs the requests that meet it, so a smaller gain is not worth one.
+	delayFactor = 2
+	delayMargin = 5 * time.Millisecond
+	// confirmationDelay lets the peers report a slowdown that began for all at once. Their windows end at other times.
+	confirmationDelay = 2 * windowDuration
+	// A degraded node leads nothing, which can hide its fault. It therefore stays degraded
+	// for a while, and each relapse within maxHoldDuration doubles that time.
+	minHoldDuration = 4 * time.Second
+	maxHoldDuration = 10 * time.Minute
+)
+
+// Cause is the largest part of a degraded node's delay.
+type Cause string
+
+// The values appear in the status and in metrics.
+const (
+	CauseDisk        Cause = "slow_disk"
+	CauseNetwork     Cause = "slow_network"
+	CauseProcess     Cause = "slow_process"
+	CauseUnreachable Cause = "unreachable"
+)
+
+// Sample holds a node's present measurements, each from a Meter.
+type Sample struct {
+	// Sync is the duration of the log's syncs, and Scheduling the lateness of a timer.
+	Sync, Scheduling time.Duration
+	// Peers holds the live peers.
+	Peers []PeerSample
+}
+
+// PeerSample holds what concerns one peer.
+type PeerSample struct {
+	// Link is the round trip, and Call how long the peer's calls on behalf of clients wait for this node in vain.
+	Link, Call time.Duration
+	// Delay is the peer's own Status.Delay.
+	Delay time.Duration
+}
+
+// Status is the verdict on a node.
+type Status struct {
+	// Delay does not fall while the node is degraded. PeerDelay is what it is compared with.
+	Delay, PeerDelay time.Duration
+	// Cause is empty unless the node is degraded.
+	Cause Cause
+}
+
+// IsDegraded reports whether the node should hand over its leaderships.
+func (s Status) IsDegraded() bool { return s.Cause != "" }
+
+// Monitor judges one node. The zero value is ready for use.
+type Monitor struct {
+	status Status
+	// slowAt and normalAt are the last times at which the node measured as slow, and did not.
+	slowAt, normalAt, holdDuration time.Duration
+}
+
+// Update returns the verdict at now, on the monotonic clock.
+func (m *Monitor) Update(sample Sample, now time.Duration) Status {
+	current := sample.measure()
+	isSlower := func(delay time.Duration) bool {
+		return len(sample.Peers) > 0 && delay > delayFactor*current.PeerDelay+delayMargin
+	}
+	if !isSlower(current.Delay) {
+		m.normalAt = now
+	}
+	switch {
+	case now-m.normalAt >= confirmationDelay:
+		if !m.status.IsDegraded() {
+			m.extendHold(now)
+		}
+		if m.slowAt = now; !m.status.IsDegraded() || current.Delay > m.status.Delay {
+			m.status = current
+		}
+	// The hold ends early if the peers have become as slow, as under a load that only moved to them.
+	case !m.status.IsDegraded() || now-m.slowAt >= m.holdDuration || !isSlower(m.status.Delay):
+		m.status = Status{Delay: current.Delay}
+	}
+	m.status.PeerDelay = current.PeerDelay
+	return m.status
+}
+
+func (m *Monitor) extendHold(now time.Duration) {
+	if now-m.slowAt > m.holdDuration+maxHoldDuration {
+		m.holdDuration = 0
+	}
+	m.holdDuration = min(max(2*m.holdDuration, minHoldDuration), maxHoldDuration)
+}
+
+// measure returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be
+// that peer's fault, so most links or two peers must agree. The slower half of the peers is the reference.
+func (s Sample) measure() Status {
+	getRanked := func(rank int, getValue func(PeerSample) time.Duration) time.Duration {
+		values := make([]time.Duration, len(s.Peers))
+		for index, peer := range s.Peers {
+			values[index] = getValue(peer)
+		}
+		if slices.Sort(values); rank < 0 || rank >= len(values) {
+			return 0
+		}
+		return values[rank]
+	}
+	link := getRanked((len(s.Peers)-1)/2, func(peer PeerSample) time.Duration { return peer.Link })
+	call := getRanked(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
+	// A round trip includes the scheduling of both ends.
+	status := Status{
+		Delay:     s.Sync + max(link, s.Scheduling, call),
+		PeerDelay: getRanked(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Delay }),
+	}
+	switch {
+	case 2*s.Sync > status.Delay:
+		status.Cause = CauseDisk
+	case 2*s.Scheduling > max(link, call):
+		status.Cause = CauseProcess
+	case call > link:
+		status.Cause = CauseUnreachable
+	default:
+		status.Cause = CauseNetwork
+	}
+	return status
+}

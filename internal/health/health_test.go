@@ -1,0 +1,85 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const millisecond = time.Millisecond
+
+func makeSample(sync time.Duration, peerDelays ...time.Duration) Sample {
+	sample := Sample{Sync: sync}
+	for _, delay := range peerDelays {
+		sample.Peers = append(sample.Peers, PeerSample{Link: 2 * millisecond, Delay: delay})
+	}
+	return sample
+}
+
+func TestMeterIgnoresOneStallAndShowsRecurringOnes(t *testing.T) {
+	var meter Meter
+	now := time.Hour
+	run := func(duration, stall time.Duration) time.Duration {
+		now += stall
+		meter.Observe(stall, now)
+		for end := now + duration; now < end; {
+			now += 20 * millisecond
+			meter.Observe(millisecond, now)
+		}
+		return meter.GetDelay(now)
+	}
+	run(10*time.Second, 0)
+	require.Equal(t, millisecond, run(10*time.Second, 300*millisecond))
+	run(time.Second, 200*millisecond)
+	run(time.Second, 200*millisecond)
+	require.Greater(t, run(time.Second, 200*millisecond), 50*millisecond)
+	require.Zero(t, meter.GetDelay(now+time.Hour))
+}
+
+func TestCauseIsTheLargestPart(t *testing.T) {
+	for expected, modify := range map[Cause]func(*Sample){
+		"":           func(s *Sample) { s.Peers[0].Link, s.Peers[0].Call = time.Second, time.Second },
+		CauseDisk:    func(s *Sample) { s.Sync = 20 * millisecond },
+		CauseNetwork: func(s *Sample) { s.Peers[0].Link, s.Peers[1].Link = 60*millisecond, 60*millisecond },
+		CauseProcess: func(s *Sample) {
+			s.Scheduling, s.Peers[0].Link, s.Peers[1].Link = 50*millisecond, 60*millisecond, 60*millisecond
+		},
+		CauseUnreachable: func(s *Sample) { s.Peers[0].Call, s.Peers[1].Call = time.Second, time.Second },
+	} {
+		sample := makeSample(millisecond, 3*millisecond, 3*millisecond)
+		modify(&sample)
+		require.Equal(t, expected, new(Monitor).Update(sample, time.Hour).Cause)
+	}
+}
+
+func TestNodeIsNotDegradedUnlessItIsSlowerThanMostPeers(t *testing.T) {
+	slow := 100 * millisecond
+	for _, sample := range []Sample{makeSample(slow), makeSample(slow, slow, slow), makeSample(slow, millisecond, slow)} {
+		require.False(t, new(Monitor).Update(sample, time.Hour).IsDegraded())
+	}
+}
+
+func TestFaultThatShowsOnlyUnderLoadCausesFewRelapses(t *testing.T) {
+	var monitor Monitor
+	var status Status
+	relapseCount := 0
+	for now := time.Hour; now < 2*time.Hour; now += 100 * millisecond {
+		sample := makeSample(millisecond, 3*millisecond, 3*millisecond)
+		if !status.IsDegraded() {
+			sample.Sync = 50 * millisecond
+		}
+		wasDegraded := status.IsDegraded()
+		if status = monitor.Update(sample, now); status.IsDegraded() && !wasDegraded {
+			relapseCount++
+		}
+	}
+	require.InDelta(t, 13, relapseCount, 1)
+}
+
+func TestHoldEndsOnceThePeersAreAsSlow(t *testing.T) {
+	var monitor Monitor
+	require.True(t, monitor.Update(makeSample(50*millisecond, millisecond, millisecond), time.Hour).IsDegraded())
+	require.True(t, monitor.Update(makeSample(millisecond, millisecond, millisecond), time.Hour+time.Second).IsDegraded())
+	require.False(t, monitor.Update(makeSample(millisecond, millisecond, 50*millisecond), time.Hour+time.Second).IsDegraded())
+}

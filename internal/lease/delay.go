@@ -1,0 +1,38 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/health"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// delays holds the measurements of one peer for package health.
+type delays struct {
+	link, call health.Meter
+	// reported is from the peer's newest heartbeat.
+	reported health.PeerSample
+}
+
+// ObserveFailedCall notes that a call on behalf of a client waited for node in vain.
+func (t *Table) ObserveFailedCall(node keyspace.NodeID, wait time.Duration, now hlc.Reading) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.Snapshot().GetPeer(node).IsAlive() {
+		t.getPeer(node).delays.call.Observe(wait, now.Monotonic)
+	}
+}
+
+// SamplePeers returns the measurements of the live peers. A stall in one direction shows only at its receiver, so both ends' views of a link count.
+func (t *Table) SamplePeers(now hlc.Reading) (samples []health.PeerSample) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, peer := range t.peers {
+		if sample := peer.delays.reported; peer.IsAlive() {
+			sample.Link = max(sample.Link, peer.delays.link.GetDelay(now.Monotonic))
+			samples = append(samples, sample)
+		}
+	}
+	return samples
+}

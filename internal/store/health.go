@@ -1,0 +1,69 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/health"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+)
+
+// nodeHealth measures the node's own delays, and holds the verdict on them.
+type nodeHealth struct {
+	status atomic.Pointer[health.Status]
+
+	mutex sync.Mutex
+	syncs health.Meter
+
+	// These belong to tick.
+	scheduling          health.Meter
+	monitor             health.Monitor
+	tickedAt, updatedAt time.Duration
+}
+
+func (h *nodeHealth) getStatus() health.Status {
+	if status := h.status.Load(); status != nil {
+		return *status
+	}
+	return health.Status{}
+}
+
+func (h *nodeHealth) observeSync(duration time.Duration, now hlc.Reading) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.syncs.Observe(duration, now.Monotonic)
+}
+
+func (h *nodeHealth) getSyncDelay(now hlc.Reading) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.syncs.GetDelay(now.Monotonic)
+}
+
+func (s *Store) tickHealth(now hlc.Reading) {
+	h := &s.health
+	if h.tickedAt != 0 {
+		h.scheduling.Observe(max(now.Monotonic-h.tickedAt-tickInterval, 0), now.Monotonic)
+	}
+	if h.tickedAt = now.Monotonic; now.Monotonic-h.updatedAt < lease.HeartbeatInterval {
+		return
+	}
+	h.updatedAt = now.Monotonic
+	sample := health.Sample{Sync: h.getSyncDelay(now), Scheduling: h.scheduling.GetDelay(now.Monotonic), Peers: s.peers.SamplePeers(now)}
+	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
+	h.status.Store(&status)
+	if status.IsDegraded() && !previous.IsDegraded() {
+		s.config.Logger.Warn("this node is slower than its peers, and hands over its leaderships", "cause", status.Cause, "delay", status.Delay, "peer_delay", status.PeerDelay)
+	} else if previous.IsDegraded() && !status.IsDegraded() {
+		s.config.Logger.Info("this node accepts leaderships again")
+	}
+}
+
+// ReportFailedCall notes that a call to node, on behalf of a client, got no answer. If two peers of a
+// live node report that, it hands over its leaderships. A failure costs the client at least a retry interval.
+func (s *Store) ReportFailedCall(node keyspace.NodeID) {
+	s.peers.ObserveFailedCall(node, lease.HeartbeatInterval, s.config.Clock.Read())
+}
