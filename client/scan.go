@@ -18,8 +18,12 @@ type ScanQuery struct {
 	Since Timestamp
 	// Limit is the most items in a page. 0 is the default.
 	Limit int
-	// PageToken is empty for the first page, then the previous NextPageToken. Prefix, Start, End and Since must not change.
+	// PageToken is empty for the first page, then the previous NextPageToken. Of the other fields, only Limit may change.
 	PageToken string
+	// IsReverse returns the same keys in descending order.
+	IsReverse bool
+	// IsKeysOnly leaves each item's Value empty, and does not read it.
+	IsKeysOnly bool
 }
 
 // HistoryQuery selects a page of one key's versions.

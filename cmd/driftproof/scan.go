@@ -33,6 +33,12 @@ var scanFormat = itemFormat{
 	newDocument: func(item kv.Item) any { return apijson.NewScanItem(item) },
 }
 
+var keysOnlyFormat = itemFormat{
+	header:      scanFormat.header[:2],
+	formatRow:   func(item kv.Item) []string { return scanFormat.formatRow(item)[:2] },
+	newDocument: func(item kv.Item) any { return apijson.SelectScanFormat(true)(item) },
+}
+
 var historyFormat = itemFormat{
 	header: []string{"TIMESTAMP", "TIME", "OPERATION", "VALUE"},
 	formatRow: func(item kv.Item) []string {
@@ -52,8 +58,10 @@ func newScanCommand() *cobra.Command {
 	}
 	flags := addPageFlags(command)
 	prefix := command.Flags().String("prefix", "", "only keys that start with this")
-	start := command.Flags().String("start", "", "first key, inclusive")
-	end := command.Flags().String("end", "", "last key, exclusive")
+	start := command.Flags().String("start", "", "lower bound of the keys, inclusive")
+	end := command.Flags().String("end", "", "upper bound of the keys, exclusive")
+	isReverse := command.Flags().Bool("reverse", false, "list the keys in descending order")
+	isKeysOnly := command.Flags().Bool("keys-only", false, "do not read the values")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prefixKey, prefixErr := flags.decodeKey(*prefix)
 		startKey, startErr := flags.decodeKey(*start)
@@ -61,8 +69,12 @@ func newScanCommand() *cobra.Command {
 		if err := errors.Join(prefixErr, startErr, endErr); err != nil {
 			return err
 		}
-		return flags.printPages(command, scanFormat, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
-			query := client.ScanQuery{Prefix: prefixKey, Start: startKey, End: endKey, Limit: limit, PageToken: token}
+		format := scanFormat
+		if *isKeysOnly {
+			format = keysOnlyFormat
+		}
+		return flags.printPages(command, format, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
+			query := client.ScanQuery{Prefix: prefixKey, Start: startKey, End: endKey, Limit: limit, PageToken: token, IsReverse: *isReverse, IsKeysOnly: *isKeysOnly}
 			return tenant.ScanPage(ctx, query, flags.listOptions()...)
 		})
 	}

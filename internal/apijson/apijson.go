@@ -84,8 +84,9 @@ type WriteBatch struct {
 
 // Item is a key with its value and the timestamp of the write that stored it.
 type Item struct {
-	Key       []byte        `json:"key"`
-	Value     []byte        `json:"value"`
+	Key []byte `json:"key"`
+	// Value is nil only in a keys-only scan.
+	Value     []byte        `json:"value,omitzero"`
 	Timestamp hlc.Timestamp `json:"timestamp"`
 	// IsDeleted is set only in a scan of changes.
 	IsDeleted bool `json:"deleted,omitempty"`
@@ -104,6 +105,18 @@ type ScanItem struct {
 
 // NewScanItem converts item.
 func NewScanItem(item kv.Item) ScanItem { return ScanItem{Item: NewItem(item), Encoding: "base64"} }
+
+// SelectScanFormat returns NewScanItem, or a variant without the field value, which would pass for an empty value.
+func SelectScanFormat(isKeysOnly bool) func(kv.Item) ScanItem {
+	if !isKeysOnly {
+		return NewScanItem
+	}
+	return func(item kv.Item) ScanItem {
+		converted := NewScanItem(item)
+		converted.Value = nil
+		return converted
+	}
+}
 
 // GetResult is one key of a multi-get.
 type GetResult struct {

@@ -90,7 +90,7 @@ func (k *key) resolveUnknown(o observation) {
 		earliest := slices.MinFunc(k.unknownDeletes, func(a, b *write) int { return cmp.Compare(a.Invoked, b.Invoked) })
 		w = &write{Record: earliest.Record, isInferred: true}
 	} else {
-		if w = k.findPut(o.digest); w == nil || !w.isUnknown() || w.appliedAt != 0 {
+		if w = k.findPut(o.digest); o.lacksDigest() || w == nil || !w.isUnknown() || w.appliedAt != 0 {
 			return
 		}
 		k.unknownPuts = slices.DeleteFunc(k.unknownPuts, func(other *write) bool { return other == w })

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/driftproof/driftproof/internal/history"
@@ -22,12 +23,19 @@ type observation struct {
 	isTombstone bool
 }
 
+// lacksDigest reports whether o identifies its version by the timestamp alone.
+func (o observation) lacksDigest() bool {
+	return o.record.Kind == history.KindScan && o.record.IsKeysOnly
+}
+
 func (o observation) describe() string {
 	switch {
 	case o.version == 0:
 		return "no value"
 	case o.isTombstone:
 		return fmt.Sprintf("tombstone %d", o.version)
+	case o.lacksDigest():
+		return fmt.Sprintf("version %d", o.version)
 	default:
 		return fmt.Sprintf("version %d with digest %016x", o.version, o.digest)
 	}
@@ -64,10 +72,25 @@ func (t *tenant) listKeys(start, end string) []*key {
 	return keys[:sort.Search(len(keys), func(i int) bool { return keys[i].name >= end })]
 }
 
+func listAscendingItems(r *history.Record) []history.Item {
+	if !r.IsReverse {
+		return r.Items
+	}
+	items := slices.Clone(r.Items)
+	slices.Reverse(items)
+	return items
+}
+
 // visitScanPage reports each item, and each written key in the page's range that has no item.
 func (t *tenant) visitScanPage(r *history.Record, visit func(*key, observation)) {
-	keys := t.listKeys(r.Key, r.End)
-	for _, item := range r.Items {
+	keys, items := t.listKeys(r.Key, r.End), listAscendingItems(r)
+	if r.IsReverse && r.HasMore {
+		if len(items) == 0 {
+			return
+		}
+		keys = t.listKeys(items[0].Key, r.End)
+	}
+	for _, item := range items {
 		for ; len(keys) > 0 && keys[0].name < item.Key; keys = keys[1:] {
 			visitOmittedKey(r, keys[0], visit)
 		}
@@ -78,7 +101,7 @@ func (t *tenant) visitScanPage(r *history.Record, visit func(*key, observation))
 			visit(&key{name: item.Key}, observeItem(r, r.Timestamp, item))
 		}
 	}
-	if !r.HasMore {
+	if !r.HasMore || r.IsReverse {
 		for _, k := range keys {
 			visitOmittedKey(r, k, visit)
 		}
@@ -128,12 +151,13 @@ func findMalformation(r *history.Record) string {
 			return "a get returned a value without a version"
 		}
 	case r.Kind == history.KindScan:
-		for i, item := range r.Items {
+		items := listAscendingItems(r)
+		for i, item := range items {
 			switch {
 			case item.Key < r.Key || (r.End != "" && item.Key >= r.End):
 				return fmt.Sprintf("scan item %d has key %q, outside the requested range", i, item.Key)
-			case i > 0 && item.Key <= r.Items[i-1].Key:
-				return fmt.Sprintf("scan item %d has key %q, which does not follow %q", i, item.Key, r.Items[i-1].Key)
+			case i > 0 && item.Key <= items[i-1].Key:
+				return fmt.Sprintf("scan item %d has key %q, which does not follow %q", i, item.Key, items[i-1].Key)
 			case (item.IsDeleted && r.Since == 0) || item.Timestamp == 0:
 				return fmt.Sprintf("scan item %d with key %q is a tombstone or has no version", i, item.Key)
 			case item.Timestamp <= r.Since:

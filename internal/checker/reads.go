@@ -19,8 +19,10 @@ func (t *tenant) checkObservation(k *key, o observation) {
 	switch {
 	case o.version == 0:
 		t.checkAbsence(k, o, expected)
-	case expected != nil && expected.appliedAt == o.version && expected.isPut() != o.isTombstone && (o.isTombstone || expected.Digest == o.digest):
+	case expected != nil && expected.appliedAt == o.version && expected.isPut() != o.isTombstone && (o.isTombstone || o.lacksDigest() || expected.Digest == o.digest):
 		t.noteVersionRead(k, o, expected)
+	case o.lacksDigest() && !o.isTombstone && len(k.unknownPuts) > 0 && o.version <= o.at && (expected == nil || expected.appliedAt < o.version):
+		// Any of the puts with an unknown outcome may have written this version.
 	default:
 		t.explainMismatch(k, o, expected)
 	}
@@ -59,7 +61,7 @@ func (t *tenant) checkAbsence(k *key, o observation, expected *write) {
 // explainMismatch reports an observation of a version that is not the expected one.
 func (t *tenant) explainMismatch(k *key, o observation, expected *write) {
 	source := k.findVersion(o.version)
-	if !o.isTombstone {
+	if !o.isTombstone && !o.lacksDigest() {
 		source = k.findPut(o.digest)
 	}
 	prefix := fmt.Sprintf("key %q showed %s at timestamp %d", k.name, o.describe(), o.at)

@@ -186,6 +186,34 @@ func TestReadRules(t *testing.T) {
 			scan := b.scan(b.put("a"), b.put("b"))
 			return func() { scan.Items[0], scan.Items[1] = scan.Items[1], scan.Items[0] }
 		}},
+		{"reverse scan ascends", exact, func(b *builder) func() {
+			scan := b.scan(b.put("a"), b.put("b"))
+			return func() { scan.IsReverse = true }
+		}},
+		{"reverse scan misses the highest key", exact, func(b *builder) func() {
+			b.put("a")
+			scan := b.scan(b.put("c"), b.put("b"))
+			scan.IsReverse, scan.HasMore = true, true
+			return func() { scan.Items = scan.Items[1:] }
+		}},
+		{"reverse scan ends early", exact, func(b *builder) func() {
+			b.put("a")
+			scan := b.scan(b.put("b"))
+			scan.IsReverse, scan.HasMore = true, true
+			return func() { scan.HasMore = false }
+		}},
+		{"keys-only scan shows an overwritten version", exact, func(b *builder) func() {
+			first := b.put("a")
+			b.put("a")
+			scan := b.scan(makeUnknown(b.put("a")))
+			scan.IsKeysOnly, scan.Items[0].Digest = true, 0
+			return func() { scan.Items[0].Timestamp = first.Timestamp }
+		}},
+		{"keys-only scan shows a version that no put wrote", exact, func(b *builder) func() {
+			scan := b.scan(b.put("a"))
+			scan.IsKeysOnly, scan.Items[0].Digest = true, 0
+			return func() { scan.Items[0].Timestamp++ }
+		}},
 		{"scan passes its end", exact, func(b *builder) func() {
 			first, second := b.put("a"), b.put("b")
 			scan := b.scan(first)

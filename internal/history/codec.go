@@ -10,10 +10,10 @@ import (
 // A file is the magic string, a version byte, and blocks of (uint32 length, uint32 CRC-32C, payload).
 // The first block is the Header as JSON. Each later one holds whole entries, and an empty one ends the file.
 // An entry is a call ID and a record. A call's first entry has no return time and its second
-// replaces the first. A call ID of zero marks a record with only one entry.
+// replaces the first. A call ID of zero marks a record with only one entry. Version 1 differs in having only the first of a Detail's flags.
 const (
 	magic            = "driftproof-history\n"
-	formatVersion    = 1
+	formatVersion    = 2
 	blockHeaderBytes = 8
 	maxBlockBytes    = 256 << 20
 	minItemBytes     = 4
@@ -49,7 +49,7 @@ func (c *codec) codeRecord(r *Record) {
 		codeDelta(c, &r.Expected, c.base)
 		codeInteger(c, &r.IdempotencyID)
 	} else {
-		c.codeBool(&r.IsFinal)
+		c.codeFlags(&r.IsFinal)
 		codeDelta(c, &r.At, c.base)
 		codeDelta(c, &r.Version, c.base)
 	}
@@ -65,7 +65,7 @@ func (c *codec) codeDetail(d *Detail) {
 	c.codeString(&d.Name)
 	c.codeString(&d.End)
 	codeDelta(c, &d.Before, c.base)
-	c.codeBool(&d.HasMore)
+	c.codeFlags(&d.HasMore, &d.IsReverse, &d.IsKeysOnly)
 	codeInteger(c, &d.SnapshotID)
 	codeInteger(c, &d.TTL)
 	codeDelta(c, &d.SafePoint, c.base)
@@ -83,7 +83,7 @@ func (c *codec) codeDetail(d *Detail) {
 		c.codeString(&item.Key)
 		codeDelta(c, &item.Timestamp, c.base)
 		c.codeDigest(&item.Digest)
-		c.codeBool(&item.IsDeleted)
+		c.codeFlags(&item.IsDeleted)
 	}
 }
 
@@ -122,20 +122,24 @@ func codeDelta[T ~int64 | ~uint64](c *codec, value *T, base T) {
 	}
 }
 
-func (c *codec) codeBool(value *bool) {
-	var number uint8
-	if *value {
-		number = 1
+// codeFlags codes flags as the bits of one integer, lowest first.
+func (c *codec) codeFlags(flags ...*bool) {
+	var bits uint8
+	for index, flag := range flags {
+		if *flag {
+			bits |= 1 << index
+		}
 	}
-	codeInteger(c, &number)
-	if c.isDecoding {
-		*value = number != 0
+	if codeInteger(c, &bits); c.isDecoding {
+		for index, flag := range flags {
+			*flag = bits&(1<<index) != 0
+		}
 	}
 }
 
 func (c *codec) codeDigest(value *uint64) {
 	isPresent := *value != 0
-	c.codeBool(&isPresent)
+	c.codeFlags(&isPresent)
 	switch {
 	case !isPresent:
 	case !c.isDecoding:

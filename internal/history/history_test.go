@@ -39,8 +39,9 @@ func TestRecordsSurviveARoundTrip(t *testing.T) {
 	records := slices.Repeat([]*Record{
 		newTestPut(),
 		{Kind: KindGet, Code: wire.Code_CODE_KEY_NOT_FOUND, Key: "\x00\xff", At: hlc.Max, Version: 1, Invoked: testOrigin, Returned: testOrigin},
+		{Kind: KindScan, Invoked: 1, Returned: 2, Detail: &Detail{IsReverse: true}},
 		{Kind: KindScan, IsFinal: true, Invoked: 1, Returned: 2, Detail: &Detail{
-			Name: "acme", End: "z", Before: 4, HasMore: true, SnapshotID: 9, TTL: time.Hour, SafePoint: 6,
+			Name: "acme", End: "z", Before: 4, HasMore: true, IsKeysOnly: true, SnapshotID: 9, TTL: time.Hour, SafePoint: 6,
 			Items: []Item{{Key: "a", Timestamp: 3, Digest: 8}, {IsDeleted: true}},
 		}},
 	}, 5000)

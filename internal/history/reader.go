@@ -158,8 +158,8 @@ func (b *blockReader) readHeader() (Header, error) {
 	if string(prefix[:len(magic)]) != magic {
 		return header, fmt.Errorf("file does not start with %q", magic)
 	}
-	if version := prefix[len(magic)]; version != formatVersion {
-		return header, fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	if version := prefix[len(magic)]; version < 1 || version > formatVersion {
+		return header, fmt.Errorf("format version %d is not in the supported range 1 to %d", version, formatVersion)
 	}
 	payload, err := b.readBlock()
 	if err != nil {

@@ -124,6 +124,10 @@ type Detail struct {
 	// Before is the oldest timestamp on the previous history page, or zero on the first.
 	Before hlc.Timestamp
 	Items  []Item
+	// IsReverse marks a scan whose Items descend. A later page has the previous one's last key as End.
+	IsReverse bool
+	// IsKeysOnly marks a scan whose Items have no meaningful Digest.
+	IsKeysOnly bool
 	// HasMore means that the page says nothing about what follows its last item.
 	HasMore    bool
 	SnapshotID uint64
@@ -177,6 +181,8 @@ func (r *Record) String() string {
 	writeField(&text, "after=%d", r.After)
 	writeField(&text, "at=%d", r.At)
 	writeField(&text, "since=%d", detail.Since)
+	writeField(&text, "reverse=%t", detail.IsReverse)
+	writeField(&text, "keys_only=%t", detail.IsKeysOnly)
 	writeField(&text, "before=%d", detail.Before)
 	writeField(&text, "ttl=%s", detail.TTL)
 	fmt.Fprintf(&text, " -> %s", r.Outcome().Name())

@@ -26,8 +26,12 @@ type ScanQuery struct {
 	Since hlc.Timestamp
 	// Limit is the most items in a page. 0 is the default.
 	Limit int
-	// PageToken is empty for the first page. Later pages repeat Prefix, Start, End and Since.
+	// PageToken is empty for the first page. Later pages repeat the other fields, except for Limit.
 	PageToken string
+	// IsReverse returns the same keys in descending order.
+	IsReverse bool
+	// IsKeysOnly leaves each item's Value empty, and does not read it.
+	IsKeysOnly bool
 }
 
 // HistoryQuery selects a page of one key's versions.
@@ -81,6 +85,30 @@ type keyRange struct{ start, end []byte }
 
 func (r keyRange) isEmpty() bool { return len(r.end) > 0 && bytes.Compare(r.start, r.end) >= 0 }
 
+func (r keyRange) contains(key []byte) bool {
+	return len(key) > 0 && bytes.Compare(r.start, key) <= 0 && !keyRange{key, r.end}.isEmpty()
+}
+
+// computeRemainder returns the keys that follow a page with resumeKey.
+func (q *ScanQuery) computeRemainder(keys keyRange, resumeKey []byte) keyRange {
+	if q.IsReverse {
+		return keyRange{keys.start, resumeKey}
+	}
+	return keyRange{resumeKey, keys.end}
+}
+
+// formatKind keeps a page token from continuing a scan of another kind.
+func (q *ScanQuery) formatKind() string {
+	kind := "scan"
+	if q.IsReverse {
+		kind += "-reverse"
+	}
+	if q.IsKeysOnly {
+		kind += "-keys"
+	}
+	return kind
+}
+
 func (q *ScanQuery) computeRange() (keyRange, error) {
 	if length := max(len(q.Prefix), len(q.Start), len(q.End)); length > maxBoundBytes {
 		return keyRange{}, wire.Errorf(wire.Code_CODE_TOO_LARGE, "prefix, start or end has %d bytes; the limit is %d", length, maxBoundBytes)
@@ -116,16 +144,19 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	if err != nil {
 		return Page{}, err
 	}
-	digest := digestQuery("scan", t.name, query.Prefix, query.Start, query.End) ^ queryDigest(query.Since)
+	if query.IsReverse && options.WithChecksums {
+		return Page{}, wire.InvalidArgumentf("a reverse scan has no checksums")
+	}
+	digest := digestQuery(query.formatKind(), t.name, query.Prefix, query.Start, query.End) ^ queryDigest(query.Since)
 	if query.PageToken != "" {
 		var token pageToken
 		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
 			return Page{}, err
 		}
-		if bytes.Compare(token.position, keys.start) < 0 || len(token.position) > maxBoundBytes {
+		if bytes.Compare(token.position, keys.start) < 0 || (query.IsReverse && !keys.contains(token.position)) || len(token.position) > maxBoundBytes {
 			return Page{}, errTokenMismatch
 		}
-		keys.start, options.At = token.position, Explicit(token.timestamp)
+		keys, options.At = query.computeRemainder(keys, token.position), Explicit(token.timestamp)
 	}
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
@@ -135,7 +166,7 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 			return wire.ErrorResponse(err)
 		}
 		view.withChecksums = options.WithChecksums
-		return t.scanRange(ctx, view, keys, limit)
+		return t.scanRange(ctx, view, &query, keys, limit)
 	})
 	if err := response.Err(); err != nil {
 		return Page{}, err
@@ -148,34 +179,45 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 	return page, nil
 }
 
-func (t *Tenant) scanRange(ctx context.Context, view readView, keys keyRange, limit uint32) *wire.Response {
+func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery, keys keyRange, limit uint32) *wire.Response {
 	if keys.isEmpty() {
 		return t.probeKey(ctx, view, keys.start)
 	}
 	db := t.session.db
-	scanShard := func(ctx context.Context, view readView, start []byte) *wire.Response {
-		request := view.newRequest(wire.Operation_OPERATION_SCAN, start)
+	scanShard := func(ctx context.Context, view readView, keys keyRange) *wire.Response {
+		request := view.newRequest(wire.Operation_OPERATION_SCAN, keys.start)
 		request.EndKey, request.Limit, request.WithChecksums = keys.end, limit, view.withChecksums
+		request.Reverse, request.KeysOnly = query.IsReverse, query.IsKeysOnly
 		return db.sendRequest(ctx, request)
+	}
+	scanNextShard := func(ctx context.Context, view readView, keys keyRange) *wire.Response {
+		if query.IsReverse {
+			return db.scanLastShard(ctx, view, keys, scanShard)
+		}
+		return scanShard(ctx, view, keys)
 	}
 	span := keyspace.UserSpan(view.tenant, keys.start, keys.end)
 	if view.at == 0 && len(db.router.SplitByShard(span)) == 1 {
 		// One shard's current read is fresh only if that shard still holds the whole span: it may have split.
-		response := scanShard(ctx, view, keys.start)
-		if !isFenced(response) && (len(response.ResumeKey) == 0 || routeReaches(response.Route, span.End)) {
+		response := scanNextShard(ctx, view, keys)
+		if !isFenced(response) && (len(response.ResumeKey) == 0 || routeCovers(response.Route, span)) {
 			return response
 		}
 	}
 	return t.readAtFreshTimestamp(ctx, view, []keyspace.Span{span}, func(ctx context.Context, view readView) *wire.Response {
-		response := scanShard(ctx, view, keys.start)
+		response := scanNextShard(ctx, view, keys)
 		for count := 1; count < maxRequestsPerPage && len(response.Items) == 0 && len(response.ResumeKey) > 0; count++ {
 			skipped := response
-			response = scanShard(ctx, view, skipped.ResumeKey)
+			response = scanNextShard(ctx, view, query.computeRemainder(keys, skipped.ResumeKey))
 			response.Checksum += skipped.Checksum
 			response.SinceChecksum += skipped.SinceChecksum
 		}
 		return response
 	})
+}
+
+func routeCovers(route *wire.Route, span keyspace.Span) bool {
+	return routeReaches(route, span.End) && bytes.Compare(route.Shard.StartKey, span.Start) <= 0
 }
 
 // routeReaches reports whether route's shard extends at least to end.

@@ -18,16 +18,8 @@ import (
 // a new checksumVersion in package backup.
 type ScanChecksums struct{ Since, At uint64 }
 
-// ScanChanges returns one page of the difference between what span shows at since and at at: each value
-// written in (since, at], and a tombstone for each key that had a value at since and has none at at.
-// The result is exact only if the watermark is at or below since. Pages are bounded as in Scan.
-func (r *Reader) ScanChanges(span keyspace.Span, since, at hlc.Timestamp, limit int) (items []*wire.Item, resumeUserKey []byte, err error) {
-	return r.ScanChangesWithChecksums(span, since, at, limit, nil)
-}
-
-// ScanChangesWithChecksums is ScanChanges that adds the page's checksums to checksums, unless that is nil.
-func (r *Reader) ScanChangesWithChecksums(span keyspace.Span, since, at hlc.Timestamp, limit int, checksums *ScanChecksums,
-) (items []*wire.Item, resumeUserKey []byte, err error) {
+func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*wire.Item, resumeUserKey []byte, err error) {
+	since, at, checksums := options.Since, options.At, options.Checksums
 	if r.err != nil || span.IsEmpty() {
 		return nil, nil, r.err
 	}
@@ -45,7 +37,7 @@ func (r *Reader) ScanChangesWithChecksums(span keyspace.Span, since, at hlc.Time
 		}
 		return decodeSuffix(cursor.key)
 	}
-	result := newPage(limit)
+	result := newPage(options.Limit)
 	for cursor.isPositioned() {
 		r.engine.options.Pace(0)
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
@@ -59,11 +51,11 @@ func (r *Reader) ScanChangesWithChecksums(span keyspace.Span, since, at hlc.Time
 		switch {
 		case newest.timestamp <= since:
 		case newest.kind == kindValue:
-			value, err := r.fetchValue(cursor.iterator)
+			value, err := r.fetchScannedValue(cursor, options.IsKeysOnly)
 			if err != nil {
 				return nil, nil, err
 			}
-			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Value: bytes.Clone(value), Timestamp: uint64(newest.timestamp)})
+			result.add(newItem(prefix, newest.timestamp, value))
 		case findVersion(since).kind == kindValue:
 			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Deleted: true, Timestamp: uint64(newest.timestamp)})
 		}

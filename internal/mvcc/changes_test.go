@@ -44,7 +44,7 @@ func TestChangesAreTheDifferenceOfTwoScans(t *testing.T) {
 		var keys []string
 		f.read(func(reader *Reader) {
 			for start := []byte{}; start != nil; {
-				items, resumeKey, err := reader.ScanChanges(keyspace.UserSpan(testTenant, start, nil), since, at, limit)
+				items, resumeKey, err := reader.ScanPage(keyspace.UserSpan(testTenant, start, nil), ScanOptions{Since: since, At: at, Limit: limit})
 				require.NoError(t, err)
 				for _, item := range items {
 					actual := fmt.Sprintf("%d %x", item.Timestamp, item.Value)
@@ -69,7 +69,7 @@ func TestPageOfChangesEndsAmongUnchangedKeys(t *testing.T) {
 		}
 	})
 	f.read(func(reader *Reader) {
-		items, resumeKey, err := reader.ScanChanges(keyspace.TenantSpan(testTenant), 1, 2, 0)
+		items, resumeKey, err := reader.ScanPage(keyspace.TenantSpan(testTenant), ScanOptions{Since: 1, At: 2})
 		require.NoError(t, err)
 		require.Empty(t, items)
 		require.NotNil(t, resumeKey)
@@ -80,7 +80,7 @@ func (f *fixture) sumScanChecksums(since, at hlc.Timestamp, limit int) (checksum
 	f.read(func(reader *Reader) {
 		for start := []byte{}; start != nil; {
 			var err error
-			_, start, err = reader.ScanChangesWithChecksums(keyspace.UserSpan(testTenant, start, nil), since, at, limit, &checksums)
+			_, start, err = reader.ScanPage(keyspace.UserSpan(testTenant, start, nil), ScanOptions{Since: since, At: at, Limit: limit, Checksums: &checksums})
 			require.NoError(f.t, err)
 		}
 	})
@@ -93,7 +93,7 @@ func TestScanChecksumsDependOnlyOnVisibleVersions(t *testing.T) {
 		since, at, limit := drawChanges(t, f)
 		expected := ScanChecksums{Since: f.sumScanChecksums(0, since, 0).At, At: f.sumScanChecksums(0, at, 0).At}
 		f.read(func(reader *Reader) {
-			changes, _, err := reader.ScanChanges(span, since, at, 0)
+			changes, _, err := reader.ScanPage(span, ScanOptions{Since: since, At: at})
 			require.NoError(t, err)
 			require.Equal(t, len(changes) == 0, expected.Since == expected.At)
 		})

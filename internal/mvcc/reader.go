@@ -76,10 +76,18 @@ func (r *Reader) getError() error {
 
 // fetchValue returns the current value of iterator, which stays valid until that moves.
 func (r *Reader) fetchValue(iterator *pebble.Iterator) ([]byte, error) {
-	if value, admit := iterator.LazyValue(), r.engine.options.AdmitLargeValue; value.Len() > largeValueBytes && admit != nil {
-		defer admit(int64(value.Len()))()
+	if release := r.admitValue(iterator.LazyValue()); release != nil {
+		defer release()
 	}
 	return iterator.ValueAndErr()
+}
+
+// admitValue precedes the fetch of value. It returns nil if that needs no admission.
+func (r *Reader) admitValue(value pebble.LazyValue) (release func()) {
+	if admit := r.engine.options.AdmitLargeValue; value.Len() > largeValueBytes && admit != nil {
+		return admit(int64(value.Len()))
+	}
+	return nil
 }
 
 func (r *Reader) copyValue() ([]byte, error) {

@@ -21,16 +21,50 @@ const (
 	stepsBeforeSeek = 4
 )
 
-// Scan returns one page of the values that span shows at timestamp at. span must lie within one
-// tenant. resumeUserKey is nil at the end of span. A page may be empty without being the last.
-// Scan may omit a key whose deletion at or below at was committed after NewReader.
+// ScanOptions select a page of a scan.
+type ScanOptions struct {
+	// Since, if not 0, selects each value written in (Since, At], and a tombstone for each key that had
+	// a value at Since and has none at At. The result is exact only if the watermark is at or below it.
+	Since, At hlc.Timestamp
+	Limit     int
+	IsReverse bool
+	// IsKeysOnly omits the values, and reads no blob file.
+	IsKeysOnly bool
+	// Checksums, unless nil, gets the page's checksums added. It excludes IsReverse.
+	Checksums *ScanChecksums
+}
+
+// ScanPage returns one page of what span, which must lie within one tenant, shows at options.At. resumeUserKey is the start
+// of the remaining span, or in reverse its exclusive end, and nil if none remains. A page may be empty without being
+// the last. It may omit a key whose deletion at or below options.At was committed after NewReader.
+func (r *Reader) ScanPage(span keyspace.Span, options ScanOptions) (items []*wire.Item, resumeUserKey []byte, err error) {
+	switch {
+	case options.IsReverse:
+		return r.scanReverse(span, options)
+	case options.Since != 0 || options.Checksums != nil:
+		return r.scanChanges(span, options)
+	default:
+		return r.scanValues(span, options)
+	}
+}
+
+// Scan is ScanPage for the values in ascending order.
 func (r *Reader) Scan(span keyspace.Span, at hlc.Timestamp, limit int) (items []*wire.Item, resumeUserKey []byte, err error) {
-	result := newPage(limit)
-	resumePrefix, err := r.visitValues(span, at, &result, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
-		buffer := appendUserKey(make([]byte, 0, len(prefix)-userKeyOffset+len(value)), prefix)
-		keyBytes := len(buffer)
-		buffer = append(buffer, value...)
-		result.add(&wire.Item{Key: buffer[:keyBytes:keyBytes], Value: buffer[keyBytes:], Timestamp: uint64(timestamp)})
+	return r.ScanPage(span, ScanOptions{At: at, Limit: limit})
+}
+
+// newItem copies the user key of prefix, and value, into one allocation.
+func newItem(prefix []byte, timestamp hlc.Timestamp, value []byte) *wire.Item {
+	buffer := appendUserKey(make([]byte, 0, len(prefix)-userKeyOffset+len(value)), prefix)
+	keyBytes := len(buffer)
+	buffer = append(buffer, value...)
+	return &wire.Item{Key: buffer[:keyBytes:keyBytes], Value: buffer[keyBytes:], Timestamp: uint64(timestamp)}
+}
+
+func (r *Reader) scanValues(span keyspace.Span, options ScanOptions) (items []*wire.Item, resumeUserKey []byte, err error) {
+	result := newPage(options.Limit)
+	resumePrefix, err := r.visitValues(span, options.At, &result, options.IsKeysOnly, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
+		result.add(newItem(prefix, timestamp, value))
 	})
 	if err != nil {
 		return nil, nil, err
@@ -46,7 +80,7 @@ func (r *Reader) Scan(span keyspace.Span, at hlc.Timestamp, limit int) (items []
 func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemCount uint64, err error) {
 	digest := xxhash.New()
 	var header []byte
-	_, err = r.visitValues(span, at, nil, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
+	_, err = r.visitValues(span, at, nil, false, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
 		header = binary.BigEndian.AppendUint64(append(header[:0], prefix...), uint64(timestamp))
 		digest.Reset()
 		_, _ = digest.Write(header) // A Digest never fails.
@@ -59,7 +93,7 @@ func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemC
 
 // visitValues calls visit for each value that span shows at timestamp at, until bounded is full or
 // maxScanSteps stops it. If bounded is nil, it reads every key. It returns the prefix of the key at which it stopped, or nil at the end of span.
-func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page,
+func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page, isKeysOnly bool,
 	visit func(prefix []byte, timestamp hlc.Timestamp, value []byte),
 ) (resumePrefix []byte, err error) {
 	if r.err != nil || span.IsEmpty() {
@@ -94,7 +128,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 				if bounded != nil && bounded.isFull() {
 					return prefix, nil
 				}
-				value, err := r.fetchValue(cursor.iterator)
+				value, err := r.fetchScannedValue(cursor, isKeysOnly)
 				if err != nil {
 					return nil, err
 				}
@@ -121,20 +155,33 @@ type versionCursor struct {
 }
 
 func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, error) {
+	c, err := openVersionCursor(view, keys, 0)
+	if err == nil {
+		c.state = c.iterator.SeekGEWithLimit(keys.start, c.raiseLimit())
+	}
+	return c, err
+}
+
+// openVersionCursor returns a cursor without a position. A limit that starts with pausingLimit pauses it in its direction.
+func openVersionCursor(view *pebble.Iterator, keys keyRange, pausingLimit byte) (*versionCursor, error) {
 	c := &versionCursor{limit: makeMetadataKey(0)}
 	options := keys.makeIteratorOptions()
 	options.SkipPoint = func(key []byte) bool {
 		c.key = append(c.key[:0], key...)
-		c.limit[0] = 0
+		c.limit[0] = pausingLimit
 		c.stepCount++
 		return false
 	}
 	var err error
-	if c.iterator, err = view.Clone(pebble.CloneOptions{IterOptions: options}); err != nil {
-		return nil, err
+	c.iterator, err = view.Clone(pebble.CloneOptions{IterOptions: options})
+	return c, err
+}
+
+func (r *Reader) fetchScannedValue(cursor *versionCursor, isKeysOnly bool) ([]byte, error) {
+	if isKeysOnly {
+		return nil, nil
 	}
-	c.state = c.iterator.SeekGEWithLimit(keys.start, c.raiseLimit())
-	return c, nil
+	return r.fetchValue(cursor.iterator)
 }
 
 func (c *versionCursor) raiseLimit() []byte {

@@ -128,7 +128,7 @@ func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Sc
 		since := decodeOptionalTimestamp(request.Since)
 		page, err := tenant.ScanPage(ctx, kv.ScanQuery{
 			Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: decodeLimit(request.Limit), PageToken: request.PageToken,
-			Since: since.Encode(),
+			Since: since.Encode(), IsReverse: request.Reverse, IsKeysOnly: request.KeysOnly,
 		}, options)
 		items := make([]*pb.Item, len(page.Items))
 		for index, item := range page.Items {

@@ -100,11 +100,12 @@ func decodeScan(in *input) operation {
 	query := kv.ScanQuery{
 		Prefix: []byte(in.query.Get("prefix")), Start: []byte(in.query.Get("start")), End: []byte(in.query.Get("end")),
 		Limit: in.getLimit(), PageToken: in.query.Get("page_token"), Since: since.Encode(),
+		IsReverse: in.getBool("reverse"), IsKeysOnly: in.getBool("keys_only"),
 	}
 	options := in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
 		page, err := tenant.ScanPage(ctx, query, options)
-		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewScanItem)}, since.CorrectError(err)
+		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.SelectScanFormat(query.IsKeysOnly))}, since.CorrectError(err)
 	})
 }
 

@@ -136,11 +136,15 @@ func (in *input) getReadOptions() kv.ReadOptions {
 	if consistency != "" && consistency != "lease" && consistency != "quorum" {
 		in.failf("consistency is %.64q, expected lease or quorum", consistency)
 	}
-	allowFollower := in.query.Get("allow_follower")
-	if allowFollower != "" && allowFollower != "true" && allowFollower != "false" {
-		in.failf("allow_follower is %.64q, expected true or false", allowFollower)
+	return kv.ReadOptions{At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum", AllowFollower: in.getBool("allow_follower")}
+}
+
+func (in *input) getBool(name string) bool {
+	text := in.query.Get(name)
+	if text != "" && text != "true" && text != "false" {
+		in.failf("%s is %.64q, expected true or false", name, text)
 	}
-	return kv.ReadOptions{At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum", AllowFollower: allowFollower == "true"}
+	return text == "true"
 }
 
 func (in *input) parseID(name, text string) uint64 {

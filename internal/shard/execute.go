@@ -55,23 +55,7 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	response = &wire.Response{}
 	switch request.Operation {
 	case wire.Operation_OPERATION_SCAN:
-		requested := keyspace.UserSpan(tenant, request.Key, request.EndKey)
-		span := requested.Intersect(read.view.Span)
-		if span.IsEmpty() {
-			return response, nil
-		}
-		if since := hlc.Timestamp(request.Since); request.WithChecksums {
-			var checksums mvcc.ScanChecksums
-			response.Items, response.ResumeKey, err = reader.ScanChangesWithChecksums(span, since, read.Timestamp, int(request.Limit), &checksums)
-			response.SinceChecksum, response.Checksum = checksums.Since, checksums.At
-		} else if since != 0 {
-			response.Items, response.ResumeKey, err = reader.ScanChanges(span, since, read.Timestamp, int(request.Limit))
-		} else {
-			response.Items, response.ResumeKey, err = reader.Scan(span, read.Timestamp, int(request.Limit))
-		}
-		if response.ResumeKey == nil && !bytes.Equal(span.End, requested.End) {
-			response.ResumeKey = span.End.UserKey()
-		}
+		return read.fetchScanPage(reader)
 	case wire.Operation_OPERATION_HISTORY:
 		// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
 		watermark := hlc.Timestamp(read.view.watermark.Load())
@@ -98,6 +82,29 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 			read.cache.fill(read.cacheEntry, version)
 		}
 		return read.describeVersion(version), err
+	}
+	return response, err
+}
+
+func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, err error) {
+	request, response := read.Call.Request, &wire.Response{}
+	requested := keyspace.UserSpan(read.Call.tenant(), request.Key, request.EndKey)
+	span := requested.Intersect(read.view.Span)
+	reachesEnd := bytes.Equal(span.End, requested.End)
+	if span.IsEmpty() || (request.Reverse && !reachesEnd) {
+		return response, nil
+	}
+	options := mvcc.ScanOptions{
+		Since: hlc.Timestamp(request.Since), At: read.Timestamp, Limit: int(request.Limit), IsReverse: request.Reverse, IsKeysOnly: request.KeysOnly,
+	}
+	var checksums mvcc.ScanChecksums
+	if request.WithChecksums {
+		options.Checksums = &checksums
+	}
+	response.Items, response.ResumeKey, err = reader.ScanPage(span, options)
+	response.SinceChecksum, response.Checksum = checksums.Since, checksums.At
+	if response.ResumeKey == nil && !reachesEnd {
+		response.ResumeKey = span.End.UserKey()
 	}
 	return response, err
 }

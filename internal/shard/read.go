@@ -194,8 +194,8 @@ func (r *Replica) startRead(read Read) {
 	case operation == wire.Operation_OPERATION_GET && r.leader.isServing():
 		r.startCachedGet(read)
 	default:
-		if operation == wire.Operation_OPERATION_SCAN && call.Request.At == 0 {
-			read.route = r.currentRoute() // Shows whether this shard alone made the timestamp fresh (T9).
+		if operation == wire.Operation_OPERATION_SCAN && (call.Request.At == 0 || call.Request.Reverse) {
+			read.route = r.currentRoute() // Shows whether this shard alone made the timestamp fresh (T9), and holds the end of the scan.
 		}
 		r.host.StartRead(read)
 	}

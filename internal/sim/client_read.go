@@ -17,6 +17,8 @@ type Read struct {
 	RequireQuorum, AllowFollower bool
 	// Since, if not 0, makes a scan return the net changes above it.
 	Since hlc.Timestamp
+	// IsReverse and IsKeysOnly apply to a scan.
+	IsReverse, IsKeysOnly bool
 	// PageSize is the most items on one page of a scan or history.
 	PageSize int
 
@@ -90,9 +92,12 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 			return records
 		}
 		next := &history.Record{
-			Kind: r.Kind, IsFinal: r.IsFinal, Tenant: r.Tenant, Key: r.Key, At: r.Timestamp, Detail: &history.Detail{End: r.End, Since: r.Since, Before: r.Before},
+			Kind: r.Kind, IsFinal: r.IsFinal, Tenant: r.Tenant, Key: r.Key, At: r.Timestamp,
+			Detail: &history.Detail{End: r.End, Since: r.Since, Before: r.Before, IsReverse: r.IsReverse, IsKeysOnly: r.IsKeysOnly},
 		}
-		if count := len(r.Items); count > 0 && r.Kind == history.KindScan {
+		if count := len(r.Items); count > 0 && r.IsReverse {
+			next.End = r.Items[count-1].Key
+		} else if count > 0 && r.Kind == history.KindScan {
 			next.Key = r.Items[count-1].Key + "\x00"
 		} else if count > 0 {
 			next.Before = r.Items[count-1].Timestamp
@@ -104,8 +109,11 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 // Scan reads the keys in [start, end). An empty end is the end of the tenant.
 func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*history.Record {
 	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end, Since: read.Since}}
+	first.IsReverse, first.IsKeysOnly = read.IsReverse, read.IsKeysOnly
 	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
-		return handle.ScanPage(ctx, kv.ScanQuery{Start: []byte(start), End: []byte(end), Since: read.Since, Limit: read.PageSize, PageToken: token}, read.getOptions())
+		return handle.ScanPage(ctx, kv.ScanQuery{
+			Start: []byte(start), End: []byte(end), Since: read.Since, Limit: read.PageSize, PageToken: token, IsReverse: read.IsReverse, IsKeysOnly: read.IsKeysOnly,
+		}, read.getOptions())
 	})
 }
 

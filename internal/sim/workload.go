@@ -95,7 +95,7 @@ func (w *worker) drawPagedRead() Read {
 	if w.drawBool(0.5) {
 		read = w.drawPastRead()
 	}
-	read.PageSize = drawElement(w.random, 0, 2, 5)
+	read.PageSize, read.IsReverse, read.IsKeysOnly = drawElement(w.random, 0, 2, 5), w.drawBool(0.4), w.drawBool(0.25)
 	return read
 }
 

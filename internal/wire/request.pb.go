@@ -376,6 +376,10 @@ type Request struct {
 	IsClosedLoop bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
 	// If not 0, a get may return omitted_value_bytes in place of a longer value.
 	MaxValueBytes uint32 `protobuf:"varint,50,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
+	// A scan descends from end_key, and its resume_key is the next end_key. The response has a route, and nothing else if the shard ends below end_key.
+	Reverse bool `protobuf:"varint,51,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// A scan omits the values.
+	KeysOnly bool `protobuf:"varint,52,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// A scan also returns checksum and since_checksum.
 	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
 	// A write meets the fence before it is checked for duplicates (N3). CODE_TENANT_NOT_FOUND then covers only this attempt.
@@ -615,6 +619,20 @@ func (x *Request) GetMaxValueBytes() uint32 {
 		return x.MaxValueBytes
 	}
 	return 0
+}
+
+func (x *Request) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *Request) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
 }
 
 func (x *Request) GetWithChecksums() bool {
@@ -1260,7 +1278,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xc0\b\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xf7\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1296,7 +1314,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
 	"\x05since\x18\x1a \x01(\x06R\x05since\x12$\n" +
 	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12&\n" +
-	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12%\n" +
+	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12\x18\n" +
+	"\areverse\x183 \x01(\bR\areverse\x12\x1b\n" +
+	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +

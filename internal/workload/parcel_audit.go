@@ -26,7 +26,7 @@ func (p *parcelWorkload) runAudits(ctx, running context.Context) {
 	}
 }
 
-// auditTenant reads on both sides of the watermark, then one key's history and one fresh scan page.
+// auditTenant reads on both sides of the watermark, then one key's history and fresh scan pages on both sides of it.
 func (p *parcelWorkload) auditTenant(ctx context.Context, random *rand.Rand, s *shipper) error {
 	watermark, err := p.session.readWatermark(ctx, s.tenant)
 	if err != nil {
@@ -43,8 +43,14 @@ func (p *parcelWorkload) auditTenant(ctx context.Context, random *rand.Rand, s *
 			return err
 		}
 	}
-	_, err = p.session.scanPage(ctx, &cursor{tenant: s.tenant, start: key, limit: auditPageItems})
-	return err
+	if _, err = p.session.scanPage(ctx, &cursor{tenant: s.tenant, start: key, limit: auditPageItems}); err != nil {
+		return err
+	}
+	preceding := &cursor{tenant: s.tenant, end: key, limit: auditPageItems / 2, isReverse: random.IntN(4) > 0, isKeysOnly: random.IntN(2) > 0}
+	for page := 0; page < 2 && !preceding.isDone && err == nil; page++ {
+		_, err = p.session.scanPage(ctx, preceding)
+	}
+	return ignoreBelowWatermark(err)
 }
 
 func (p *parcelWorkload) auditWatermark(ctx context.Context, s *shipper, key []byte, watermark client.Watermark) error {

@@ -147,6 +147,9 @@ type cursor struct {
 	// start is the first key of a scan, or the key of a history.
 	start   []byte
 	isFinal bool
+	// end is the exclusive end of a scan, or nil.
+	end                   []byte
+	isReverse, isKeysOnly bool
 	// replicas is the zero option, or client.AllowFollower for a scan at a held snapshot.
 	replicas client.ReadOption
 
@@ -159,7 +162,7 @@ type cursor struct {
 
 // computeNextKey returns the lowest key that the scan has not covered.
 func (c *cursor) computeNextKey() []byte {
-	if c.lastKey == nil {
+	if c.lastKey == nil || c.isReverse {
 		return c.start
 	}
 	return append(bytes.Clone(c.lastKey), 0)
@@ -168,15 +171,20 @@ func (c *cursor) computeNextKey() []byte {
 // scanPage reads the cursor's next page and returns the size of its keys and values.
 func (s *session) scanPage(ctx context.Context, c *cursor) (byteCount int, err error) {
 	key := c.computeNextKey()
-	r := history.Record{Kind: history.KindScan, Tenant: c.tenant.id, At: c.at, IsFinal: c.isFinal, Detail: &history.Detail{}}
+	r := history.Record{Kind: history.KindScan, Tenant: c.tenant.id, At: c.at, IsFinal: c.isFinal}
+	r.Detail = &history.Detail{End: string(c.end), IsReverse: c.isReverse, IsKeysOnly: c.isKeysOnly}
+	if c.isReverse && c.lastKey != nil {
+		r.End = string(c.lastKey)
+	}
+	query := client.ScanQuery{Start: c.start, End: c.end, Limit: c.limit, PageToken: c.token, IsReverse: c.isReverse, IsKeysOnly: c.isKeysOnly}
 	id := s.begin(&r, key)
-	page, err := c.tenant.handle.ScanPage(ctx, client.ScanQuery{Start: c.start, Limit: c.limit, PageToken: c.token}, append(listReadOptions(c.at), c.replicas)...)
+	page, err := c.tenant.handle.ScanPage(ctx, query, append(listReadOptions(c.at), c.replicas)...)
 	s.describePage(&r, page)
 	if err := s.finish(id, &r, key, err); err != nil {
 		return 0, err
 	}
 	for _, item := range page.Items {
-		if bytes.Compare(item.Key, c.lastKey) <= 0 {
+		if order := bytes.Compare(item.Key, c.lastKey); c.lastKey != nil && (order == 0 || (order < 0) != c.isReverse) {
 			return 0, newWrongAnswer("scan of tenant %d returned key %q after key %q", c.tenant.id, item.Key, c.lastKey)
 		}
 		c.lastKey, byteCount = item.Key, byteCount+len(item.Key)+len(item.Value)
@@ -198,7 +206,10 @@ func (s *session) readHistoryPage(ctx context.Context, c *cursor) error {
 
 func (c *cursor) advance(page client.Page) error {
 	for _, item := range page.Items {
-		if !item.IsDeleted {
+		if c.isKeysOnly && len(item.Value) > 0 {
+			return newWrongAnswer("keys-only scan of tenant %d returned a value for key %q", c.tenant.id, item.Key)
+		}
+		if !item.IsDeleted && !c.isKeysOnly {
 			if err := c.tenant.checkVersion(item.Key, item.Value, item.Timestamp, page.Timestamp); err != nil {
 				return err
 			}

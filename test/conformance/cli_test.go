@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -144,6 +145,15 @@ func testCLIScan(t *testing.T, cli commandLine) {
 	require.Contains(t, table, `"\x1b[2J"`)
 	require.Contains(t, table, `"a\tb\n\xff\u202e"`)
 	require.Contains(t, table, "(1048576 bytes)")
+
+	slices.Reverse(expected)
+	require.Equal(t, expected, cli.readJSON(t, "scan -t scan --reverse").getList(t, "items"))
+	for _, item := range expected {
+		delete(item, "value")
+	}
+	require.Equal(t, expected, cli.readJSON(t, "scan -t scan --reverse --keys-only").getList(t, "items"))
+	require.Equal(t, expected, cli.http.readPages(t, path+"/keys?reverse=true&keys_only=true&limit=3"))
+	require.Regexp(t, `^KEY +TIMESTAMP\np0 +\d+\n$`, cli.readText(t, "scan -t scan --keys-only --prefix p0"))
 }
 
 func testCLIBadInput(t *testing.T, cli commandLine) {

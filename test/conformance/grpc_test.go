@@ -165,6 +165,8 @@ func testGRPCData(t *testing.T, api pb.DriftproofClient) {
 	require.Len(t, page.Items, 1)
 	requireEqualMessage(t, &pb.Item{Key: key, Value: []byte("two"), Timestamp: batch.Results[0].Timestamp}, page.Items[0])
 	require.Equal(t, other, invoke(t, api.Scan, &pb.ScanRequest{Tenant: name, Limit: 1, PageToken: page.NextPageToken}).Items[0].Key)
+	requireEqualMessage(t, &pb.Item{Key: other, Timestamp: batch.Results[2].Timestamp},
+		invoke(t, api.Scan, &pb.ScanRequest{Tenant: name, Reverse: true, KeysOnly: true}).Items[0])
 	require.Len(t, invoke(t, api.Scan, &pb.ScanRequest{Tenant: name, End: other, Limit: math.MaxUint32}).Items, 1)
 }
 

@@ -236,6 +236,7 @@ func testHTTPScan(t *testing.T, api *httpClient) {
 	for query, expected := range map[string]string{
 		"limit=2": "a b1 b2 b3 c", "limit=99999999999": "a b1 b2 b3 c", "prefix=b&limit=2": "b1 b2 b3", "start=b2": "b2 b3 c",
 		"end=b2": "a b1", "prefix=b&start=b2&end=b3": "b2", "start=b2&end=b2": "", "start=c&end=a": "", "prefix=x": "",
+		"reverse=true&limit=2": "c b3 b2 b1 a", "reverse=true&prefix=b&limit=1": "b3 b2 b1", "reverse=true&start=b1&end=b3": "b2 b1", "reverse=true&start=c&end=a": "",
 	} {
 		require.Equal(t, expected, listKeys(query), query)
 	}
@@ -248,6 +249,9 @@ func testHTTPScan(t *testing.T, api *httpClient) {
 	require.Equal(t, encodeBase64("c"), second.getList(t, "items")[0]["key"])
 	require.Equal(t, "a b1 b2 b3 c", listKeys("at="+first["timestamp"].(string)))
 	require.Equal(t, "a b1 b2 b3", listKeys("consistency=quorum"))
+	api.send(t, "GET", path+"/keys?reverse=true&page_token="+token, "").requireError(t, 400, "invalid_argument", "page_token")
+	api.send(t, "GET", path+"/keys?reverse=1", "").requireError(t, 400, "invalid_argument", "reverse")
+	api.send(t, "GET", path+"/keys?keys_only", "").requireError(t, 400, "invalid_argument", "keys_only")
 	api.send(t, "GET", path+"/keys?prefix=a&page_token="+token, "").requireError(t, 400, "invalid_argument", "page_token")
 	api.send(t, "GET", path+"/history/a?page_token="+token, "").requireError(t, 400, "invalid_argument", "page_token")
 }

@@ -239,6 +239,10 @@ var ruleSafeguards = []safeguard{
 		edits:    []edit{{"internal/mvcc/monitored_fs.go", "m.engine.getFailure(); err != nil", "m.engine.getFailure(); false"}},
 	},
 	{
+		name: "T9-reverse-scan-route", guard: inSimulation("TestReverseScanWithStaleRoutesStartsAtTheLastShard"), expected: wrongRead,
+		edits: []edit{{"internal/kv/reverse_scan.go", "!routeReaches(response.Route, span.End)", "false"}},
+	},
+	{
 		name: "G4-stale-sweep", guard: test{"internal/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
 		edits: []edit{{"internal/mvcc/sweep.go", "s.engine.garbage.find(s.shard) != s.index || ", ""}},
 	},

@@ -1387,7 +1387,11 @@ type ScanRequest struct {
 	// Returns only the net change of each key between this timestamp and the one read at: its new value, or
 	// a delete if it had a value then. Fails with below_watermark if garbage collection has passed it,
 	// and with invalid_argument if another tenant had the name then.
-	Since         *uint64 `protobuf:"varint,12,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Since *uint64 `protobuf:"varint,12,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	// Returns the same keys in descending order. start is still the lower bound.
+	Reverse bool `protobuf:"varint,13,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// Leaves each item's value empty, and does not read it.
+	KeysOnly      bool `protobuf:"varint,14,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1508,20 @@ func (x *ScanRequest) GetSince() uint64 {
 		return *x.Since
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *ScanRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
 }
 
 type Item struct {
@@ -3081,7 +3099,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"d\n" +
 	"\x10MultiGetResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x122\n" +
-	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xf3\x02\n" +
+	"\aresults\x18\x02 \x03(\v2\x18.driftproof.v1.GetResultR\aresults\"\xaa\x03\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
@@ -3096,7 +3114,9 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vconsistency\x18\n" +
 	" \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eallow_follower\x18\v \x01(\bR\rallowFollower\x12\x19\n" +
-	"\x05since\x18\f \x01(\x04H\x01R\x05since\x88\x01\x01B\x05\n" +
+	"\x05since\x18\f \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x18\n" +
+	"\areverse\x18\r \x01(\bR\areverse\x12\x1b\n" +
+	"\tkeys_only\x18\x0e \x01(\bR\bkeysOnlyB\x05\n" +
 	"\x03_atB\b\n" +
 	"\x06_since\"f\n" +
 	"\x04Item\x12\x10\n" +
