@@ -63,7 +63,7 @@ func newClusterSplitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.runOnTenant(command, 0, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
+		return flags.runOnTenant(command, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
 			id, err := tenant.SplitShard(ctx, key)
 			if err != nil {
 				return err

@@ -39,11 +39,11 @@ func (f *dataFlags) decodeKey(text string) ([]byte, error) {
 	return key, nil
 }
 
-// runOnTenant calls run with the tenant that had the name at timestamp at, or has it now if at is 0.
-func (f *dataFlags) runOnTenant(command *cobra.Command, at client.Timestamp, run func(context.Context, *connection, *client.Tenant) error) error {
+// runOnTenant calls run with the tenant that had the name at --at, or else has it now.
+func (f *dataFlags) runOnTenant(command *cobra.Command, run func(context.Context, *connection, *client.Tenant) error) error {
 	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
 		cluster.Observe(*f.after)
-		tenant, err := f.tenant.openTenant(ctx, cluster.Client, at)
+		tenant, err := f.tenant.openTenant(ctx, cluster.Client, getAtFlag(command))
 		if err != nil {
 			return err
 		}

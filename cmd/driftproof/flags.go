@@ -104,10 +104,13 @@ type timestampValue struct {
 	given kv.OptionalTimestamp
 	// encoded == given.Encode().
 	encoded hlc.Timestamp
+	// offset is nil unless the flag is relative.
+	offset *time.Duration
 }
 
 // addTimestampFlag adds a flag that takes a decimal timestamp, an RFC 3339 time, or a negative
 // duration from now such as -5m. The result is 0 if and only if the flag is absent.
+// A relative one has its final value only within runConnected.
 func addTimestampFlag(command *cobra.Command, name, usage string) *hlc.Timestamp {
 	value := &timestampValue{}
 	command.Flags().Var(value, name, usage+" (decimal, RFC 3339, or relative such as -5m)")
@@ -118,10 +121,24 @@ func (v *timestampValue) String() string { return v.given.Value.String() }
 func (v *timestampValue) Type() string   { return "timestamp" }
 
 func (v *timestampValue) Set(text string) error {
-	timestamp, err := parseTimestamp(text, time.Now())
+	if !strings.HasPrefix(text, "-") {
+		timestamp, err := hlc.Parse(text)
+		v.offset = nil
+		v.setTimestamp(timestamp)
+		return err
+	}
+	offset, err := time.ParseDuration(text)
+	if err != nil {
+		return fmt.Errorf("relative timestamp %.64q is not a negative duration such as -5m", text)
+	}
+	v.offset = &offset
+	v.setTimestamp(hlc.FromTime(time.Now().Add(offset)))
+	return nil
+}
+
+func (v *timestampValue) setTimestamp(timestamp hlc.Timestamp) {
 	v.given = kv.Explicit(timestamp)
 	v.encoded = v.given.Encode()
-	return err
 }
 
 // formatError returns the text of command's error, with its timestamp flags as they were given.
@@ -133,15 +150,4 @@ func formatError(command *cobra.Command, err error) string {
 		}
 	})
 	return text
-}
-
-func parseTimestamp(text string, now time.Time) (hlc.Timestamp, error) {
-	if !strings.HasPrefix(text, "-") {
-		return hlc.Parse(text)
-	}
-	offset, err := time.ParseDuration(text)
-	if err != nil {
-		return 0, fmt.Errorf("relative timestamp %.64q is not a negative duration such as -5m", text)
-	}
-	return hlc.FromTime(now.Add(offset)), nil
 }

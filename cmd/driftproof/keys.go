@@ -90,7 +90,7 @@ func runWrite(command *cobra.Command, flags *writeFlags, keyText string, write w
 	if err != nil {
 		return err
 	}
-	return flags.runOnTenant(command, 0, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
+	return flags.runOnTenant(command, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
 		timestamp, err := write(ctx, tenant, key, options)
 		if err != nil {
 			return err
@@ -113,7 +113,7 @@ func newGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.runOnTenant(command, *flags.at, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
+		return flags.runOnTenant(command, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
 			result, err := tenant.Get(ctx, key, flags.listOptions()...)
 			if err != nil {
 				return err

@@ -117,7 +117,7 @@ func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPa
 	if f.limit == 0 && command.Flags().Changed("limit") {
 		return errors.New("--limit is 0, expected a positive number; omit it for no limit")
 	}
-	return f.runOnTenant(command, *f.at, func(_ context.Context, cluster *connection, tenant *client.Tenant) error {
+	return f.runOnTenant(command, func(_ context.Context, cluster *connection, tenant *client.Tenant) error {
 		remaining := math.MaxInt
 		if f.limit > 0 {
 			remaining = int(f.limit)

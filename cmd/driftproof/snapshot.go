@@ -39,9 +39,10 @@ func addSnapshotFlags(command *cobra.Command) snapshotFlags {
 	}
 }
 
-// runOnScope selects the cluster, the tenant that has the name now, or else the one that had it at timestamp at, unless that is 0.
-func (f snapshotFlags) runOnScope(command *cobra.Command, at client.Timestamp, run func(context.Context, printer, snapshotScope) error) error {
+// runOnScope selects the cluster, the tenant that has the name now, or else the one that had it at --at.
+func (f snapshotFlags) runOnScope(command *cobra.Command, run func(context.Context, printer, snapshotScope) error) error {
 	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
+		at := getAtFlag(command)
 		if !f.tenant.isGiven() {
 			return run(ctx, cluster.printer, cluster.Client)
 		}
@@ -77,7 +78,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 	ttl := addPositiveDurationFlag(command, "ttl", time.Hour, "how long the snapshot lasts")
 	at := addTimestampFlag(command, "at", "timestamp to hold in place of a fresh one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return flags.runOnScope(command, *at, func(ctx context.Context, output printer, scope snapshotScope) error {
+		return flags.runOnScope(command, func(ctx context.Context, output printer, scope snapshotScope) error {
 			snapshot, err := scope.CreateSnapshot(ctx, *ttl, listAtOption(*at)...)
 			if err != nil {
 				return err
@@ -96,7 +97,7 @@ func newSnapshotDeleteCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("snapshot ID %.64q is not an unsigned 64-bit decimal", arguments[0])
 		}
-		return flags.runOnScope(command, 0, func(ctx context.Context, output printer, scope snapshotScope) error {
+		return flags.runOnScope(command, func(ctx context.Context, output printer, scope snapshotScope) error {
 			if err := scope.DeleteSnapshot(ctx, id); err != nil {
 				return err
 			}
@@ -110,7 +111,7 @@ func newSnapshotListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List one tenant's snapshots, or every snapshot"}
 	flags := addSnapshotFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return flags.runOnScope(command, 0, func(ctx context.Context, output printer, scope snapshotScope) error {
+		return flags.runOnScope(command, func(ctx context.Context, output printer, scope snapshotScope) error {
 			listed, err := scope.ListSnapshots(ctx)
 			if err != nil {
 				return err
