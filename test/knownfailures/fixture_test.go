@@ -6,7 +6,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -290,4 +292,12 @@ func (f *fixture) startLoop(interval time.Duration, step func(context.Context)) 
 	}
 	f.t.Cleanup(stop)
 	return stop
+}
+
+// runCommand requires that a command of the CLI succeeds.
+func (f *fixture) runCommand(arguments ...string) {
+	f.t.Helper()
+	arguments = append(arguments, "--endpoints", strings.Join(f.Endpoints(), ","), "--timeout", harness.WaitTimeout.String())
+	output, err := exec.CommandContext(f.t.Context(), clustertest.BuildBinary(f.t), arguments...).CombinedOutput()
+	require.NoError(f.t, err, "%q: %s", arguments, output)
 }
