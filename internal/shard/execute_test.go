@@ -1,23 +1,18 @@
 package shard
 
 import (
-	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A read runs on another task than the one that admitted it, so its replica may change in between (G4).
 func TestReadIsCheckedAgainAfterItsFetch(t *testing.T) {
 	const readTimestamp = 10
-	engine, err := mvcc.Open("engine", mvcc.Options{FS: vfs.NewMem(), MemoryBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	engine := openTestEngine(t)
 	for name, test := range map[string]struct {
 		change   func(*View)
 		expected wire.Code

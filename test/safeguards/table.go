@@ -20,7 +20,8 @@ const lostRightHalf = `expected within .* the right half serves a read`
 // staleLease is a message of the simulator, which sees the leaders of all terms.
 const staleLease = `served a current read of shard \d+ in term \d+, after term \d+ had a leader`
 
-var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, restartSafeguards, versionSafeguards, backupSafeguards, regressionSafeguards, securitySafeguards)
+var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, restartSafeguards, proofSafeguards, clockSafeguards, applySafeguards,
+	versionSafeguards, backupSafeguards, regressionSafeguards, securitySafeguards)
 
 // These edits are part of several safeguards.
 var (

@@ -1,0 +1,73 @@
+package main
+
+const (
+	clusterClockFile = "internal/clustertime/clock.go"
+	clockSampleFile  = "internal/clustertime/sample.go"
+)
+
+// clockSafeguards verify a node's clock (T6), and derive the cluster's time from it.
+var clockSafeguards = []safeguard{
+	{
+		name: "T6-cluster-sample", guard: inSimulation("TestTwoWrongClocksInOneShardStampNoWrite"), expected: wrongTimestamp,
+		edits: []edit{skipClusterClockCheck},
+	},
+	{
+		name: "T6-no-ceiling", guard: inSimulation("TestIsolatedZoneWithWrongClocksRecordsNoCeiling"), expected: wrongTimestamp,
+		edits: []edit{
+			{"internal/lease/heartbeat.go", "if !heartbeat.ClockUnhealthy {", "if true {"},
+			{"internal/lease/heartbeat.go", "!now.IsUnverified && ", ""},
+		},
+	},
+	{
+		name: "T6-step", guard: test{"internal/clustertime", "TestWallClockStepIsDetectedWithoutAMessage"}, expected: `Not equal`,
+		edits: []edit{{clusterClockFile, " && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew", ""}},
+	},
+	{
+		name: "T6-new-measurements", guard: test{"internal/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `Not equal`,
+		edits: []edit{{clusterClockFile, "c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }"}},
+	},
+	{
+		name: "T6-half-of-the-weight", guard: test{"internal/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
+		edits: []edit{{clockSampleFile, "2*agreeingWeight >= totalWeight && margin > 0", "margin > 1"}},
+	},
+	{
+		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestLargestZoneCannotVerifyItselfAndIsNotNeeded"}, expected: `Not equal`,
+		edits: []edit{{clockSampleFile, "zoneWeight / zoneSizes[member.Zone]", "1"}},
+	},
+	{
+		name: "T6-drift", guard: test{"internal/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
+		edits: []edit{{clusterClockFile, "t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "}},
+	},
+	{
+		name: "T6-grant-needs-agreement", guard: test{"internal/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,
+		edits: []edit{skipGrantClockCheck},
+	},
+	{
+		name: "time-holdover", guard: inSimulation("TestBriefErrorOfAllClocksReachesNoTimestamp/1h0m0s"), expected: wrongTimestamp,
+		edits: []edit{{clusterClockFile, "isCommonStep && now.Monotonic < t.holdoverEnd", "false"}},
+	},
+	{
+		name: "time-holdover-ends", guard: test{"internal/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `expected: 1h0m0s\s+actual  : 0s`,
+		edits: []edit{{clusterClockFile, " && now.Monotonic < t.holdoverEnd", ""}},
+	},
+	{
+		name: "time-common-step", guard: test{"internal/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `Should be zero, but was -1m`,
+		edits: []edit{{clusterClockFile, "m.accepted.Admits(t.acceptedOffset, maxSkew)", "true"}},
+	},
+	{
+		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `(?i)future_timestamp|ahead of the clock`,
+		edits: []edit{{clusterClockFile, "c.cover(t, maxGranted, now)", ""}},
+	},
+	{
+		name: "time-minimum-spreads", guard: test{"internal/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `Should be false`,
+		edits: []edit{{clusterClockFile, "c.adoptMinimum(t, time.Duration(message.Minimum), now)", ""}},
+	},
+	{
+		name: "time-catch-up", guard: inSimulation("TestTimestampsReturnToTheClocks"), expected: `is not less than "100ms"`,
+		edits: []edit{{clusterClockFile, " / 100 * catchUpPercent", ""}},
+	},
+	{
+		name: "fix-added-round-trips", guard: test{"internal/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `is not less than`,
+		edits: []edit{{"internal/lease/heartbeat.go", "max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)"}},
+	},
+}

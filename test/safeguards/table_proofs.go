@@ -1,0 +1,103 @@
+package main
+
+const (
+	confirmationsFile = "internal/store/confirmations.go"
+	checkpointFile    = "internal/store/checkpoint.go"
+	deliveryFile      = "internal/store/delivery.go"
+)
+
+// proofSafeguards keep the boot record (R1), the checkpoint (R4) and a node's answers (R2) truthful.
+var proofSafeguards = []safeguard{
+	{
+		name: "R1-log-sequence", guard: inSimulation("TestRollbackOfOneDirectoryLosesNoWrite/log"), expected: wrongRead,
+		edits: []edit{{confirmationsFile, "uint64(s.startSequence) >= witness.Sequence && ", ""}},
+	},
+	{
+		name: "R1-every-sync", guard: inSimulation("TestRolledBackDiskWaitsForItsWitness/volume_snapshot_in_the_same_boot"), expected: wrongRead,
+		edits: []edit{{confirmationsFile, "return s.config.BootMemory.SaveWitness(witness)", "return nil"}},
+	},
+	{
+		name: "R1-last-run", guard: inSimulation("TestDiskThatWasRolledBackOnAnotherMachineIsUnconfirmed"), expected: wrongRead,
+		edits: []edit{{confirmationsFile, "{witness.BootId, record.BootId}", "{uint64(runs.GetBoot())}"}},
+	},
+	{
+		name: "R1-interrupted-start", guard: test{"internal/store", "TestConfirmationsSurviveACrashAfterTheFirstSyncOfARun"}, expected: `voided the proof`,
+		edits: []edit{{confirmationsFile, "{witness.BootId, record.BootId}", "{witness.BootId}"}},
+	},
+	{
+		name: "R1-destroyed-replica", guard: inSimulation("TestOlderEngineDoesNotReviveADestroyedReplica"), expected: `both led shard|exact-reads violated`,
+		edits: []edit{{confirmationsFile, "destroyed.Shard == 0 ||", "true ||"}},
+	},
+	{
+		name: "R1-record-before-log-removal", guard: test{"internal/store", "TestDestroyedReplicaKeepsItsLogUntilTheBootRecordNamesIt"}, expected: `whether the log exists`,
+		edits: []edit{{"internal/store/lifecycle.go", "s.confirmations.recordDestroyed(", "s.config.Log.RemoveGroup("}},
+	},
+	{
+		name: "R1-record-before-acknowledgement", guard: test{"internal/store", "TestSyncIsAcknowledgedOnlyAfterTheBootRecord"}, expected: `lacks an acknowledged sync`,
+		edits: []edit{{"internal/store/host.go", "s.syncer.getAcknowledgedSequence()", "s.config.Log.SyncedSequence()"}},
+	},
+	{
+		name: "R1-durable-floor", guard: test{"internal/store", "TestConfirmationOutlastsTheProcessWithItsFloor"}, expected: `the restart lost the floor`,
+		edits: []edit{{confirmationsFile, "w.store.peers.RaiseFloor(floor)", ""}},
+	},
+	{
+		name: "R1-atomic-record", guard: test{"internal/bootmemory", "TestInterruptedSaveKeepsThePreviousRecord"}, expected: `is corrupt`,
+		edits: []edit{{"internal/bootmemory/bootmemory.go", ` + ".tmp"`, ""}},
+	},
+	{
+		name: "R2-no-earlier-run", guard: test{"internal/store", "TestQueuedMessageOfAnEarlierRunIsDropped"}, expected: `the message was delivered`,
+		edits: []edit{{deliveryFile, "received.boot != w.conditions.Peers.GetPeer(received.node).Boot", "false"}},
+	},
+	{
+		name: "R2-log-without-state", guard: test{"internal/store", "TestNodeAnswersForAnAbsentReplicaOnlyWithoutALog"}, expected: `omits a log`,
+		edits: []edit{{deliveryFile, "if isQuery && ", "if isQuery || false && "}},
+	},
+	{
+		name: "R2-destroyed-answer", guard: test{"internal/store", "TestNodeAnswersForAnAbsentReplicaOnlyWithoutALog"}, expected: `omits the destruction`,
+		edits: []edit{{deliveryFile, "message, true)", "message, false)"}},
+	},
+	{
+		name: "R2-forgotten-acknowledgement", guard: test{"internal/store", "TestCommitIndexBeyondTheLogStopsTheStore"}, expected: `the store kept running`,
+		edits: []edit{{deliveryFile, "message.Raft.GetCommit() > lastIndex", "false"}},
+	},
+	{
+		name: "R4-exempts-silent-peer", guard: inSimulation("TestRebootedNodeServesWhileAZoneHasBeenDown"), expected: `expected success: .* put `,
+		edits: []edit{{"internal/store/host.go", "s.checkpointer.inherited.Load()", "nil"}},
+	},
+	{
+		name: "R4-exclusion-before-sync", guard: test{"internal/store", "TestCheckpointNamesASyncThatFollowsTheExclusion"}, expected: `the exclusion is not in the log`,
+		edits: []edit{{checkpointFile, "s.peers.ExcludeSilentPeers()", "s.peers.Snapshot().ListLivePeers()"}},
+	},
+	{
+		name: "R4-cycle-before-sync", guard: test{"internal/store", "TestCheckpointWaitsForTheCycleInProgress"}, expected: `preceded the end of the cycle`,
+		edits: []edit{{checkpointFile, "w.post(input{action: reached.Set})", "_ = w; reached.Set()"}},
+	},
+	{
+		name: "R4-commit-before-readmission", guard: test{"internal/store", "TestPeerIsReadmittedOnlyAfterTheCatalogCommits"}, expected: `readmitted before the commit`,
+		edits: []edit{{checkpointFile, "c.committed = nil", "c.committed = nil; s.peers.AllowPeers(next)"}},
+	},
+	{
+		name: "R4-durable-exclusion", guard: test{"internal/store", "TestPeerIsReadmittedOnlyAfterTheCatalogCommits"}, expected: `a restart readmitted the peer`,
+		edits: []edit{{"internal/lease/table.go", " allowList: record.AllowList,", ""}},
+	},
+	{
+		name: "R4-commit-before-inheritance", guard: test{"internal/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `inherited before the commit`,
+		edits: []edit{{checkpointFile, "c.exchange(next); err != nil", "c.exchange(next); err != nil && !isInherited"}},
+	},
+	{
+		name: "R4-stored-runs", guard: test{"internal/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `names the peer's new run`,
+		edits: []edit{{checkpointFile, "slices.Concat(stored.Peers, ", "slices.Concat("}},
+	},
+	{
+		name: "R4-disk-includes-sync", guard: test{"internal/store", "TestDiskWithoutTheCheckpointsSyncStopsTheStore"}, expected: `the store accepted the checkpoint`,
+		edits: []edit{{checkpointFile, "!runs.Includes(witness)", "false"}},
+	},
+	{
+		name: "R4-delayed-update", guard: test{"internal/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a delayed request replaced`,
+		edits: []edit{{"internal/catalog/checkpoints.go", "> stored.GetWitness().GetSequence()", "> 0"}},
+	},
+	{
+		name: "R4-rolled-back-update", guard: test{"internal/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a rolled-back disk replaced`,
+		edits: []edit{{"internal/catalog/checkpoints.go", "RunHistory(request.Runs)", "RunHistory(nil)"}},
+	},
+}
