@@ -55,6 +55,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/framing
+            - github.com/driftproof/driftproof/internal/membudget
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace

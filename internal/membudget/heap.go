@@ -4,49 +4,69 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
 const (
-	// copyCount is about how often the nodes on a write's path copy its value.
-	copyCount = 14
-	// minAdmittedShare is the inverse of the part of the heap limit that large values must reach within
-	// one collection cycle before they wait. An occasional one is not what fills the heap.
-	minAdmittedShare = 32
-	// minAdmittedBytesPerSecond is admitted even if the heap stays full.
+	// headroomBytes holds the 14 or so copies that a node makes of the largest value.
+	headroomBytes = 14 * keyspace.MaxValueBytes
+	// minAdmittedBytesPerSecond pass even if the heap is full, with bursts of burstDuration. An occasional value is not what fills it.
 	minAdmittedBytesPerSecond = 16 << 20
+	burstDuration             = time.Second * keyspace.MaxValueBytes / minAdmittedBytesPerSecond
 	heapPollInterval          = 5 * time.Millisecond
+	pressureDuration          = time.Second
 )
 
 // heapGate is global, as the heap is.
 var heapGate struct {
 	sync.Mutex
-	// admittedBytes have been admitted since cycleCount collections had ended.
-	admittedBytes, cycleCount uint64
+	// admittedUntil is when minAdmittedBytesPerSecond covers the values so far. It is not in the future.
+	admittedUntil time.Time
+	// delayedAt is when AwaitHeap last found the heap full, or nil.
+	delayedAt atomic.Pointer[time.Time]
 }
 
 // AwaitHeap delays a large value until the Go heap has room for its copies. The runtime's memory limit is soft: threads that copy
 // such values allocate hundreds of megabytes during one concurrent collection. The heap also holds what no Budget counts,
 // such as the entries from other leaders and the buffers of compactions.
 func AwaitHeap(byteCount int64) {
+	if collectUntilAdmitted(byteCount) {
+		heapGate.delayedAt.Store(new(time.Now()))
+	}
+}
+
+// AwaitHeapUnderPressure is AwaitHeap for data that may as well be a batch of small values, which must not be slowed
+// on its own. It waits only while AwaitHeap is delaying large ones.
+func AwaitHeapUnderPressure(byteCount int64) {
+	if delayedAt := heapGate.delayedAt.Load(); delayedAt != nil && time.Since(*delayedAt) < pressureDuration {
+		collectUntilAdmitted(byteCount)
+	}
+}
+
+func collectUntilAdmitted(byteCount int64) (wasDelayed bool) {
 	heapGate.Lock()
 	defer heapGate.Unlock()
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
-	metrics.Read(samples)
-	limit, cycleCount := samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	if cycleCount != heapGate.cycleCount {
-		heapGate.admittedBytes, heapGate.cycleCount = 0, cycleCount
-	}
-	if heapGate.admittedBytes += uint64(byteCount); heapGate.admittedBytes < limit/minAdmittedShare {
-		return
-	}
-	isFull := func() bool {
-		metrics.Read(samples[:1])
-		return samples[0].Value.Uint64()+min(copyCount*uint64(byteCount), limit/2) > limit
-	}
-	deadline := time.Now().Add(time.Duration(byteCount) * time.Second / minAdmittedBytesPerSecond)
-	for delay := time.Duration(0); isFull() && time.Now().Before(deadline); delay = 2*delay + heapPollInterval {
+	credit := min(time.Since(heapGate.admittedUntil), burstDuration)
+	deadline := time.Now().Add(time.Duration(byteCount)*time.Second/minAdmittedBytesPerSecond - credit)
+	for delay := time.Duration(0); time.Now().Before(deadline); delay = 2*delay + heapPollInterval {
+		if !isHeapFull() {
+			deadline = time.Now()
+			break
+		}
 		time.Sleep(delay)
 		runtime.GC()
+		wasDelayed = true
 	}
+	heapGate.admittedUntil = deadline
+	return wasDelayed
+}
+
+func isHeapFull() bool {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(samples)
+	heapBytes, limit := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	return heapBytes+min(headroomBytes, limit/2) > limit
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/membudget"
 )
 
 var (
@@ -101,6 +102,9 @@ func (s *sender) receiveFrames(stream *framing.Stream) error {
 			return errNotServing
 		}
 		s.isActive.Store(true)
+		if len(frame) > framing.TargetWriteBytes { // A majority does not wait for a slow follower, whose backlog no client's budget bounds.
+			membudget.AwaitHeapUnderPressure(int64(len(frame)))
+		}
 		s.transport.config.Handler.HandleFrame(s.key.to, frame)
 	}
 }
