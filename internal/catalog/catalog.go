@@ -67,6 +67,15 @@ type Catalog struct {
 // Acquire takes over the catalog for the leader of term: once it returns, no earlier controller
 // commits. It stores plan if that has not been done completely. plan may be nil on a node that joined.
 func Acquire(ctx context.Context, config Config, term uint64, plan *wire.BootstrapPlan) (*Catalog, error) {
+	for {
+		// The commit's condition fails if the previous controller commits after this one has read the root.
+		if c, err := attemptAcquire(ctx, config, term, plan); wire.CodeOf(err) != wire.Code_CODE_CONDITION_FAILED {
+			return c, err
+		}
+	}
+}
+
+func attemptAcquire(ctx context.Context, config Config, term uint64, plan *wire.BootstrapPlan) (*Catalog, error) {
 	c := &Catalog{config: config}
 	t, err := c.beginTransaction(ctx)
 	if err != nil {
