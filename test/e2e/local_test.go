@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,9 +43,12 @@ func (n manifestNode) isListening() bool {
 }
 
 func makeLocalCommand(t *testing.T, directory string, basePort int, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{
-		"local", "--shards", "4", "--memory", "256MiB", "--data-dir", directory, "--base-port", fmt.Sprint(basePort),
-	}, arguments...)...)
+	for flag, value := range map[string]string{"--shards": "4", "--memory": "256MiB", "--data-dir": directory, "--base-port": fmt.Sprint(basePort)} {
+		if !slices.Contains(arguments, flag) { // A repeated flag is refused.
+			arguments = append(arguments, flag, value)
+		}
+	}
+	return exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{"local"}, arguments...)...)
 }
 
 // startCommand starts a command that ends with the test's context.
