@@ -227,6 +227,9 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 
 	services := listServices(f)
 	for name, credential := range credentials {
+		var cancel context.CancelFunc
+		f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
+		t.Cleanup(cancel)
 		c := &caller{fixture: f, name: name, credentials: credential, connection: f.dial(credential), own: own}
 		for request, allowed := range httpAudiences {
 			code, body := f.sendHTTP(f.Nodes[0], credential, request)
@@ -245,5 +248,6 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 		} else {
 			c.checkWire()
 		}
+		require.NoError(t, f.ctx.Err(), "a call that times out would count as permitted")
 	}
 }
