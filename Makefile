@@ -22,8 +22,9 @@ test:
 	set -e; for module in $(MODULES); do (cd $$module && go test $(TEST_FLAGS) ./...); done
 
 # GOFLAGS also reaches the node binary that the end-to-end tests build.
+RACE_PACKAGES := ./...
 test-race:
-	GOFLAGS=-race go test -timeout 30m ./...
+	GOFLAGS=-race go test -p 4 -count=1 -timeout 30m $(RACE_PACKAGES)
 
 # go test fuzzes one target at a time.
 FUZZ_TIME := 30s
