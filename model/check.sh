@@ -65,6 +65,9 @@ list_restart_cases() {
 	local enter_joint="$replacement LAST_GENERATION=JOINT"
 	local leave_joint="$replacement FIRST_GENERATION=JOINT LAST_GENERATION=DEPARTING"
 	local destroyed_leader="REPLACED=2 MAX_WRITES=0 LAST_GENERATION=SHRUNK LEADERS_1=2 LEADERS_2=8 LEADERS_3=4"
+	local deposed_leader="REPLACED=2 MAX_WRITES=0 LEADERS_1=1 LEADERS_2=2 LEADERS_3=1"
+	local majority_excluded="$enter_joint FIRST_GENERATION=ORIGINAL EXCLUDED=6 LEADERS_1=2 LEADERS_2=10"
+	local growth="REPLACED=NONE MAX_TERM=2 LAST_GENERATION=DEPARTING LIVENESS"
 
 	echo pass restart.pml MAX_WRITES=2 LIVENESS
 	echo pass restart.pml MAX_TERM=2 DELAY REQUERY
@@ -93,15 +96,20 @@ list_restart_cases() {
 		echo pass restart.pml REPLACED=2 MAX_TERM=2 FIRST_GENERATION=JOINT MAX_CAMPAIGNS=1
 		echo pass restart.pml REPLACED=2 MAX_TERM=2 MAX_ROLLBACKS=0 LIVENESS
 		echo pass restart.pml "$destroyed_leader"
-		for excluded in 2 4 8; do
-			echo pass restart.pml "$enter_joint" EXCLUDED=$excluded
-			echo pass restart.pml "$leave_joint" EXCLUDED=$excluded
+		echo pass restart.pml "$deposed_leader" ROLLBACK_NODES=8
+		echo pass restart.pml "$growth" MAX_WRITES=0
+		echo pass restart.pml "$growth" VOTER_COUNT=2 ROLLBACK_NODES=9
+		for checkpoint in EXCLUDED={2,4,8} "EXCLUDED=2 OWNER=2 ROLLBACK_NODES=4" "EXCLUDED=2 OWNER=3 ROLLBACK_NODES=8"; do
+			echo pass restart.pml "$enter_joint" "$checkpoint"
+			echo pass restart.pml "$leave_joint" "$checkpoint"
 		done
+		echo pass restart.pml "$majority_excluded"
 		echo pass checkpoint.pml TWO_MACHINES
 		echo fail checkpoint.pml MUTANT=NO_REWRITE TWO_MACHINES
 		echo fail restart.pml MUTANT=COUNT_DESTROYED_VOTER "$destroyed_leader"
 		echo fail restart.pml MUTANT=NO_DESTRUCTION_ORDERING "$destroyed_leader"
 		echo fail restart.pml MUTANT=CHECKPOINT_WITH_DESTROYED "$destroyed_leader" EXCLUDED=2
+		echo fail restart.pml MUTANT=LEARNER_COUNTS_UNCONFIRMED "$deposed_leader" MAX_ROLLBACKS=2 ROLLBACK_NODES=12
 	fi
 
 	for mutant in NO_RECOVERY NO_RUN_ORDERING NO_RAISED_TERM NO_VOTE_IN_RAISED_TERM VOTE_BELOW_BOUND CAMPAIGN_BELOW_BOUND \
@@ -119,11 +127,11 @@ list_restart_cases() {
 	echo fail restart.pml MUTANT=NON_VOTER_REPORTS_LAST REPLACED=2 MAX_TERM=2 MAX_ROLLBACKS=0 LIVENESS
 	echo fail restart.pml MUTANT=ANSWER_BEFORE_APPLY "$replacement" FIRST_GENERATION=ORIGINAL LAST_GENERATION=DEPARTING LEADERS_1=2 LEADERS_2=10
 	echo fail restart.pml MUTANT=CONFIRM_NEW_REPLICA "$replacement" ROLLBACK_NODES=8
-	echo fail restart.pml MUTANT=LEARNER_WITHOUT_LEASE REPLACED=2 MAX_WRITES=0 ROLLBACK_NODES=8 LEADERS_1=1 LEADERS_2=2 LEADERS_3=1
+	echo fail restart.pml MUTANT=LEARNER_WITHOUT_MAJORITY "$deposed_leader" ROLLBACK_NODES=8
 	for mutant in CHECKPOINT_WITHOUT_BLOCKING CHECKPOINT_WITHOUT_RUNS CHECKPOINT_WITHOUT_HISTORY CHECKPOINT_OF_UNCONFIRMED; do
 		echo fail restart.pml MUTANT=$mutant EXCLUDED=4
 	done
-	echo fail restart.pml MUTANT=CHECKPOINT_EXEMPTS_MAJORITY "$enter_joint" FIRST_GENERATION=ORIGINAL EXCLUDED=6 LEADERS_1=2 LEADERS_2=10
+	echo fail restart.pml MUTANT=CHECKPOINT_EXEMPTS_MAJORITY "$majority_excluded"
 
 	for mutant in NO_FLOOR ANSWER_WITHOUT_MAX_GRANTED ANSWER_WITHOUT_HIGH_WATER NO_RUN_ORDERING COUNT_GRANT_OF_OLDER_RUN \
 		FLOOR_NOT_DURABLE CHECKPOINT_WITHOUT_RUNS; do

@@ -69,25 +69,23 @@
 #define COUNT_DESTROYED_VOTER       19
 #define NO_DESTRUCTION_ORDERING     20
 #define CONFIRM_NEW_REPLICA         21
-#define LEARNER_WITHOUT_LEASE       22
-#define CHECKPOINT_WITHOUT_BLOCKING 23
-#define CHECKPOINT_WITHOUT_RUNS     24
-#define CHECKPOINT_WITHOUT_HISTORY  25
-#define CHECKPOINT_OF_UNCONFIRMED   26
-#define CHECKPOINT_EXEMPTS_MAJORITY 27
-#define CHECKPOINT_WITH_DESTROYED   28
+#define LEARNER_WITHOUT_MAJORITY    22
+#define LEARNER_COUNTS_UNCONFIRMED  23
+#define CHECKPOINT_WITHOUT_BLOCKING 24
+#define CHECKPOINT_WITHOUT_RUNS     25
+#define CHECKPOINT_WITHOUT_HISTORY  26
+#define CHECKPOINT_OF_UNCONFIRMED   27
+#define CHECKPOINT_EXEMPTS_MAJORITY 28
+#define CHECKPOINT_WITH_DESTROYED   29
 
 #include "common.h"
 
-#define ALL_NODES         (ONLY(NODE_COUNT) - 1)
-#define OLD_VOTERS        (ONLY(VOTER_COUNT) - 1)
-#if VOTER_COUNT == 3
-#define IS_MAJORITY(set) (WITHOUT_ONE(set) != 0)
-#else
-#define IS_MAJORITY(set) (WITHOUT_ONE(WITHOUT_ONE(set)) != 0)
-#endif
+#define OLD_VOTERS (ONLY(VOTER_COUNT) - 1)
+#define ALL_NODES  (OLD_VOTERS | ONLY(NODE_COUNT - 1))
+/* Two of two or three voters, or three of four (mask 15) or five (mask 31). */
+#define IS_MAJORITY(set, voters) ((voters < 15 -> WITHOUT_ONE((set) & voters) : WITHOUT_ONE(WITHOUT_ONE(set))) != 0)
 
-/* The generations of the descriptor. With -DREPLACED=n, node 3 replaces voter n. */
+/* The generations of the descriptor. With -DREPLACED=n, node 3 replaces voter n, or joins the voters if n is NONE. */
 #define ORIGINAL  0
 #define LEARNING  1 /* Node 3 is a learner. */
 #define JOINT     2
@@ -97,7 +95,8 @@
 
 #ifdef REPLACED
 #define NODE_COUNT 4
-#define NEW_VOTERS (ALL_NODES - ONLY(REPLACED))
+#define NONE       NODE_COUNT
+#define NEW_VOTERS (ALL_NODES & ~ONLY(REPLACED))
 #ifndef FIRST_GENERATION
 #define FIRST_GENERATION LEARNING
 #endif
@@ -116,7 +115,7 @@
 #define MEMBERS(generation)       ALL_NODES
 #endif
 #define VOTERS(generation) (INCOMING_HALF(generation) | OUTGOING_HALF(generation))
-#define IS_QUORUM(set, generation) (IS_MAJORITY((set) & INCOMING_HALF(generation)) && IS_MAJORITY((set) & OUTGOING_HALF(generation)))
+#define IS_QUORUM(set, generation) (IS_MAJORITY(set, INCOMING_HALF(generation)) && IS_MAJORITY(set, OUTGOING_HALF(generation)))
 
 /*
  * A log has four bits for each of up to 7 entries: the term, and whether the entry changes the membership.
@@ -163,20 +162,25 @@ typedef Answers {
 	byte generation; /* That of K, the newest descriptor. */
 	bit hasPromotion;
 	byte last;
+	byte inTerm;          /* Only for node 3: was CONFIRMED, and answered with the highest term. */
+	bit hasLearnerLeader; /* The leader of that term lists it as a learner, and has no pending promotion. */
 	byte destroyed /* Has answered that its replica is destroyed. */
 };
 byte status[NODE_COUNT];
 byte bound[NODE_COUNT]; /* L*; 0 unless BOUNDED. */
 Answers answers[NODE_COUNT];
 
-/* With -DEXCLUDED=set, node 0 may store a checkpoint whose allow-list omits that set. checkpoint.pml refines these steps. */
+/* With -DEXCLUDED=set, OWNER may store a checkpoint whose allow-list omits that set. checkpoint.pml refines these steps. */
 #ifdef EXCLUDED
+#ifndef OWNER
+#define OWNER 0 /* It must be the only member of ROLLBACK_NODES. */
+#endif
 bool isBlocking, isImageBlocking;
 bool hasCheckpoint;      /* The catalog has a checkpoint that lists the replica, and the disk contains its (run, s). */
 bool hasImageCheckpoint; /* The same for the image. */
 byte checkpointRuns;     /* The peers that still run the run in the checkpoint. */
-byte admittedRuns;       /* The value of checkpointRuns when node 0 last admitted the runs of its peers. */
-#define IS_BLOCKED(node, peer) (isBlocking && ((node == 0 && HAS(EXCLUDED, peer)) || (peer == 0 && HAS(EXCLUDED, node))))
+byte admittedRuns;       /* The value of checkpointRuns when OWNER last admitted the runs of its peers. */
+#define IS_BLOCKED(node, peer) (isBlocking && ((node == OWNER && HAS(EXCLUDED, peer)) || (peer == OWNER && HAS(EXCLUDED, node))))
 #else
 #define IS_BLOCKED(node, peer) false
 #endif
@@ -202,11 +206,12 @@ int committedLog;
 byte committedLast;
 byte electedTerms = 2;
 byte writeCount, imageCount, campaignCount;
-byte rolledBack; /* Rolled back, and not CONFIRMED since. Always a minority. */
+byte rolledBack; /* Rolled back, and not CONFIRMED since. Never a majority of all nodes. */
 
 hidden byte member, asker, candidate, common, nodeSet, required, newest, greatest, isPossible;
 
-#define IS_ACTIVE(node)   (status[node] != UNCONFIRMED && role[node] != DESTROYED)
+#define IS_JOINING(node)   (!HAS(OLD_VOTERS, node))
+#define IS_ACTIVE(node)    (status[node] != UNCONFIRMED && role[node] != DESTROYED)
 #define IS_OWN_VOTER(node) (role[node] != DESTROYED && HAS(VOTERS(applied[node]), node))
 #define HOLDS(log, otherLog, length) (PREFIX(log, length) == PREFIX(otherLog, length))
 
@@ -325,8 +330,9 @@ inline commitEntry(node) {
 inline clearAnswers(node) {
 	answers[node].awaited = 0; answers[node].received = 0; answers[node].term = 0; answers[node].last = 0;
 	answers[node].generation = 0; answers[node].hasPromotion = false; answers[node].destroyed = 0;
+	answers[node].inTerm = 0; answers[node].hasLearnerLeader = false;
 #ifdef EXCLUDED
-	admittedRuns = (node == 0 -> 0 : admittedRuns);
+	admittedRuns = (node == OWNER -> 0 : admittedRuns);
 #endif
 	skip
 }
@@ -335,10 +341,18 @@ inline admitRuns(node) {
 	clearAnswers(node);
 	answers[node].awaited = ALL_NODES - ONLY(node);
 	/* The asker's own state cannot change while it is UNCONFIRMED. Counting it first merges equivalent states. */
-	WHEN(status[node] == UNCONFIRMED) answers[node].term = TERM(node); answers[node].last = REPORTED_LAST(node) DONE;
+	WHEN(status[node] == UNCONFIRMED) answers[node].term = (IS_JOINING(node) -> 0 : TERM(node)); answers[node].last = REPORTED_LAST(node) DONE;
 #ifdef EXCLUDED
-	admittedRuns = (node == 0 -> checkpointRuns : admittedRuns)
+	admittedRuns = (node == OWNER -> checkpointRuns : admittedRuns)
 #endif
+}
+
+inline recordTerm(node, peer) {
+	WHEN(TERM(peer) > answers[node].term) answers[node].term = TERM(peer); answers[node].inTerm = 0; answers[node].hasLearnerLeader = false DONE;
+	WHEN(IS_JOINING(node) && TERM(peer) == answers[node].term && (status[peer] == CONFIRMED || IS_MUTANT(LEARNER_COUNTS_UNCONFIRMED)))
+		ADD(answers[node].inTerm, peer);
+		WHEN(role[peer] == LEADER && applied[peer] == LEARNING && LAST_GENERATION_IN(LOG(peer)) == LEARNING) answers[node].hasLearnerLeader = true DONE
+	DONE
 }
 
 inline recordDescriptor(node, peer, peerGeneration) {
@@ -360,7 +374,7 @@ inline receiveAnswer(node, peer) {
 	if
 	:: role[peer] == DESTROYED -> ADD(answers[node].destroyed, peer)
 	:: else ->
-		WHEN(TERM(peer) > answers[node].term) answers[node].term = TERM(peer) DONE;
+		recordTerm(node, peer);
 		greatest = REPORTED_LAST(peer);
 		WHEN(greatest > answers[node].last) answers[node].last = greatest DONE;
 		newest = (IS_MUTANT(ANSWER_BEFORE_APPLY) -> FIRST_GENERATION : applied[peer]);
@@ -390,9 +404,9 @@ inline evaluateAnswers(node) {
 	nodeSet = answers[node].received | ONLY(node);
 	WHEN(!IS_MUTANT(COUNT_DESTROYED_VOTER)) nodeSet = nodeSet & ~(answers[node].destroyed & VOTERS(newest)) DONE;
 #ifdef EXCLUDED
-	WHEN(node == 0 && hasCheckpoint && (required & ~nodeSet) != 0 &&
-	     (!IS_MAJORITY(EXCLUDED & INCOMING_HALF(newest)) || IS_MUTANT(CHECKPOINT_EXEMPTS_MAJORITY)) &&
-	     ((required & ~(EXCLUDED | admittedRuns | 1)) == 0 || IS_MUTANT(CHECKPOINT_WITHOUT_RUNS)))
+	WHEN(node == OWNER && hasCheckpoint && (required & ~nodeSet) != 0 &&
+	     (!IS_MAJORITY(EXCLUDED, INCOMING_HALF(newest)) || IS_MUTANT(CHECKPOINT_EXEMPTS_MAJORITY)) &&
+	     ((required & ~(EXCLUDED | admittedRuns | ONLY(OWNER))) == 0 || IS_MUTANT(CHECKPOINT_WITHOUT_RUNS)))
 		required = required & ~EXCLUDED;
 		WHEN(!IS_MUTANT(CHECKPOINT_WITH_DESTROYED)) nodeSet = nodeSet & ~answers[node].destroyed DONE
 	DONE;
@@ -452,7 +466,7 @@ inline restoreImage(node) {
 	checkpointRuns = (hasCheckpoint -> checkpointRuns : 0); isImageBlocking = false; hasImageCheckpoint = false;
 #endif
 	/* An empty log on node 3 is a disk from before the replica was created. */
-	restartNode(node, IS_MUTANT(NO_RECOVERY) || (IS_MUTANT(CONFIRM_NEW_REPLICA) && node == 3 && disk[node].log == 0))
+	restartNode(node, IS_MUTANT(NO_RECOVERY) || (IS_MUTANT(CONFIRM_NEW_REPLICA) && IS_JOINING(node) && disk[node].log == 0))
 }
 
 inline destroyReplica(node) {
@@ -498,7 +512,6 @@ inline checkLeadersComplete() {
 	skip
 }
 
-#define HAS_LEASE(node) (role[node] == LEADER && (electedTerms >> TERM(node) == 1 || IS_MUTANT(LEARNER_WITHOUT_LEASE)))
 #define IS_CONNECTED(peer) (self != peer && IS_ACTIVE(self) && IS_ACTIVE(peer) && !IS_BLOCKED(self, peer))
 #define RECEIVES_REQUEST(peer) (role[peer] == CANDIDATE && IS_CONNECTED(peer) && MAY_VOTE(self, TERM(peer), LAST(peer)))
 #define RECEIVES_ENTRY(peer)   (role[peer] == LEADER && IS_CONNECTED(peer) && TERM(peer) >= TERM(self) && !HOLDS(LOG(self), LOG(peer), LENGTH(peer)))
@@ -521,9 +534,6 @@ inline checkLeadersComplete() {
 	STEP(RECEIVES_ENTRY(peer)) appendEntry(self, TERM(peer), LOG(peer)); syncDisk(self); countAcknowledgement(peer, self, LAST(self)) END \
 	STEP(HAS(answers[self].awaited, peer)) queryPeer(self, peer) END \
 	STEP(HAS(answers[self].awaited, peer) && HAS_UNAPPLIED_CHANGE(peer)) applyChange(peer) END \
-	/* A leader with a lease shows alone that a learner has never been a voter. */ \
-	STEP(self == 3 && status[self] != CONFIRMED && HAS_LEASE(peer) && applied[peer] == LEARNING && \
-	     LAST_GENERATION_IN(LOG(peer)) == LEARNING) boundReplica(self, TERM(peer), 0) END \
 	/* A heartbeat commits the follower's log up to its match index, without comparing entries. */ \
 	STEP(IS_MUTANT(COMMIT_BY_STALE_MATCH) && IS_CONNECTED(peer) && TERM(peer) == TERM(self) && MATCH(peer, self) <= INDEX_OF(committedLast)) \
 		assert(HOLDS(LOG(self), committedLog, MATCH(peer, self))) END \
@@ -559,7 +569,7 @@ end:
 	STEP(role[self] != DESTROYED && status[self] == CONFIRMED) restartNode(self, true) END
 	STEP(role[self] != DESTROYED && (HAS(REBOOT_NODES, self) || (status[self] == BOUNDED && REQUERY))) restartNode(self, false) END
 	STEP(role[self] != DESTROYED && HAS(ROLLBACK_NODES, self) && image[self].term == 0 && imageCount < MAX_ROLLBACKS) saveImage(self) END
-	STEP(image[self].term != 0 && !IS_EQUAL(image[self], disk[self]) && !IS_MAJORITY(rolledBack | ONLY(self))) restoreImage(self) END
+	STEP(image[self].term != 0 && !IS_EQUAL(image[self], disk[self]) && !IS_MAJORITY(rolledBack | ONLY(self), ALL_NODES)) restoreImage(self) END
 
 	/* Recovery. */
 	STEP(status[self] == UNCONFIRMED || (status[self] == BOUNDED && REQUERY)) admitRuns(self) END
@@ -571,6 +581,9 @@ end:
 
 #ifdef REPLACED
 	STEP(MAY_PROPOSE && applied[self] == LAST_GENERATION_IN(LOG(self)) && applied[self] < LAST_GENERATION) proposeEntry(self, 1) END
+	/* A leader without a successor shows that a learner has never been a voter. */
+	STEP(answers[self].hasLearnerLeader && (IS_QUORUM(answers[self].inTerm, LEARNING) || IS_MUTANT(LEARNER_WITHOUT_MAJORITY)))
+		boundReplica(self, answers[self].term, 0) END
 	STEP(HAS_UNAPPLIED_CHANGE(self) && (role[self] == LEADER || status[self] != CONFIRMED || LIVENESS)) applyChange(self) END
 	STEP(HAS_UNAPPLIED_CHANGE(self) && MAY_CAMPAIGN) applyChange(self); WHEN(IS_OWN_VOTER(self)) startCampaign(self) DONE END
 	STEP(role[self] != DESTROYED && LAST_GENERATION_IN(committedLog) >= FINISHED && !HAS(MEMBERS(LAST_GENERATION_IN(committedLog)), self))
@@ -578,10 +591,10 @@ end:
 #endif
 
 #ifdef EXCLUDED
-	STEP(self == 0 && role[0] != DESTROYED && (status[0] == CONFIRMED || IS_MUTANT(CHECKPOINT_OF_UNCONFIRMED)))
-		isBlocking = !IS_MUTANT(CHECKPOINT_WITHOUT_BLOCKING); syncDisk(0);
-		hasCheckpoint = true; hasImageCheckpoint = false; checkpointRuns = ALL_NODES - EXCLUDED - 1 END
-	STEP(self == 0) isBlocking = false; hasCheckpoint = false; hasImageCheckpoint = false; checkpointRuns = 0; admittedRuns = 0 END
+	STEP(self == OWNER && role[self] != DESTROYED && (status[self] == CONFIRMED || IS_MUTANT(CHECKPOINT_OF_UNCONFIRMED)))
+		isBlocking = !IS_MUTANT(CHECKPOINT_WITHOUT_BLOCKING); syncDisk(self);
+		hasCheckpoint = true; hasImageCheckpoint = false; checkpointRuns = ALL_NODES - EXCLUDED - ONLY(OWNER) END
+	STEP(self == OWNER) isBlocking = false; hasCheckpoint = false; hasImageCheckpoint = false; checkpointRuns = 0; admittedRuns = 0 END
 #endif
 
 #ifdef DELAY
@@ -596,7 +609,7 @@ end:
 	od
 }
 
-#define START_WITH(leader) :: MAY_LEAD(leader, 1) -> role[leader] = LEADER
+#define START_WITH(leader) :: MAY_LEAD(leader, 1) && HAS(OLD_VOTERS, leader) -> role[leader] = LEADER
 
 init {
 	byte node;
@@ -604,7 +617,7 @@ init {
 		if START_WITH(0) START_WITH(1) START_WITH(2) fi;
 		for (node : 0 .. NODE_COUNT - 1) {
 			TERM(node) = 1; memory[node].hasVoted = true; syncDisk(node);
-			run runNode(node)
+			WHEN(HAS(ALL_NODES, node)) run runNode(node) DONE
 		}
 	}
 }
