@@ -141,7 +141,7 @@ RaftState memory[NODE_COUNT], disk[NODE_COUNT];
 RaftState image[NODE_COUNT]; /* The disk that a rollback restores; term 0 if there is none. */
 byte role[NODE_COUNT];
 byte applied[NODE_COUNT] = FIRST_GENERATION; /* The generation of the applied descriptor. */
-byte finalCommit[NODE_COUNT]; /* What a leader had committed when it ceased to be a voter, in this run. */
+byte ownCommit[NODE_COUNT]; /* What it has committed as leader in this run. Kept only for a node that will cease to vote. */
 byte votes[NODE_COUNT];
 byte matchIndexes[NODE_COUNT * NODE_COUNT]; /* Only entries of the leader's own term are recorded. */
 #define MATCH(leader, node) matchIndexes[(leader) * NODE_COUNT + node]
@@ -282,10 +282,7 @@ inline applyChange(node) {
 	findCommonLength(LOG(node), committedLog, LENGTH(node));
 	WHEN(LAST_GENERATION_IN(PREFIX(committedLog, common)) > applied[node])
 		applied[node]++;
-		WHEN(role[node] == LEADER && !IS_OWN_VOTER(node))
-			finalCommit[node] = (IS_MUTANT(NON_VOTER_REPORTS_NOTHING) -> 0 : POSITION(committedLog, common));
-			becomeFollower(node)
-		DONE
+		WHEN(!IS_OWN_VOTER(node)) becomeFollower(node) DONE
 	DONE
 }
 
@@ -316,6 +313,7 @@ inline commitEntry(node) {
 	WHEN(IS_QUORUM(nodeSet, applied[node]))
 		assert(HOLDS(LOG(node), committedLog, INDEX_OF(committedLast)));
 		committedLog = PREFIX(LOG(node), common); committedLast = TERM(node) * 8 + common;
+		WHEN(!HAS(VOTERS(LAST_GENERATION), node) && !IS_MUTANT(NON_VOTER_REPORTS_NOTHING)) ownCommit[node] = committedLast DONE;
 		/* Clearing the match indexes that no longer matter merges equivalent states. */
 		for (member : 0 .. NODE_COUNT - 1) {
 			WHEN(MATCH(node, member) <= common && !IS_MUTANT(COMMIT_BY_STALE_MATCH)) MATCH(node, member) = 0 DONE
@@ -325,7 +323,7 @@ inline commitEntry(node) {
 }
 
 /* A replica that is no voter of its own descriptor cannot campaign, so its uncommitted entries must not bound the others. */
-#define REPORTED_LAST(node) (!IS_OWN_VOTER(node) -> finalCommit[node] : (IS_MUTANT(ANSWER_WITHOUT_UNSYNCED) -> disk[node].last : LAST(node)))
+#define REPORTED_LAST(node) (!IS_OWN_VOTER(node) -> ownCommit[node] : (IS_MUTANT(ANSWER_WITHOUT_UNSYNCED) -> disk[node].last : LAST(node)))
 
 inline clearAnswers(node) {
 	answers[node].awaited = 0; answers[node].received = 0; answers[node].term = 0; answers[node].last = 0;
@@ -444,7 +442,7 @@ inline invalidateQueries(node) {
 inline restartNode(node, staysConfirmed) {
 	becomeFollower(node);
 	COPY(memory[node], disk[node]);
-	finalCommit[node] = 0; applied[node] = FIRST_GENERATION; applyStoredCommit(node);
+	ownCommit[node] = 0; applied[node] = FIRST_GENERATION; applyStoredCommit(node);
 #ifdef EXCLUDED
 	REMOVE(checkpointRuns, node);
 #endif
@@ -471,7 +469,7 @@ inline restoreImage(node) {
 
 inline destroyReplica(node) {
 	becomeFollower(node); clearAnswers(node);
-	CLEAR(memory[node]); CLEAR(disk[node]); finalCommit[node] = 0;
+	CLEAR(memory[node]); CLEAR(disk[node]); ownCommit[node] = 0;
 	role[node] = DESTROYED; status[node] = CONFIRMED; bound[node] = 0; applied[node] = FIRST_GENERATION;
 	WHEN(!IS_MUTANT(NO_DESTRUCTION_ORDERING)) invalidateQueries(node) DONE
 }
