@@ -57,7 +57,7 @@ func (r *Reader) skipDeletedKeys(cursor *versionCursor, keys keyRange, at hlc.Ti
 	cursor.advanceTo(passed.start)
 	var deletedBy hlc.Timestamp
 	for ; cursor.isPositioned(); cursor.advanceTo(r.key) {
-		r.engine.options.Pace(0)
+		r.paceScan(cursor)
 		// A key whose newest version is swept was deleted at or below the watermark.
 		entry, isSwept := decodeSuffix(cursor.key), cursor.state == pebble.IterAtLimit
 		if cursor.stepCount > maxScanSteps || (!isSwept && (entry.kind == kindValue || entry.timestamp > at.Add(-minRunAge))) {
@@ -152,11 +152,12 @@ func (d *deletedRuns) excludePuts(puts *prefixList) {
 	}
 }
 
-// clear is called after an ingestion has become visible to new Readers.
-func (d *deletedRuns) clear() {
+// excludeRange is called after an ingestion into keys has become visible to new Readers.
+func (d *deletedRuns) excludeRange(keys keyRange) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.runs = nil
+	d.cutAt(keys.start)
+	d.runs = slices.DeleteFunc(d.runs, func(run deletedRun) bool { return keys.contains(run.start) })
 }
 
 func selectLower(a, b []byte) []byte {

@@ -26,7 +26,7 @@ type queueFixture struct {
 
 func newQueueFixture(t *testing.T) *queueFixture {
 	q := &queueFixture{now: hlc.FromTime(time.Unix(1e9, 0))}
-	q.fixture = newFixture(t, Options{Pace: func(float64) { q.visitCount.Add(1) }})
+	q.fixture = newFixture(t, Options{Pace: func(float64) { q.visitCount.Add(1) }, pacesShortScans: true})
 	q.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
 	return q
 }

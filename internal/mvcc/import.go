@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -186,9 +188,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		if err := i.stageExcess(replaced); err != nil {
 			return err
 		}
-		// An ingestion that overlaps a memtable blocks all commits during the flush. One that does not
-		// would be durable without the batches before it.
-		if err := e.Flush(); err != nil {
+		if err := i.flushReplacedShards(replaced); err != nil {
 			return err
 		}
 		if err := e.recordRemovedSpan(cloneSpan(replaced)); err != nil {
@@ -200,7 +200,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 			return e.fail(err)
 		}
 		e.options.SimulateLatency()
-		e.deleted.clear()
+		e.deleted.excludeRange(makeSpanRange(tagVersion, i.shard.Span()))
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
 		return e.loadGarbageIndexes(makeShardRange(tagGarbage, i.shard.ID()))
 	})
@@ -222,6 +222,31 @@ func (i *Import) stageExcess(replaced keyspace.Span) error {
 		}
 	}
 	return i.tables.finishRange()
+}
+
+// flushReplacedShards flushes the engine if it holds the shard, or another one in its span or in replaced. An ingestion that
+// overlaps a memtable blocks all commits during the flush, and one that does not would be durable without the batches before it.
+//
+// Otherwise no unflushed batch concerns these keys: a shard gets keys only by an ingestion, or from a shard that has them.
+func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
+	isReplaced := func(state *wire.ShardState) bool {
+		span := state.Shard.Span()
+		return state.Shard.ID() == i.shard.ID() || span.Overlaps(i.shard.Span()) || span.Overlaps(replaced)
+	}
+	for _, isDurable := range []bool{false, true} {
+		var states []*wire.ShardState
+		err := i.engine.withIterator(&pebble.IterOptions{OnlyReadGuaranteedDurable: isDurable}, func(iterator *pebble.Iterator) (err error) {
+			states, err = readStates(iterator, makeTagRange(tagState))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(states, isReplaced) {
+			return i.engine.Flush()
+		}
+	}
+	return i.engine.getFailure()
 }
 
 // Abort removes the staged files. It does nothing after Install or another Abort.

@@ -31,6 +31,8 @@ type Options struct {
 	// Pace, if set, is called often by flushes, compactions, sweeps, scans and exports. It may block to let requests run.
 	// urgency rises from 0 to 1 as that kind of work falls behind the writes.
 	Pace func(urgency float64)
+	// pacesShortScans lets a test count, through Pace, every key that a scan visits.
+	pacesShortScans bool
 	// AdmitLargeValue, if set, is called before a Reader fetches a large value, and release afterwards. It may block.
 	AdmitLargeValue func(byteCount int64) (release func())
 	// ManualFlush turns off background flushes and compactions, so that the durable state depends only

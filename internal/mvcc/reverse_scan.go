@@ -38,9 +38,10 @@ func (r *Reader) scanReverse(span keyspace.Span, options ScanOptions) (items []*
 	}
 	defer func() { err = r.engine.fail(errors.Join(err, s.iterator.Close())) }()
 	result := newPage(options.Limit)
+	s.isShort = IsShortScan(result.limit)
 	var prefix []byte
 	for s.seekBelow(keys.end); s.isPositioned(); {
-		r.engine.options.Pace(0)
+		r.paceScan(s.versionCursor)
 		if prefix != nil && (s.stepCount > maxScanSteps || result.isFull()) {
 			return result.items, appendUserKey(nil, prefix), nil
 		}

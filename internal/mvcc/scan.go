@@ -106,11 +106,12 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 	}
 	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
 	if bounded != nil {
+		cursor.isShort = IsShortScan(bounded.limit)
 		r.skipDeletedKeys(cursor, keys, at)
 	}
 	var prefix, target []byte
 	for absentCount := 0; cursor.isPositioned(); absentCount++ {
-		r.engine.options.Pace(0)
+		r.paceScan(cursor)
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
 		if bounded != nil && cursor.stepCount > maxScanSteps {
 			return prefix, nil
@@ -152,6 +153,8 @@ type versionCursor struct {
 	key       []byte
 	limit     []byte
 	stepCount int
+	// isShort is IsShortScan of the page's limit.
+	isShort bool
 }
 
 func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, error) {

@@ -192,7 +192,7 @@ func TestScanPageWorkIsBoundedAcrossTombstones(t *testing.T) {
 	f.putAndDeleteKeys(keyCount)
 	f.put("last", 3, testValue)
 	checkScan := func() {
-		f.deleted.clear() // Each check is of a first scan, which cannot skip the deleted keys.
+		f.deleted.excludeRange(makeTagRange(tagVersion)) // Each check is of a first scan, which cannot skip the deleted keys.
 		f.read(func(reader *Reader) {
 			items, resumeKey, err := reader.Scan(keyspace.TenantSpan(testTenant), 3, 0)
 			require.NoError(t, err)

@@ -59,6 +59,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"heartbeats_sent_total", float64(node.Heartbeats), "Messages that renew ceilings and leases."},
 		{"raft_messages_sent_total", float64(node.MessagesSent), "Raft messages sent."},
 		{"raft_snapshots_sent_total", float64(node.SnapshotsSent), "Raft snapshots sent."},
+		{"raft_snapshot_sent_bytes_total", float64(node.SnapshotBytesSent), "Bytes of Raft snapshots sent, failed ones included."},
 		{"raft_snapshots_installed_total", float64(node.SnapshotsInstalled), "Raft snapshots installed."},
 		{"raft_log_syncs_total", float64(node.LogSyncs), "Syncs of the Raft log."},
 		{"raft_log_size_bytes", float64(node.LogBytes), "Disk space of the Raft log."},

@@ -95,11 +95,15 @@ func (w *worker) publishDemand() {
 func (w *worker) Fail(err error) { w.store.fail(err) }
 
 func (w *worker) StartRead(read shard.Read) {
-	if read.Call.Request.Operation == wire.Operation_OPERATION_GET {
+	request, pool := read.Call.Request, w.store.scanPool
+	if request.Operation == wire.Operation_OPERATION_GET {
 		w.gets = append(w.gets, read)
-	} else {
-		w.store.scanPool.Submit(func() { w.store.executeReads([]shard.Read{read}) })
+		return
 	}
+	if mvcc.IsShortScan(int(request.Limit)) {
+		pool = w.store.shortScanPool
+	}
+	pool.Submit(func() { w.store.executeReads([]shard.Read{read}) })
 }
 
 func (w *worker) startGets() {

@@ -75,6 +75,7 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 
 func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart) error {
 	size := part.SizeVT()
+	s.counters.snapshotBytesSent.Add(uint64(size))
 	frame := s.newFrame(frameSnapshot, size)
 	frame = frame[:len(frame)+size]
 	if _, err := part.MarshalToSizedBufferVT(frame); err != nil {

@@ -17,6 +17,7 @@ type counters struct {
 	logSyncs                          atomic.Uint64
 	messagesSent                      atomic.Uint64
 	snapshotsSent, snapshotsInstalled atomic.Uint64
+	snapshotBytesSent                 atomic.Uint64
 }
 
 // Stats holds totals since Open, and some present values.
@@ -34,6 +35,7 @@ type Stats struct {
 	// MessagesSent counts Raft messages, many of which share a frame.
 	MessagesSent                      uint64
 	SnapshotsSent, SnapshotsInstalled uint64
+	SnapshotBytesSent                 uint64
 	// ReadLatency covers gets, and WriteLatency puts and deletes.
 	ReadLatency, WriteLatency Histogram
 	// CeilingHeadroom is how far the node's best grant is above the timestamps in use. Requests wait once it is negative.
@@ -54,7 +56,7 @@ func (s *Store) Stats() Stats {
 		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
 		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(),
-		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(),
+		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),
 	}
 	for _, replica := range s.registry.list() {
 		stats.GarbageBacklog += s.config.Engine.EstimateBacklog(replica.Status().Descriptor.ID())

@@ -103,14 +103,14 @@ type Store struct {
 	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
 	renewal       *task.Trigger
 	awaitsCeiling atomic.Bool
-	// Point reads and long reads have separate pools, so a scan never delays a get.
-	getPool, scanPool *task.Pool
-	sendPool          *task.Pool
-	receiver          snapshotReceiver
-	admission         admission
-	throttle          throttle
-	safePoints        safePoints
-	counters          counters
+	// Gets, short scans and long reads have separate pools, so none queues behind a longer kind.
+	getPool, shortScanPool, scanPool *task.Pool
+	sendPool                         *task.Pool
+	receiver                         snapshotReceiver
+	admission                        admission
+	throttle                         throttle
+	safePoints                       safePoints
+	counters                         counters
 	// tickedVersion is the peer table's version at tickedAllAt. They and pause belong to tick.
 	pause         pauseDetector
 	tickedVersion uint64
@@ -161,6 +161,7 @@ func Open(config Config) (*Store, error) {
 		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
 	}
 	s.getPool = task.NewPool(s.tasks, 8*config.WorkerCount)
+	s.shortScanPool = task.NewPool(s.tasks, config.WorkerCount)
 	s.scanPool = task.NewPool(s.tasks, config.WorkerCount)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)

@@ -1,0 +1,18 @@
+package mvcc
+
+const (
+	// maxShortScanItems is the largest page that counts as a foreground request.
+	maxShortScanItems = 128
+	// maxUnpacedSteps take about the pacer's shortest quantum.
+	maxUnpacedSteps = 1024
+)
+
+// IsShortScan reports whether a page with this limit is a foreground request, which must not queue behind background work.
+func IsShortScan(limit int) bool { return 0 < limit && limit <= maxShortScanItems }
+
+// paceScan treats a short scan as background work only once it has passed many versions.
+func (r *Reader) paceScan(cursor *versionCursor) {
+	if !cursor.isShort || cursor.stepCount > maxUnpacedSteps || r.engine.options.pacesShortScans {
+		r.engine.options.Pace(0)
+	}
+}
