@@ -164,11 +164,7 @@ func extractFixture(t *testing.T, path string) (directory string, expected *expe
 func startFixture(t *testing.T, directory string, clockOffset time.Duration) (*localcluster.Cluster, *client.Client) {
 	dataDirectories, err := filepath.Glob(filepath.Join(directory, "node-?"))
 	require.NoError(t, err)
-	config := localcluster.Config{Directory: directory, NodeCount: len(dataDirectories), BasePort: lockFixturePorts(t), ClockOffset: clockOffset}
-	if config.NodeCount == 1 {
-		config.ExtraFlags = []string{"--trust-copied-data"} // The extracted directory is a copy, and no peer can confirm it.
-	}
-	return startCluster(t, config)
+	return startCluster(t, localcluster.Config{Directory: directory, NodeCount: len(dataDirectories), BasePort: lockFixturePorts(t), ClockOffset: clockOffset})
 }
 
 // lockFixturePorts returns basePort once no other test uses it.

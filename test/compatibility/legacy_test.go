@@ -3,6 +3,7 @@ package compatibility
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ const fullStopAdvice = "stop all nodes, then start all with the later build"
 func TestUpgradeFromVersion1(t *testing.T) {
 	t.Parallel()
 	legacy, current := buildRelease(t, clusterversion.Legacy), clustertest.BuildBinary(t)
-	for _, nodeCount := range []int{1, 3} {
+	for _, nodeCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprintf("full stop of %d nodes", nodeCount), func(t *testing.T) {
 			t.Parallel()
 			cluster := clustertest.Start(t, localcluster.Config{Binary: legacy, NodeCount: nodeCount})
@@ -33,23 +34,29 @@ func TestUpgradeFromVersion1(t *testing.T) {
 		})
 	}
 
-	// In both mixtures the majority serves, and the other node takes no part until it has their build.
 	t.Run("mixed builds", func(t *testing.T) {
 		t.Parallel()
 		cluster := clustertest.Start(t, localcluster.Config{Binary: legacy})
 		first, second, third := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
 		owner := harness.CreateTenant(t, first, "acme")
 		load := harness.StartLoad(t, owner, cluster.Nodes, requestTimeout)
-		for _, step := range []struct{ replaced, excluded *localcluster.Node }{{first, first}, {second, third}} {
-			replaceBinaries(t, current, step.replaced)
-			waitForLogLine(t, step.replaced, "cannot send to peer", fullStopAdvice)
-			waitForLogLine(t, third, "cannot send to peer", fullStopAdvice)
-			waitForLogLine(t, step.excluded, "cannot report to the controller")
-			waitUntilDown(t, second, step.excluded)
-			load.WaitForPuts(t, putsPerStep)
-		}
+		replaceBinaries(t, current, first)
+		waitForLogLine(t, first, "cannot send to peer", fullStopAdvice)
+		waitForLogLine(t, third, "cannot send to peer", fullStopAdvice)
+		waitForLogLine(t, first, "cannot report to the controller")
+		waitUntilDown(t, second, first)
+		load.WaitForPuts(t, putsPerStep)
+
+		// The two new nodes are a majority, but only the third can prove that their disks are current.
+		replaceBinaries(t, current, second)
+		waitForLogLine(t, third, "cannot report to the controller")
+		harness.WaitUntil(t, "the status names "+third.Name+" as missing", func() bool {
+			output, err := runCommand(t, current, "cluster", "status", "--endpoints", first.Address)
+			return err == nil && regexp.MustCompile(`Waiting: .* at `+regexp.QuoteMeta(third.Address)).Match(output)
+		})
 		replaceBinaries(t, current, third)
 		harness.WaitUntilServing(t, cluster)
+		load.WaitForPuts(t, putsPerStep)
 		load.CheckKeys(t, third)
 	})
 
