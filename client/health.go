@@ -38,6 +38,8 @@ type NodeHealth struct {
 	RequestRate       float64
 	GarbageWriteCount uint64
 	IsDiskFull        bool
+	// IsCatchingUp is set from a start until the node's replicas are current.
+	IsCatchingUp bool
 	// DegradedCause is empty unless the node is much slower than its peers: slow_disk, slow_network, slow_process or unreachable.
 	DegradedCause string
 }
@@ -66,6 +68,6 @@ func convertNodeHealth(health *wire.NodeHealth) NodeHealth {
 	return NodeHealth{
 		MaxClockSkew: convertMilliseconds(health.GetMaxClockSkewMs()), CeilingHeadroom: convertMilliseconds(health.GetCeilingHeadroomMs()),
 		RequestRate: float64(health.GetRequestRate()), GarbageWriteCount: health.GetGarbageWriteCount(), IsDiskFull: health.GetDiskFull(),
-		DegradedCause: health.GetDegradation().GetCause(),
+		DegradedCause: health.GetDegradation().GetCause(), IsCatchingUp: health.GetCatchingUp(),
 	}
 }

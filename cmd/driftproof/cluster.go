@@ -89,6 +89,8 @@ func describeNodeState(node client.NodeStatus) string {
 		return "clock_skew"
 	case node.Health.IsDiskFull:
 		return "disk_full"
+	case node.Health.IsCatchingUp:
+		return "catching_up"
 	case node.Health.DegradedCause != "":
 		return node.Health.DegradedCause
 	case node.Mode == client.NodeDrained:

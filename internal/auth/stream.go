@@ -133,7 +133,7 @@ func (g *guard) authorizeControl(value []byte) error {
 		access = AccessReadAll
 	case *wire.ControlRequest_GetStatus:
 		access = AccessMonitor
-	case *wire.ControlRequest_Join, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch:
+	case *wire.ControlRequest_Join, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch, *wire.ControlRequest_Checkpoint:
 		access = AccessNode
 	}
 	if !g.principal.permits(access, isOwnTenant) {

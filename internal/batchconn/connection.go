@@ -43,6 +43,7 @@ type connection struct {
 	hasReceived atomic.Bool
 	// isInDemand is set by a call that failed fast, and cleared by run.
 	isInDemand atomic.Bool
+	silences   silenceHistory
 
 	mutex sync.Mutex
 	// stream is nil unless the node has accepted one.

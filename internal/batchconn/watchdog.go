@@ -11,10 +11,14 @@ import (
 // deliver, so a pause of this process does not count as silence of the node.
 const (
 	tickInterval = 25 * time.Millisecond
-	// pingTicks of silence with outstanding calls cause a ping.
+	// At most pingTicks of silence with outstanding calls cause a ping.
 	pingTicks = 4
-	// failTicks of silence fail the calls. The stream stays open, and its next response ends the failure.
-	failTicks = 16
+	// Silence for silenceFactor times the longest recent one fails the calls, within minFailTicks to failTicks, which
+	// are the nodes' shortest and longest lease. The stream stays open, and its next response ends the failure.
+	silenceFactor           = 3
+	minFailTicks, failTicks = 4, 16
+	// silenceMemoryTicks is the most ticks with a response over which a silence fades.
+	silenceMemoryTicks = int(time.Minute / tickInterval)
 	// redialTicks of silence close the stream.
 	redialTicks = 80
 	// uploadBytesPerTick is the slowest assumed upload (1 MiB/s). The node cannot answer
@@ -25,6 +29,22 @@ const (
 	// expiryScanTicks is the interval of the scan for expired calls.
 	expiryScanTicks = 4
 )
+
+// silenceHistory follows the silences that a response has ended. It belongs to the watchdog.
+type silenceHistory struct {
+	// headroom is how far the limit is below failTicks. It fades in over responseCount ticks, so a new connection is not judged by a few.
+	headroom      float64
+	responseCount int
+}
+
+func (h *silenceHistory) record(silentTicks int) {
+	if silentTicks < failTicks { // A longer one was a failure, which no limit would have tolerated.
+		h.responseCount = min(h.responseCount+1, silenceMemoryTicks)
+		h.headroom = min(h.headroom+(failTicks-h.headroom)/float64(h.responseCount+minFailTicks), max(failTicks-silenceFactor*float64(silentTicks), 0))
+	}
+}
+
+func (h *silenceHistory) getFailTicks() int { return max(failTicks-int(h.headroom), minFailTicks) }
 
 var errExpired = errors.New("no response arrived by the request's timeout")
 
@@ -45,6 +65,7 @@ func (c *connection) runWatchdog(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if silentTicks++; c.hasReceived.Swap(false) {
+			c.silences.record(silentTicks - 1)
 			silentTicks = 0
 		}
 		isIdle, err := c.checkCalls(silentTicks)
@@ -76,15 +97,16 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	}
 	// A slow link extends both limits by twice its round trip, less what the limits already allow for.
 	extraTicks := 2 * max(c.roundTripTicks-pingTicks, 0)
+	limit := c.silences.getFailTicks()
 	switch {
 	case c.failure != nil:
 		if silentTicks >= redialTicks+extraTicks {
 			return false, describeSilence(silentTicks)
 		}
 	// One late response may come from a pause of the node, so a slow round trip is measured again at once.
-	case silentTicks == pingTicks, extraTicks > 0 && c.timedPingID == 0:
+	case silentTicks == limit*pingTicks/failTicks, extraTicks > 0 && c.timedPingID == 0:
 		c.appendPing()
-	case silentTicks >= failTicks+extraTicks && silentTicks >= failTicks+extraTicks+c.findLargestRequest()/uploadBytesPerTick:
+	case silentTicks >= limit+extraTicks && silentTicks >= limit+extraTicks+c.findLargestRequest()/uploadBytesPerTick:
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
 	}

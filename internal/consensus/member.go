@@ -72,7 +72,8 @@ type Status struct {
 	Term                          uint64
 	IsLeader, IsServing, IsActive bool
 	// HasCaughtUp is set once the member has served, or has applied what its first leader had committed.
-	HasCaughtUp bool
+	HasCaughtUp  bool
+	HasMetLeader bool
 	// Recovery is nil once the member is confirmed.
 	Recovery *RecoveryStatus
 }
@@ -81,7 +82,7 @@ type Status struct {
 func (m *Member) GetStatus() Status {
 	status := Status{
 		Term: m.term, IsLeader: m.leader != nil, IsServing: m.leader != nil && m.leader.Phase == PhaseServing,
-		IsActive: m.isActive, HasCaughtUp: m.catchUpIndex != 0 && m.state.AppliedIndex >= m.catchUpIndex,
+		HasMetLeader: m.election.leaderNode != 0, IsActive: m.isActive, HasCaughtUp: m.catchUpIndex != 0 && m.state.AppliedIndex >= m.catchUpIndex,
 	}
 	if m.recovery != nil {
 		status.Recovery = m.recovery.getStatus()

@@ -283,7 +283,7 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	replicas := a.config.Store.ListReplicas()
 	report := &wire.NodeReport{
 		Node: a.config.Node, Sequence: a.sequence, BaseSequence: a.baseSequence, ClockOffsetMs: offset.Milliseconds(), ClockHealthy: isHealthy,
-		DiskFull: a.config.IsDiskFull != nil && a.config.IsDiskFull(), Unconfirmed: a.listUnconfirmed(replicas),
+		CatchingUp: !a.config.Store.HasCaughtUp(), DiskFull: a.config.IsDiskFull != nil && a.config.IsDiskFull(), Unconfirmed: a.listUnconfirmed(replicas),
 		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion, Metrics: a.sampler.getMetrics(&a.config, replicas),
 	}
 	a.limiter.addDemands(report, a.config.Runtime.Now())

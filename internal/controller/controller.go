@@ -37,6 +37,7 @@ type Store interface {
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
 	ListReplicas() []store.ReplicaStatus
 	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
+	HasCaughtUp() bool
 	ReadMonotonic() time.Duration
 	ConfirmSafePoint(askedAt, age time.Duration)
 	ObserveDescriptor(*wire.Descriptor)

@@ -65,6 +65,8 @@ func (n *testNode) GetReplica(id keyspace.ShardID) (store.ReplicaStatus, bool) {
 
 func (n *testNode) ReadMonotonic() time.Duration { return 0 }
 
+func (n *testNode) HasCaughtUp() bool { return true }
+
 func (n *testNode) ConfirmSafePoint(_, _ time.Duration) {}
 
 func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {

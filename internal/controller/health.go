@@ -54,7 +54,8 @@ func describeNodeHealth(entry *nodeEntry, now time.Time) *wire.NodeHealth {
 	}
 	return &wire.NodeHealth{
 		MaxClockSkewMs: metrics.MaxClockSkewMs, CeilingHeadroomMs: metrics.CeilingHeadroomMs, GarbageWriteCount: metrics.GarbageWriteCount,
-		RequestRate: sumRates(metrics.ReadRates) + sumRates(metrics.WriteRates), DiskFull: entry.report.DiskFull, Degradation: metrics.Degradation,
+		RequestRate: sumRates(metrics.ReadRates) + sumRates(metrics.WriteRates), DiskFull: entry.report.DiskFull,
+		Degradation: metrics.Degradation, CatchingUp: entry.report.CatchingUp,
 	}
 }
 

@@ -100,7 +100,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	}
 	entry.liveUntil, entry.silentFor = now.Add(computeNodeTimeout(c.getMinReportInterval())), 0
 	entry.report = &wire.NodeReport{
-		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull,
+		Node: report.Node, Sequence: report.Sequence, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy, DiskFull: report.DiskFull, CatchingUp: report.CatchingUp,
 		NeedsSeedsToGrow: report.NeedsSeedsToGrow, WaitingReplicas: report.WaitingReplicas,
 		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
 	}

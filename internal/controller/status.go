@@ -54,7 +54,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	return status
 }
 
-// isUnderReplicated counts the live voters that the shard will keep. A dead voter counts against the
+// isUnderReplicated counts the live voters that the shard will keep, on nodes that have caught up. A dead voter counts against the
 // shard until it is removed: before that, a replica may still need a majority of the old configuration.
 func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) bool {
 	liveCount := 0
@@ -62,7 +62,7 @@ func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) 
 		isLive := c.nodesByID[replica.Node()].isLive(now)
 		switch replica.Role {
 		case wire.Role_ROLE_VOTER, wire.Role_ROLE_INCOMING:
-			if isLive {
+			if isLive && !c.nodesByID[replica.Node()].report.CatchingUp {
 				liveCount++
 			}
 		case wire.Role_ROLE_OUTGOING, wire.Role_ROLE_DEPARTING:

@@ -16,12 +16,13 @@ type delays struct {
 }
 
 // ObserveFailedCall notes that a call on behalf of a client waited for node in vain.
-func (t *Table) ObserveFailedCall(node keyspace.NodeID, wait time.Duration, now hlc.Reading) {
+func (t *Table) ObserveFailedCall(node keyspace.NodeID, wait time.Duration, now hlc.Reading) (isAlive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.Snapshot().GetPeer(node).IsAlive() {
+	if isAlive = t.Snapshot().GetPeer(node).IsAlive(); isAlive {
 		t.getPeer(node).delays.call.Observe(wait, now.Monotonic)
 	}
+	return isAlive
 }
 
 // SamplePeers returns the measurements of the live peers. A stall in one direction shows only at its receiver, so both ends' views of a link count.

@@ -235,7 +235,7 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
 	api := server.Config{
 		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
-		CheckReady: p.node.CheckReady,
+		CheckReady: p.node.CheckCaughtUp,
 		Budget:     p.callBudget,
 		Metrics:    registry,
 		SetFaults:  p.setFaults,

@@ -50,6 +50,7 @@ type Router struct {
 	zone         string
 	cache        *cache
 	refresher    *refresher
+	outages      outageTable
 	probes       probeTable
 	backpressure backpressure
 	clock        clusterClock
@@ -98,10 +99,12 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 			search.awaitNextRound(ctx, &delivery)
 			continue
 		}
+		request.RelayToNodeId = uint64(search.getRelayTarget(route, node))
 		response, isFinal := delivery.attempt(ctx, node)
-		if isFinal {
+		isRelayed := request.RelayToNodeId != 0
+		if request.RelayToNodeId = 0; isFinal {
 			r.backpressure.recordResponse(request, response, delivery.now, r.runtime.Now)
-			if uint64(node) != route.LeaderNodeId && isLeaderResponse(request, response) {
+			if uint64(node) != route.LeaderNodeId && !isRelayed && isLeaderResponse(request, response) {
 				r.cache.setLeader(route.Shard, node)
 			}
 			return delivery.conclude(response)

@@ -31,6 +31,8 @@ type leaderSearch struct {
 	triedCount int
 	// hasRepeated is set once a node has been tried twice in this round.
 	hasRepeated bool
+	// unreachable is the last node whose calls have failed for relayDelay, or 0.
+	unreachable keyspace.NodeID
 	// probedShard is the shard for which this request is the probe, or 0.
 	probedShard keyspace.ShardID
 }
@@ -57,6 +59,14 @@ func (s *leaderSearch) selectNode(route *wire.Route) keyspace.NodeID {
 	return 0
 }
 
+// getRelayTarget returns the leader that node should pass the request on to, or 0.
+func (s *leaderSearch) getRelayTarget(route *wire.Route, node keyspace.NodeID) keyspace.NodeID {
+	if uint64(s.unreachable) != route.LeaderNodeId || s.unreachable == node {
+		return 0
+	}
+	return s.unreachable
+}
+
 // claimNode marks node as tried, and reports whether it may be tried in this round.
 func (s *leaderSearch) claimNode(node keyspace.NodeID) bool {
 	if node == 0 || s.triedCount == len(s.tried) || slices.Contains(s.tried[:s.triedCount], node) {
@@ -70,6 +80,9 @@ func (s *leaderSearch) claimNode(node keyspace.NodeID) bool {
 // observeRefusal takes the hint from the response of the node that was selected last. response may be nil.
 func (s *leaderSearch) observeRefusal(node keyspace.NodeID, response *wire.Response) {
 	s.hint = keyspace.NodeID(response.GetRoute().GetLeaderNodeId())
+	if response == nil && s.router.outages.recordFailure(node, s.router.runtime.Now()) {
+		s.unreachable = node
+	}
 	// After these two codes the leader is right, and the request has a corrected first_attempt.
 	if code := response.GetCode(); (code == wire.Code_CODE_STALE_ATTEMPT || code == wire.Code_CODE_FUTURE_TIMESTAMP) && !s.hasRepeated {
 		s.hint, s.hasRepeated = node, true

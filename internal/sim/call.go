@@ -35,6 +35,9 @@ func (i *instance) getEndpoint() endpoint {
 
 // getLinks returns the links to and from target. Those of a client are perfect.
 func (e endpoint) getLinks(target *Node) (out, in *Link) {
+	if target.DropsCalls && e.instance != target.instance {
+		return &Link{IsCut: true}, &Link{}
+	}
 	if e.instance == nil {
 		return &Link{}, &Link{}
 	}

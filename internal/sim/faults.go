@@ -58,6 +58,7 @@ var allFaults = []action[*swarm]{
 	{"partition", 3, func(s *swarm) { s.degradeLinks(func(out, in *Link) { out.IsCut, in.IsCut = true, true }) }},
 	{"one-way cut", 2, (*swarm).cutOneWay},
 	{"cut of one pair", 1, (*swarm).cutPair},
+	{"no incoming calls", 2, (*swarm).dropCalls},
 	{"slow links", 2, (*swarm).delayLinks},
 	{"disk stall", 3, (*swarm).stallDisks},
 	{"slow disk", 2, (*swarm).slowDownDisk},
@@ -211,6 +212,13 @@ func (s *swarm) stallDisks() {
 	for _, node := range nodes {
 		node.StallDisk(0)
 	}
+}
+
+func (s *swarm) dropCalls() {
+	node := s.drawNodes()[0]
+	node.DropsCalls = true
+	s.sleepUpTo(maxFaultDuration)
+	node.DropsCalls = false
 }
 
 func (s *swarm) slowDownDisk() {

@@ -17,6 +17,8 @@ type Node struct {
 	DropsSnapshot func(*wire.Descriptor) bool
 	// BlocksEngineCalls, if not nil, suspends the calls that Config.EngineLatency applies to while it returns true.
 	BlocksEngineCalls func() bool
+	// DropsCalls loses every call to the node, but no frame, as if it accepted no connection.
+	DropsCalls bool
 	// SyncDelay is added to each sync outside the engine.
 	SyncDelay time.Duration
 

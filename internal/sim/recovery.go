@@ -27,7 +27,7 @@ func (c *Cluster) Heal() {
 	}
 	c.config.LossRate, c.config.DuplicationRate, c.config.ReorderRate, c.config.CallLossRate = 0, 0, 0, 0
 	for _, node := range c.Nodes {
-		node.DropsSnapshot, node.BlocksEngineCalls, node.SyncDelay = nil, nil, 0
+		node.DropsSnapshot, node.BlocksEngineCalls, node.SyncDelay, node.DropsCalls = nil, nil, 0, false
 		node.StallDisk(0)
 		node.SetDiskFull(false)
 		if node.clock.offset.Abs() > maxOffset {

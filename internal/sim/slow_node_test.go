@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/health"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // measurePuts puts in a closed loop for duration, and returns the longest latency.
@@ -129,4 +132,45 @@ func TestIsolatedBusyLeaderServesNoCurrentReadAfterItsLease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodeReachesALeaderAcrossACutLink(t *testing.T) {
+	runScenario(t, Config{MinLease: lease.MinLease}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		controller := listOthers(c, leader)[0]
+		client.MustLead(keyspace.CatalogTenant, "", controller)
+		c.Sleep(time.Second)
+		c.setConnected(leader, controller, false)
+		client.Timeout = 2 * time.Second
+		require.True(c, client.CreateSnapshot(tenant, time.Second, 0).IsServed())
+		require.True(c, client.DeleteTenant(tenant).IsServed())
+	})
+}
+
+func TestNodeThatAnswersNoCallHandsOverForAsLongAsThatLasts(t *testing.T) {
+	runScenario(t, Config{ShardCount: 6, MinLease: lease.MinLease}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		leader.DropsCalls = true
+		measurePuts(c, client, tenant, 6*time.Second)
+		require.Less(c, measurePuts(c, client, tenant, 30*time.Second), 20*time.Millisecond)
+		require.Equal(c, health.CauseUnreachable, getHealth(leader).Cause)
+	})
+}
+
+func TestRestartedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.lagging.Kill()
+		c.Sleep(truncationDelay)
+		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == f.original.ID() }
+		c.HealNetwork()
+		f.lagging.Start()
+		c.Sleep(70 * time.Second)
+		require.ErrorContains(c, f.lagging.instance.core.CheckCaughtUp(), "catching up")
+		response, err := f.client.router.Control(context.Background(), &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
+		require.NoError(c, err)
+		require.Positive(c, response.Status.UnderReplicatedShardCount)
+		f.lagging.DropsSnapshot = nil
+		c.WaitUntil("the node is ready", func() bool { return f.lagging.instance.core.CheckCaughtUp() == nil })
+	})
 }

@@ -137,3 +137,9 @@ func (c *claims) reserve(state *wire.ShardState, shouldClaim bool) (reservation,
 	}
 	return result, nil
 }
+
+func (c *claims) count() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.ordered)
+}

@@ -64,6 +64,6 @@ func (s *Store) tickHealth(now hlc.Reading) {
 
 // ReportFailedCall notes that a call to node, on behalf of a client, got no answer. If two peers of a
 // live node report that, it hands over its leaderships. A failure costs the client at least a retry interval.
-func (s *Store) ReportFailedCall(node keyspace.NodeID) {
-	s.peers.ObserveFailedCall(node, lease.HeartbeatInterval, s.config.Clock.Read())
+func (s *Store) ReportFailedCall(node keyspace.NodeID) (isAlive bool) {
+	return s.peers.ObserveFailedCall(node, lease.HeartbeatInterval, s.config.Clock.Read())
 }

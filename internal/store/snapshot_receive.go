@@ -51,6 +51,12 @@ func (r *snapshotReceiver) scheduleChunk(now time.Duration, requestCount uint64,
 	return r.lastChunkAt - now
 }
 
+func (r *snapshotReceiver) isReceiving() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.transfers) > 0
+}
+
 func (r *snapshotReceiver) put(t *transfer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/lease"
-	"github.com/driftproof/driftproof/internal/shard"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	idleTickInterval = 2 * time.Second
 	// quietTickInterval is how often a worker whose replicas are all idle looks at the node's conditions.
 	quietTickInterval = 100 * time.Millisecond
-	// catchUpTimeout keeps a replica that finds no leader from delaying its peers' drains for good.
-	catchUpTimeout = time.Minute
 	// workerStallTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
 	workerStallTimeout = 3 * time.Second
 )
@@ -34,10 +31,7 @@ func (s *Store) tick() {
 	}
 	s.tickHealth(now)
 	s.safePoints.advance(now.Monotonic)
-	if !s.hasCaughtUp.Load() {
-		isBehind := slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool { return !replica.Status().HasCaughtUp })
-		s.hasCaughtUp.Store(!isBehind || now.Monotonic-s.startedAt > catchUpTimeout)
-	}
+	s.tickCatchUp(now)
 	version := s.peers.Snapshot().Version
 	isDue := version != s.tickedVersion || now.Monotonic-s.tickedAllAt >= quietTickInterval
 	if isDue {

@@ -2111,6 +2111,8 @@ type NodeReport struct {
 	// The shards that the node served at base_sequence, and no longer does.
 	StoppedShardIds []uint64 `protobuf:"varint,11,rep,packed,name=stopped_shard_ids,json=stoppedShardIds,proto3" json:"stopped_shard_ids,omitempty"`
 	DiskFull        bool     `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// Some replica has not caught up since the node started.
+	CatchingUp bool `protobuf:"varint,35,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	// The IDs that the node knows to be lost, and that no ReportResponse.absent_nodes has listed.
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The node is or has been a shard's sole voter, and its --join names no other node.
@@ -2242,6 +2244,13 @@ func (x *NodeReport) GetStoppedShardIds() []uint64 {
 func (x *NodeReport) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeReport) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
 	}
 	return false
 }
@@ -3638,7 +3647,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xe8\a\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\x89\b\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3654,7 +3663,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rbase_sequence\x18\n" +
 	" \x01(\x04R\fbaseSequence\x12*\n" +
 	"\x11stopped_shard_ids\x18\v \x03(\x04R\x0fstoppedShardIds\x12\x1b\n" +
-	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\"\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1f\n" +
+	"\vcatching_up\x18# \x01(\bR\n" +
+	"catchingUp\x12\"\n" +
 	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12-\n" +
 	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12Q\n" +
 	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12=\n" +

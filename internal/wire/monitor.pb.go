@@ -467,6 +467,7 @@ type NodeHealth struct {
 	GarbageWriteCount uint64       `protobuf:"varint,4,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
 	DiskFull          bool         `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Degradation       *Degradation `protobuf:"bytes,20,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	CatchingUp        bool         `protobuf:"varint,21,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -541,6 +542,13 @@ func (x *NodeHealth) GetDegradation() *Degradation {
 		return x.Degradation
 	}
 	return nil
+}
+
+func (x *NodeHealth) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
 }
 
 // ShardSummary has no keys, because a monitor token may read it.
@@ -882,7 +890,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +
-	"\rpeer_delay_ms\x18\x03 \x01(\x02R\vpeerDelayMs\"\x9e\x02\n" +
+	"\rpeer_delay_ms\x18\x03 \x01(\x02R\vpeerDelayMs\"\xbf\x02\n" +
 	"\n" +
 	"NodeHealth\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
@@ -890,7 +898,9 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12.\n" +
 	"\x13garbage_write_count\x18\x04 \x01(\x04R\x11garbageWriteCount\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12E\n" +
-	"\vdegradation\x18\x14 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\"\xbb\x01\n" +
+	"\vdegradation\x18\x14 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12\x1f\n" +
+	"\vcatching_up\x18\x15 \x01(\bR\n" +
+	"catchingUp\"\xbb\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12(\n" +

@@ -384,8 +384,10 @@ type Request struct {
 	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
 	// A write meets the fence before it is checked for duplicates (N3). CODE_TENANT_NOT_FOUND then covers only this attempt.
 	ChecksFenceFirst bool `protobuf:"varint,31,opt,name=checks_fence_first,json=checksFenceFirst,proto3" json:"checks_fence_first,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender cannot reach this leader, and asks a follower to pass the request on.
+	RelayToNodeId uint64 `protobuf:"varint,32,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -647,6 +649,13 @@ func (x *Request) GetChecksFenceFirst() bool {
 		return x.ChecksFenceFirst
 	}
 	return false
+}
+
+func (x *Request) GetRelayToNodeId() uint64 {
+	if x != nil {
+		return x.RelayToNodeId
+	}
+	return 0
 }
 
 // TransactionStep is a condition and a write on one key. Keys are distinct within a transaction.
@@ -1278,7 +1287,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xf7\b\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xa0\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1318,7 +1327,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\areverse\x183 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
-	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\"\xea\x01\n" +
+	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
+	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

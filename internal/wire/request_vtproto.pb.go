@@ -54,6 +54,7 @@ func (m *Request) CloneVT() *Request {
 	r.KeysOnly = m.KeysOnly
 	r.WithChecksums = m.WithChecksums
 	r.ChecksFenceFirst = m.ChecksFenceFirst
+	r.RelayToNodeId = m.RelayToNodeId
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -390,6 +391,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.RelayToNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayToNodeId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ChecksFenceFirst {
 		i--
@@ -1293,6 +1301,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ChecksFenceFirst {
 		n += 3
 	}
+	if m.RelayToNodeId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayToNodeId))
+	}
 	if m.WithChecksums {
 		n += 3
 	}
@@ -2141,6 +2152,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksFenceFirst = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayToNodeId", wireType)
+			}
+			m.RelayToNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayToNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithChecksums", wireType)
@@ -4286,6 +4316,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChecksFenceFirst = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayToNodeId", wireType)
+			}
+			m.RelayToNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayToNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithChecksums", wireType)

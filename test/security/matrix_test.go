@@ -100,7 +100,7 @@ var namedAudiences = map[string]audience{
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
 	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders,
-	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes,
+	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes, "checkpoint": nodes,
 }
 
 func findAudience(name protoreflect.Name) audience {

@@ -35,6 +35,7 @@ function getState(status) {
   if (!status.live) return "down";
   if (!status.clockHealthy) return "clock skew";
   if (status.health?.diskFull) return "disk full";
+  if (status.health?.catchingUp) return "catching up";
   if (status.health?.degradation) return status.health.degradation.cause.replace("_", " ");
   return { NODE_MODE_DRAINED: "drained", NODE_MODE_DECOMMISSIONED: "decommissioning" }[status.mode] ?? "live";
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ const (
 	// directoryLifetime is how long one encoding of the directory answers all requests.
 	directoryLifetime = 100 * time.Millisecond
 	maxDirectoryTasks = 1 << 14
+	maxRelayTasks     = 1 << 12
 	// maxControlTasks leaves room for a request by every tenant and a report by every node.
 	maxControlTasks = 1 << 16
 )
@@ -62,11 +64,15 @@ func isNodeRequest(request *wire.Request) bool {
 		wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		return true
 	default:
-		return false
+		return request.RelayToNodeId != 0
 	}
 }
 
 func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond func(*wire.Response)) {
+	if request.RelayToNodeId != 0 {
+		n.startTask(current, &n.relayTasks, request, respond, func() *wire.Response { return current.relayRequest(request) })
+		return
+	}
 	switch request.Operation {
 	case wire.Operation_OPERATION_DIRECTORY:
 		n.startTask(current, &n.directoryTasks, request, respond, func() *wire.Response { return n.encodeDirectory(current) })
@@ -131,12 +137,16 @@ func (n *Node) encodeDirectory(current *incarnation) *wire.Response {
 	return &wire.Response{Value: value}
 }
 
-func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.Response {
+func (c *incarnation) withRequestTimeout(request *wire.Request) (context.Context, context.CancelFunc) {
 	timeout := router.DefaultTimeout
 	if request.TimeoutMs > 0 {
 		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
 	}
-	ctx, cancel := n.config.Runtime.WithTimeout(current.tasks.ctx, timeout)
+	return c.node.config.Runtime.WithTimeout(c.tasks.ctx, timeout)
+}
+
+func (n *Node) handleControl(current *incarnation, request *wire.Request) *wire.Response {
+	ctx, cancel := current.withRequestTimeout(request)
 	defer cancel()
 	return current.controller.Handle(ctx, request)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,9 @@ type incarnation struct {
 	// emptyNodeID is a quarantined ID that holds no replica any more, or 0.
 	emptyNodeID    atomic.Uint64
 	directoryCache directoryCache
-	surveyCache    surveyCache
+	// probedNodes holds the keyspace.NodeID of each node for which probeNode runs.
+	probedNodes sync.Map
+	surveyCache surveyCache
 	// learnedVersion is the controller's cluster version until it is saved, or nil.
 	learnedVersion atomic.Pointer[wire.ClusterVersion]
 }

@@ -115,7 +115,7 @@ type Node struct {
 	isDiskFull atomic.Bool
 	space      atomic.Pointer[datadir.Space]
 
-	directoryTasks, controlTasks taskLimit
+	directoryTasks, controlTasks, relayTasks taskLimit
 }
 
 // Open locks the data directory. The caller must call Run, which releases it.
@@ -128,6 +128,7 @@ func Open(config Config) (*Node, error) {
 		config:         config,
 		directory:      directory,
 		directoryTasks: taskLimit{limit: maxDirectoryTasks},
+		relayTasks:     taskLimit{limit: maxRelayTasks},
 		controlTasks:   taskLimit{limit: maxControlTasks},
 	}
 	n.space.Store(&datadir.Space{})
@@ -210,6 +211,14 @@ func (n *Node) CheckReady() error {
 		return nil
 	}
 	return n.describeUnavailable()
+}
+
+// CheckCaughtUp is CheckReady, and also fails until the node's replicas have caught up after its start.
+func (n *Node) CheckCaughtUp() error {
+	if current := n.current.Load(); current != nil && !current.store.HasCaughtUp() {
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node at %s has started, and its replicas are still catching up", n.config.Address)
+	}
+	return n.CheckReady()
 }
 
 func (n *Node) describeUnavailable() error {
