@@ -23,7 +23,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["!$test", "**/internal/hlc/*.go", "**/internal/health/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
+          files: ["!$test", "**/internal/hlc/*.go", "**/internal/health/*.go", "**/internal/exitnotice/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
             "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof

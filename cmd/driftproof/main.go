@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newNodeCommand(),
+		newObserveExitCommand(),
 		newInitCommand(),
 		newLocalCommand(),
 		newDemoCommand(),

@@ -25,13 +25,14 @@ func (t *Table) ObserveFailedCall(node keyspace.NodeID, wait time.Duration, now 
 	return isAlive
 }
 
-// SamplePeers returns the measurements of the live peers. A stall in one direction shows only at its receiver, so both ends' views of a link count.
+// SamplePeers returns the measurements of the live peers whose link both ends have measured.
+// A stall in one direction shows only at its receiver, so both ends' views of a link count.
 func (t *Table) SamplePeers(now hlc.Reading) (samples []health.PeerSample) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, peer := range t.peers {
-		if sample := peer.delays.reported; peer.IsAlive() {
-			sample.Link = max(sample.Link, peer.delays.link.GetDelay(now.Monotonic))
+		if sample, link := peer.delays.reported, peer.delays.link.GetDelay(now.Monotonic); peer.IsAlive() && min(link, sample.Link) > 0 {
+			sample.Link = max(sample.Link, link)
 			samples = append(samples, sample)
 		}
 	}

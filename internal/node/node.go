@@ -27,6 +27,7 @@ import (
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/controller"
+	"github.com/driftproof/driftproof/internal/exitnotice"
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -49,6 +50,7 @@ const (
 
 // process connects a core.Node to the operating system.
 type process struct {
+	observer  *exitnotice.Observer
 	config    Config
 	endpoints endpoints
 	clock     *hlc.SystemClock
@@ -101,6 +103,16 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("--http: %w", err)
 	}
 	defer httpListener.Close()
+	noticeSocket, err := net.ListenPacket("udp", grpcListener.Addr().String())
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer noticeSocket.Close()
+	observer, err := exitnotice.Start()
+	if err != nil {
+		return fmt.Errorf("start the observer process: %w", err)
+	}
+	defer observer.Close()
 	configureGarbageCollector(config.Memory)
 
 	pacer, err := pacing.New()
@@ -111,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	p := newProcess(config, endpoints, pacing.NewFS())
 	p.pacer, p.descriptors = pacer, planDescriptors(descriptorLimit, config.Memory)
 	p.callBudget, p.streamBudget = membudget.New(getTransferShare(config.Memory)), membudget.New(getTransferShare(config.Memory))
+	p.observer = observer
 	p.connections = connlimit.New(p.descriptors.connectionLimits)
 	if err := p.loadCertificates(); err != nil {
 		return err
@@ -134,7 +147,7 @@ func Run(ctx context.Context, config Config) error {
 		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection,
 		"secure", p.certificates != nil, "build", config.BuildName,
 		"descriptor_limit", descriptorLimit, "client_connection_limit", p.descriptors.connectionLimits[connlimit.Client])
-	if err := p.serve(ctx, p.connections.WrapListener(grpcListener), p.connections.WrapListener(httpListener)); err != nil {
+	if err := p.serve(ctx, p.connections.WrapListener(grpcListener), p.connections.WrapListener(httpListener), noticeSocket); err != nil {
 		config.Logger.Error("the node failed", "error", err)
 		return err
 	}
@@ -175,6 +188,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		FS:                p.fileSystem,
 		AdmitLargeValue:   newFetchLimit(getTransferShare(p.config.Memory) / 2),
 		Pace:              p.pacer.Pace,
+		ExitToken:         p.observer.GetToken(),
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
 		Clock:             p.clock,
@@ -252,10 +266,11 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 }
 
 // serve runs the node and its servers until ctx is done or one of them fails.
-func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener, noticeSocket net.PacketConn) error {
 	streamServer, grpcServer, httpServer := p.createServers()
 	ctx, stop := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
+	p.startExitNotices(ctx, group, noticeSocket)
 	httpListener = p.startSecurity(ctx, group, httpListener)
 	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
 	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })

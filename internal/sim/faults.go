@@ -46,6 +46,7 @@ func (f *faultState) announceChange() {
 // Each fault undoes itself before it returns.
 var allFaults = []action[*swarm]{
 	{"kill", 2, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Kill) }},
+	{"observed crash", 2, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Crash) }},
 	{"orderly stop", 1, func(s *swarm) { s.crashNodes(s.drawNodes(), (*Node).Stop) }},
 	{"drain", 1, (*swarm).drainNode},
 	{"power loss", 3, func(s *swarm) { s.crashNodes(s.drawNodes(), s.cutPower) }},

@@ -33,8 +33,9 @@ type instance struct {
 	process
 	node *Node
 	// ctx ends when the instance is asked to stop.
-	ctx    context.Context
-	cancel context.CancelFunc
+	ctx       context.Context
+	cancel    context.CancelFunc
+	exitToken []byte
 	// isStopping is set from the start of an orderly stop.
 	isStopping bool
 
@@ -66,7 +67,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
 		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
 		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, MinLease: c.config.MinLease,
-		FS: disk, BootFS: memory, BootDirectory: "/",
+		FS: disk, BootFS: memory, ExitToken: i.exitToken, BootDirectory: "/",
 		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
 		OpenNetwork: func(config core.NetworkConfig) core.Network {
 			i.network = &peerNetwork{instance: i, config: config}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -73,7 +74,7 @@ func (n *Node) Start() {
 	c.Logf("%s starts", n)
 	started, disk, memory := &instance{process: process{scheduler: &c.scheduler, clock: n.clock}, node: n}, n.disk, n.memory
 	started.ctx, started.cancel = context.WithCancel(context.Background())
-	n.instance = started
+	n.instance, started.exitToken = started, fmt.Append(nil, n.address, c.eventCount, c.now)
 	started.Go(func() { started.run(disk, memory) })
 }
 
@@ -100,6 +101,17 @@ func (n *Node) Kill() {
 	killed.collectStats()
 	killed.pauseCount, killed.afterStep, killed.failsNextSync = 0, nil, false
 	killed.resume()
+}
+
+// Crash is Kill, after which the process's observer notifies the nodes that it can reach.
+func (n *Node) Crash() {
+	c, crashed := n.cluster, n.instance
+	n.Kill()
+	for _, other := range c.Nodes {
+		if receiver, link := other.instance, c.GetLink(n, other); crashed != nil && other.IsOpen() && !link.IsCut {
+			c.scheduleCallback(&receiver.process, link.Delay+c.drawNetworkLatency(), func() { receiver.core.HandleExitToken(crashed.exitToken) })
+		}
+	}
 }
 
 // CutPower is Kill, and loses each unsynced sector with probability lossRate. The monotonic clock gets a new origin.

@@ -174,3 +174,12 @@ func TestRestartedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
 		c.WaitUntil("the node is ready", func() bool { return f.lagging.instance.core.CheckCaughtUp() == nil })
 	})
 }
+
+func TestIdleShardFailsOverAtOnceAfterAnObservedCrash(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		c.Sleep(time.Second)
+		leader.Crash()
+		require.Less(c, measurePuts(c, client, tenant, time.Millisecond), 50*time.Millisecond)
+	})
+}

@@ -126,13 +126,11 @@ func (s *Store) newMessagesFrame(to keyspace.NodeID, bodyBytes int) []byte {
 	return appendBytes(s.newFrame(frameMessages, len(heartbeat)+bodyBytes), heartbeat)
 }
 
-// HandleExitToken takes what an observer of a peer's process sends after its exit. It reports whether the token ended a run.
-func (s *Store) HandleExitToken(token []byte) bool {
-	isKnown := s.peers.EndExitedRun(token)
-	if isKnown {
+// HandleExitToken takes what an observer of a peer's process sends after its exit.
+func (s *Store) HandleExitToken(token []byte) {
+	if s.peers.EndExitedRun(token) {
 		s.tickWorkers()
 	}
-	return isKnown
 }
 
 // ListPeerNodes returns the nodes that share a shard with this one. The caller must not modify the result.
@@ -151,8 +149,8 @@ func (s *Store) makeHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) *wir
 	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()
 	status := s.health.getStatus()
 	heartbeat.Delay, heartbeat.IsDegraded = int64(status.Delay), status.IsDegraded()
-	if len(heartbeat.Runs) > 0 {
-		heartbeat.ExitTokenHash = s.config.ExitTokenHash
+	if len(heartbeat.Runs) > 0 && s.config.ExitToken != nil {
+		heartbeat.ExitTokenHash = lease.HashExitToken(s.config.ExitToken)
 	}
 	return heartbeat
 }

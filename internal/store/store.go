@@ -62,8 +62,8 @@ type Config struct {
 	// CacheBytes bounds the cache of newest versions.
 	CacheBytes int64
 	BootMemory *bootmemory.File
-	// ExitTokenHash is lease.HashExitToken of the token that an observer sends after this process has exited, or nil.
-	ExitTokenHash []byte
+	// ExitToken is the secret that an observer sends after this process has exited, or nil.
+	ExitToken []byte
 	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
 	IsIdentityNew bool
 	Members       Members

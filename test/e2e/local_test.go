@@ -138,7 +138,10 @@ func TestLocalCommandReportsStartupFailures(t *testing.T) {
 		require.NoFileExists(t, filepath.Join(directory, "cluster.json"))
 	}
 	requireFailure("node count is 0", "--nodes", "0")
-	requireFailure("outside the port range", "--base-port", "65533")
+	reservedPort := basePort
+	basePort = 65533
+	requireFailure("outside the port range")
+	basePort = reservedPort
 	requireFailure(`(?s)node-\d exited \(exit status 1\).*invalid-size`, "--memory", "invalid-size")
 
 	takenAddress := fmt.Sprint("127.0.0.1:", basePort+3)

@@ -121,6 +121,7 @@ func (c *incarnation) open() (err error) {
 		MaxClockSkew:   config.MaxClockSkew,
 		GCInterval:     config.GCInterval,
 		MinLease:       config.MinLease,
+		ExitToken:      config.ExitToken,
 		LogKeepBytes:   config.LogKeepBytes,
 		BootMemory:     c.bootMemory,
 		IsIdentityNew:  directory.IsIdentityNew(),

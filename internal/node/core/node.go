@@ -75,6 +75,8 @@ type Config struct {
 	Placement                                     controller.Policy
 
 	FS vfs.FS
+	// ExitToken is store.Config.ExitToken.
+	ExitToken []byte
 	// BootDirectory is a directory of BootFS that outlives the process, but not the boot.
 	BootFS        vfs.FS
 	BootDirectory string

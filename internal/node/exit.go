@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/internal/exitnotice"
+	"github.com/driftproof/driftproof/internal/task"
+)
+
+// startExitNotices receives the notices of the peers' observers, and keeps this node's observer informed.
+func (p *process) startExitNotices(ctx context.Context, group *errgroup.Group, socket net.PacketConn) {
+	group.Go(func() error {
+		exitnotice.Serve(ctx, socket, p.node.HandleExitToken)
+		return nil
+	})
+	// A stopped observer can block the pipe, which must not hold up a shutdown.
+	go func() {
+		for (task.System{}).Sleep(ctx, exitnotice.UpdateInterval) == nil {
+			if err := p.observer.SetPeers(p.node.ListPeerAddresses()); err != nil {
+				p.config.Logger.Warn("the observer process has ended, so peers will notice a crash only when the lease expires", "error", err)
+				return
+			}
+		}
+	}()
+}
