@@ -15,7 +15,8 @@ func (c *Catalog) UpdateCheckpoint(ctx context.Context, request *wire.Checkpoint
 	var stored *wire.Checkpoint
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		stored, _ = getRecord[wire.Checkpoint](t, key)
-		if request.Checkpoint.GetWitness().GetSequence() > stored.GetWitness().GetSequence() && lease.RunHistory(request.Runs).Includes(stored.GetWitness()) {
+		if witness := stored.GetWitness(); witness.GetSequence() == request.ExpectedSequence &&
+			request.Checkpoint.GetWitness().GetSequence() > request.ExpectedSequence && lease.RunHistory(request.Runs).Includes(witness) {
 			stored = request.Checkpoint
 			t.put(key, stored)
 		}

@@ -78,12 +78,12 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 }
 
 // findLeaderOfLearner returns the answer of a leader that shows that asker has never been a voter, and so has
-// counted in no quorum. A majority's answers must show that this leader had no successor when asker restarted.
+// counted in no quorum. A confirmed majority's answers must show that this leader had no successor when asker restarted.
 func (s answerSet) findLeaderOfLearner(asker keyspace.ReplicaID) *wire.RecoveryAnswer {
 	for _, leader := range s {
 		isInTerm := func(member *wire.Replica) bool {
 			answer := s.find(member.ID())
-			return answer != nil && answer.Term == leader.Term
+			return answer != nil && answer.IsConfirmed && answer.Term == leader.Term
 		}
 		if leader.IsLeader && !leader.HasPendingPromotion && leader.Shard.FindByID(asker).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
 			return leader.RecoveryAnswer

@@ -84,7 +84,7 @@ func (c *checkpointer) isInheritedInUse() bool {
 // update reads first, so that a node that cannot reach the catalog excludes nobody.
 func (c *checkpointer) update(hasSilentPeer bool) error {
 	s := c.store
-	stored, err := c.exchange(nil)
+	stored, err := c.exchange(nil, nil)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	if next.Witness, err = s.syncAllWorkers(); err != nil {
 		return err
 	}
-	if _, err = c.exchange(next); err != nil {
+	if _, err = c.exchange(stored, next); err != nil {
 		return err
 	}
 	if isInherited {
@@ -116,18 +116,22 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	return nil
 }
 
-// exchange stores next, unless it is nil, and returns the stored checkpoint.
-func (c *checkpointer) exchange(next *wire.Checkpoint) (*wire.Checkpoint, error) {
+// exchange replaces expected by next, unless that is nil, and returns the stored checkpoint.
+// The condition keeps an outdated read from restoring a checkpoint that was withdrawn.
+func (c *checkpointer) exchange(expected, next *wire.Checkpoint) (*wire.Checkpoint, error) {
 	s, runs := c.store, c.store.peers.Snapshot().Runs
 	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, defaultTimeout)
 	defer cancel()
-	request := &wire.CheckpointRequest{NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs}
+	request := &wire.CheckpointRequest{NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetWitness().GetSequence()}
 	response, err := s.config.Controller.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Checkpoint{Checkpoint: request}})
 	if err != nil {
 		return nil, err
 	}
 	if witness := response.Checkpoint.GetWitness(); !runs.Includes(witness) {
 		return nil, fmt.Errorf("%w: the catalog has seen log sequence number %d, which is not in its history", consensus.ErrRolledBack, witness.Sequence)
+	}
+	if next != nil && response.Checkpoint.GetWitness().GetSequence() != next.Witness.Sequence {
+		return nil, errors.New("the checkpoint has changed since it was read")
 	}
 	return response.Checkpoint, nil
 }

@@ -651,7 +651,9 @@ type RecoveryAnswer struct {
 	HasPendingPromotion bool `protobuf:"varint,6,opt,name=has_pending_promotion,json=hasPendingPromotion,proto3" json:"has_pending_promotion,omitempty"`
 	IsLeader            bool `protobuf:"varint,7,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The sender's replica was removed or merged away.
-	IsDestroyed   bool `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	IsDestroyed bool `protobuf:"varint,8,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	// The sender is known to have forgotten nothing.
+	IsConfirmed   bool `protobuf:"varint,9,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *RecoveryAnswer) GetIsLeader() bool {
 func (x *RecoveryAnswer) GetIsDestroyed() bool {
 	if x != nil {
 		return x.IsDestroyed
+	}
+	return false
+}
+
+func (x *RecoveryAnswer) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
 	}
 	return false
 }
@@ -837,7 +846,7 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x0fSnapshotRequest\"F\n" +
 	"\rRecoveryQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1c\n" +
-	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\"\xe5\x02\n" +
+	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\"\x88\x03\n" +
 	"\x0eRecoveryAnswer\x12;\n" +
 	"\x05query\x18\x01 \x01(\v2%.driftproof.internal.v1.RecoveryQueryR\x05query\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12>\n" +
@@ -847,7 +856,8 @@ const file_internal_wire_consensus_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x122\n" +
 	"\x15has_pending_promotion\x18\x06 \x01(\bR\x13hasPendingPromotion\x12\x1b\n" +
 	"\tis_leader\x18\a \x01(\bR\bisLeader\x12!\n" +
-	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\"%\n" +
+	"\fis_destroyed\x18\b \x01(\bR\visDestroyed\x12!\n" +
+	"\fis_confirmed\x18\t \x01(\bR\visConfirmed\"%\n" +
 	"\n" +
 	"RolledBack\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootIdB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"

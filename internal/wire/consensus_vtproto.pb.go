@@ -223,6 +223,7 @@ func (m *RecoveryAnswer) CloneVT() *RecoveryAnswer {
 	r.HasPendingPromotion = m.HasPendingPromotion
 	r.IsLeader = m.IsLeader
 	r.IsDestroyed = m.IsDestroyed
+	r.IsConfirmed = m.IsConfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -830,6 +831,16 @@ func (m *RecoveryAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsConfirmed {
+		i--
+		if m.IsConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsDestroyed {
 		i--
 		if m.IsDestroyed {
@@ -1176,6 +1187,9 @@ func (m *RecoveryAnswer) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDestroyed {
+		n += 2
+	}
+	if m.IsConfirmed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2670,6 +2684,26 @@ func (m *RecoveryAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDestroyed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4228,6 +4262,26 @@ func (m *RecoveryAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDestroyed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -427,11 +427,12 @@ func (x *Checkpoint) GetPeers() []*PeerRun {
 type CheckpointRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Unset for a read. It is stored only if its sequence number is above the stored witness's, and runs includes that witness.
-	Checkpoint    *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Runs          []*Run      `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unset for a read. It is stored only if the stored witness has expected_sequence, which is below its own, and runs includes that witness.
+	Checkpoint       *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Runs             []*Run      `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	ExpectedSequence uint64      `protobuf:"varint,4,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckpointRequest) Reset() {
@@ -485,6 +486,13 @@ func (x *CheckpointRequest) GetRuns() []*Run {
 	return nil
 }
 
+func (x *CheckpointRequest) GetExpectedSequence() uint64 {
+	if x != nil {
+		return x.ExpectedSequence
+	}
+	return 0
+}
+
 var File_internal_wire_restart_proto protoreflect.FileDescriptor
 
 const file_internal_wire_restart_proto_rawDesc = "" +
@@ -515,13 +523,14 @@ const file_internal_wire_restart_proto_rawDesc = "" +
 	"Checkpoint\x129\n" +
 	"\awitness\x18\x01 \x01(\v2\x1f.driftproof.internal.v1.WitnessR\awitness\x125\n" +
 	"\x05spans\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.KeySpanR\x05spans\x125\n" +
-	"\x05peers\x18\x03 \x03(\v2\x1f.driftproof.internal.v1.PeerRunR\x05peers\"\xa1\x01\n" +
+	"\x05peers\x18\x03 \x03(\v2\x1f.driftproof.internal.v1.PeerRunR\x05peers\"\xce\x01\n" +
 	"\x11CheckpointRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12B\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\".driftproof.internal.v1.CheckpointR\n" +
 	"checkpoint\x12/\n" +
-	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12+\n" +
+	"\x11expected_sequence\x18\x04 \x01(\x04R\x10expectedSequenceB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_restart_proto_rawDescOnce sync.Once

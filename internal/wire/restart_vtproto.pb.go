@@ -186,6 +186,7 @@ func (m *CheckpointRequest) CloneVT() *CheckpointRequest {
 	r := new(CheckpointRequest)
 	r.NodeId = m.NodeId
 	r.Checkpoint = m.Checkpoint.CloneVT()
+	r.ExpectedSequence = m.ExpectedSequence
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*Run, len(rhs))
 		for k, v := range rhs {
@@ -599,6 +600,11 @@ func (m *CheckpointRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Runs) > 0 {
 		for iNdEx := len(m.Runs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Runs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -784,6 +790,9 @@ func (m *CheckpointRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExpectedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1700,6 +1709,25 @@ func (m *CheckpointRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSequence", wireType)
+			}
+			m.ExpectedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2627,6 +2655,25 @@ func (m *CheckpointRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSequence", wireType)
+			}
+			m.ExpectedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

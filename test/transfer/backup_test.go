@@ -17,7 +17,6 @@ import (
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -38,12 +37,6 @@ func (f *fixture) readCluster(options ...client.ReadOption) map[string]map[strin
 		values[fmt.Sprintf("%s/%d", info.Name, info.ID)] = f.readTenant(f.store.OpenTenant(info), options...)
 	}
 	return values
-}
-
-func (f *fixture) setClockOffset(offset time.Duration) {
-	for _, node := range f.Nodes {
-		require.NoError(f.t, node.SetFaults(f.t.Context(), faults.Settings{ClockOffsetMS: new(offset.Milliseconds())}))
-	}
 }
 
 func TestIncrementalBackupsRestoreOneTimestamp(t *testing.T) {
