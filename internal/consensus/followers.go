@@ -121,9 +121,9 @@ func (l *Leader) getProgress(member *wire.Replica) (result tracker.Progress) {
 	return result
 }
 
-// HasCaughtUp reports whether a learner is close enough to become a voter.
-func (l *Leader) HasCaughtUp(learner *wire.Replica) bool {
-	progress := l.getProgress(learner)
+// HasCaughtUp reports whether member is close enough to become a voter, or the leader.
+func (l *Leader) HasCaughtUp(member *wire.Replica) bool {
+	progress := l.getProgress(member)
 	return progress.State == tracker.StateReplicate && progress.Match+maxPromotionLag >= l.member.state.AppliedIndex
 }
 

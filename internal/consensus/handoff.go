@@ -19,7 +19,9 @@ type handoff struct {
 
 // canSucceed reports whether member is a voter that could serve right away.
 func (l *Leader) canSucceed(member *wire.Replica, progress tracker.Progress) bool {
-	if !member.IsLastingVoter() || member.ID() == l.member.id || progress.State != tracker.StateReplicate {
+	// A follower that has just returned is still in StateReplicate, also if it needs a snapshot.
+	firstIndex, _ := l.member.log.FirstIndex()
+	if !member.IsLastingVoter() || member.ID() == l.member.id || progress.State != tracker.StateReplicate || progress.Match+1 < firstIndex {
 		return false
 	}
 	peer := l.member.getPeer(member.Node())
@@ -41,9 +43,10 @@ func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	return best
 }
 
-// HandOverTo begins a handoff if the leader serves, and target is a fit voter whose node is neither overloaded nor degraded.
+// HandOverTo begins a handoff if the leader serves, and target is a fit voter that has caught up, on a node that is neither overloaded nor degraded.
 func (l *Leader) HandOverTo(target *wire.Replica) bool {
-	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.canSucceed(target, l.getProgress(target)) || peer.IsOverloaded || peer.IsDegraded {
+	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.canSucceed(target, l.getProgress(target)) ||
+		!l.HasCaughtUp(target) || peer.IsOverloaded || peer.IsDegraded {
 		return false
 	}
 	l.beginHandoff(target, "a transfer was requested")

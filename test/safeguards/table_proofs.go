@@ -82,7 +82,7 @@ var proofSafeguards = []safeguard{
 	},
 	{
 		name: "R4-commit-before-inheritance", guard: test{"internal/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `inherited before the commit`,
-		edits: []edit{{checkpointFile, "c.exchange(next); err != nil", "c.exchange(next); err != nil && !isInherited"}},
+		edits: []edit{{checkpointFile, "c.exchange(stored, next); err != nil", "c.exchange(stored, next); err != nil && !isInherited"}},
 	},
 	{
 		name: "R4-stored-runs", guard: test{"internal/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `names the peer's new run`,
@@ -94,7 +94,7 @@ var proofSafeguards = []safeguard{
 	},
 	{
 		name: "R4-delayed-update", guard: test{"internal/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a delayed request replaced`,
-		edits: []edit{{"internal/catalog/checkpoints.go", "> stored.GetWitness().GetSequence()", "> 0"}},
+		edits: []edit{{"internal/catalog/checkpoints.go", "> request.ExpectedSequence", "> 0"}},
 	},
 	{
 		name: "R4-rolled-back-update", guard: test{"internal/catalog", "TestCheckpointIsReplacedOnlyByALaterSyncOfTheSameDisk"}, expected: `a rolled-back disk replaced`,

@@ -77,7 +77,7 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R2-learner-majority", guard: inScript("learner"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, "answer != nil && answer.Term == leader.Term", "answer == nil || true"}},
+		edits: []edit{{recoveryBoundFile, "answer != nil && answer.IsConfirmed && answer.Term == leader.Term", "answer == nil || true"}},
 	},
 	{
 		name: "R2-learner-promotion", guard: inScript("learner"), expected: earlyActivation,
