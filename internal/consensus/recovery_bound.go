@@ -53,17 +53,17 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	}
 	required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return host.IsNodeLost(member.Node()) })
 	conditions := host.Conditions()
+	for _, member := range required {
+		if !conditions.Peers.GetPeer(member.Node()).IsAlive() {
+			awaited = append(awaited, member.Node())
+		}
+	}
 	if exempt := conditions.Checkpoint.findExempt(own.Shard, required, conditions.Peers); exempt != nil && !s.isComplete(required, conditions.Peers) {
 		required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return member == exempt })
 		// The exempt member may be the only one that knows who has succeeded a destroyed one.
 		s = slices.DeleteFunc(slices.Clone(s), func(answer receivedAnswer) bool { return answer.IsDestroyed })
 	}
 	if !s.isComplete(required, conditions.Peers) {
-		for _, member := range required {
-			if !conditions.Peers.GetPeer(member.Node()).IsAlive() {
-				awaited = append(awaited, member.Node())
-			}
-		}
 		return nil, awaited
 	}
 	bound = &wire.RecoveryAnswer{LastEntry: &wire.EntryID{}}

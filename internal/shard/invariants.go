@@ -23,6 +23,8 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 		next = command.Reshape.Shard
 	}
 	switch stamp := max(state.Stamp, command.Stamp); {
+	case (command.Fence != nil && hasUnknownFields(command.Fence)) || (next != nil && (hasUnknownFields(command.Reshape) || hasUnknownFields(next))):
+		return errors.New("the command's fence, reshape or descriptor has a field that this build does not know")
 	case hasUnknownFields(command):
 		return errors.New("the command has a field that this build does not know")
 	case isConfChange != (command.NewDescriptor != nil):

@@ -35,7 +35,7 @@ func (i *instance) getEndpoint() endpoint {
 
 // getLinks returns the links to and from target. Those of a client are perfect.
 func (e endpoint) getLinks(target *Node) (out, in *Link) {
-	if target.DropsCalls && e.instance != target.instance {
+	if (target.DropsCalls && e.instance != target.instance) || (e.instance != nil && e.cluster.GetLink(e.instance.node, target).DropsCalls) {
 		return &Link{IsCut: true}, &Link{}
 	}
 	if e.instance == nil {

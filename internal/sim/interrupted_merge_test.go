@@ -21,8 +21,8 @@ func TestSealedShardIsAbsorbedOnlyOnce(t *testing.T) {
 		c.Sleep(truncationDelay)
 		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() != left.ID() }
 		c.HealNetwork()
-		// The controller would tell the lagging node that its sealed replica is obsolete.
-		c.GetLink(f.lagging, f.acknowledging).IsCut = true
+		// The controller would tell the lagging node that its sealed replica is obsolete, also through a relay.
+		c.GetLink(f.lagging, f.acknowledging).IsCut, c.GetLink(f.lagging, f.leader).DropsCalls = true, true
 		f.client.MustLead(f.tenant.ID, "left", f.lagging)
 		require.True(c, f.hasSealed(f.lagging))
 		_ = f.client.Merge(left, f.right) // A refusal is as correct as an abort.

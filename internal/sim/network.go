@@ -24,6 +24,8 @@ const (
 type Link struct {
 	// IsCut loses everything that is sent.
 	IsCut bool
+	// DropsCalls loses only the calls that its sender makes.
+	DropsCalls bool
 	// Delay is added to everything that is sent, and BulkDelay to everything but heartbeats.
 	Delay, BulkDelay time.Duration
 
@@ -31,7 +33,7 @@ type Link struct {
 	lastArrival, lastUrgentArrival time.Duration
 }
 
-func (l *Link) heal() { l.IsCut, l.Delay, l.BulkDelay = false, 0, 0 }
+func (l *Link) heal() { l.IsCut, l.DropsCalls, l.Delay, l.BulkDelay = false, false, 0, 0 }
 
 // GetLink returns the link from one node to another.
 func (c *Cluster) GetLink(from, to *Node) *Link { return &c.links[from.index*len(c.Nodes)+to.index] }
