@@ -68,6 +68,7 @@ var allFaults = []action[*swarm]{
 	{"full disk", 1, (*swarm).fillDisk},
 	{"clock step inside the bound", 1, (*swarm).stepClockInsideBound},
 	{"clock step beyond the bound", 2, (*swarm).stepClockBeyondBound},
+	{"clock step of a shard's majority", 6, (*swarm).stepClocksOfShardMajority},
 	{"node declared lost", 1, (*swarm).declareNodeLost},
 	{"unmounted volume", 1, (*swarm).bootWithoutVolumes},
 	{"wiped disk", 1, (*swarm).wipeDisk},
@@ -258,33 +259,43 @@ func (s *swarm) stepClockInsideBound() {
 	}
 }
 
-// drawClockMinority returns one node, a zone of three or, in a cluster of at least six, two members of one shard.
+// drawClockMinority returns one node, or one zone of three.
 func (s *swarm) drawClockMinority() []*Node {
-	first, routes := s.drawNode(), s.ListRoutes()
-	switch {
-	case s.drawBool(0.4):
-	case len(s.Nodes) >= 6 && len(routes) > 0 && s.drawBool(0.5):
-		members := drawElement(s.random, routes...).Shard.Replicas
-		return slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool {
-			return node.id != members[0].Node() && node.id != members[len(members)-1].Node()
-		})
-	case s.config.ZoneCount == 3:
+	first := s.drawNode()
+	if s.config.ZoneCount == 3 && s.drawBool(0.6) {
 		return slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return (node.index-first.index)%3 != 0 })
 	}
 	return []*Node{first}
 }
 
 // stepClockBeyondBound steps a minority of the clocks or, if the run allows for that, all of them by the same amount.
-// The minority is sometimes cut off, so that its clocks meet only each other.
 func (s *swarm) stepClockBeyondBound() {
-	if s.faults.hasClockFault {
-		return
-	}
-	s.faults.hasClockFault = true
 	nodes, step := s.drawClockMinority(), s.drawError(drawElement(s.random, time.Second, 5*time.Second, time.Hour))
 	if s.config.CommonClockError > 0 {
 		nodes, step = s.Nodes, s.drawError(s.config.CommonClockError)
 	}
+	s.stepClocks(nodes, step)
+}
+
+// stepClocksOfShardMajority gives two members of one shard the same error, if they are a minority of the cluster.
+// They agree with each other, so only the sample of the cluster refutes them (T6).
+func (s *swarm) stepClocksOfShardMajority() {
+	routes := s.ListRoutes()
+	if len(routes) == 0 || len(s.Nodes) < 5 || (len(s.Nodes) == 5 && s.config.ZoneCount > 1) {
+		return
+	}
+	members := drawElement(s.random, routes...).Shard.Replicas
+	s.stepClocks(slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool {
+		return node.id != members[0].Node() && node.id != members[len(members)-1].Node()
+	}), s.drawDuration(time.Minute, time.Hour))
+}
+
+// stepClocks sometimes cuts nodes off, so that their clocks meet only each other.
+func (s *swarm) stepClocks(nodes []*Node, step time.Duration) {
+	if s.faults.hasClockFault {
+		return
+	}
+	s.faults.hasClockFault = true
 	for _, node := range nodes {
 		node.SetClockOffset(node.clock.offset + step)
 	}

@@ -7,16 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// restoreDirectory is RestoreDisk for one directory within the data directory, without a reboot.
-func (n *Node) restoreDirectory(image DiskImage, name string) {
-	path, mixed := dataDirectory+"/"+name, n.CopyDisk()
-	older, err := image.disk.fork().findInode(path)
-	require.NoError(n.cluster, err)
-	require.NoError(n.cluster, mixed.disk.setEntry(path, older))
-	n.RestoreDisk(mixed, false)
-	n.mayKeepID = true
-}
-
 // readWithoutLeader lets the restored node and the lagging one form a majority. The history's checks judge the read.
 func (f *splitFixture) readWithoutLeader(restored *Node) {
 	restored.Start()
@@ -46,7 +36,7 @@ func TestRollbackOfOneDirectoryLosesNoWrite(t *testing.T) {
 					c.Sleep(truncationDelay)
 				}
 				f.leader.Kill()
-				restored.restoreDirectory(image, test.directory)
+				restored.RestoreDirectory(image, test.directory, false)
 				f.readWithoutLeader(restored)
 			})
 		})
@@ -70,7 +60,7 @@ func TestOlderEngineDoesNotReviveADestroyedReplica(t *testing.T) {
 		for _, node := range listOthers(c, f.lagging) {
 			node.Kill()
 		}
-		restored.restoreDirectory(image, "engine")
+		restored.RestoreDirectory(image, "engine", false)
 		f.readWithoutLeader(restored)
 	})
 }

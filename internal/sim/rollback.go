@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 )
@@ -17,6 +18,17 @@ func (n *Node) RunCopy() (returnToOriginal func()) {
 	}
 }
 
+// RestoreDirectory is RestoreDisk for one directory within the data directory: "log" or "engine".
+func (n *Node) RestoreDirectory(image DiskImage, name string, isRebooted bool) {
+	path, mixed := dataDirectory+"/"+name, n.CopyDisk()
+	older, err := image.disk.fork().findInode(path)
+	if err := errors.Join(err, mixed.disk.setEntry(path, older)); err != nil {
+		n.cluster.Errorf("restore a directory of %s: %v", n, err)
+	}
+	n.RestoreDisk(mixed, isRebooted)
+	n.mayKeepID = true
+}
+
 // rollBackWithoutWitness lets a node work with only one other, and then has its older disk meet all but that one.
 func (s *swarm) rollBackWithoutWitness() {
 	node, witness := s.drawNode(), s.drawNode()
@@ -30,6 +42,8 @@ func (s *swarm) rollBackWithoutWitness() {
 		rollBack = node.RunCopy()
 		node.Start()
 		s.Sleep(s.drawDuration(0, 2*time.Second))
+	} else if s.drawBool(0.3) {
+		rollBack = func() { node.RestoreDirectory(image, drawElement(s.random, "log", "engine"), s.drawBool(0.5)) }
 	}
 	setCut := func(isCut bool, side ...*Node) {
 		s.visitCrossingLinks(side, func(out, in *Link) { out.IsCut, in.IsCut = isCut, isCut })
