@@ -4,6 +4,9 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/store"
 )
 
 // RunCopy is Kill, and prepares the node to run a copy of its disk on another machine. The returned function is Kill,
@@ -29,12 +32,27 @@ func (n *Node) RestoreDirectory(image DiskImage, name string, isRebooted bool) {
 	n.mayKeepID = true
 }
 
+// drawReplicaNodes returns the open nodes with a replica that holds key, in random order.
+func (s *swarm) drawReplicaNodes(tenant keyspace.TenantID, key string) (nodes []*Node) {
+	holdsKey := func(replica store.ReplicaStatus) bool {
+		return replica.Route.Shard.Span().Contains(tenant, []byte(key))
+	}
+	for _, index := range s.random.Perm(len(s.Nodes)) {
+		if slices.ContainsFunc(s.Nodes[index].ListReplicas(), holdsKey) {
+			nodes = append(nodes, s.Nodes[index])
+		}
+	}
+	return nodes
+}
+
 // rollBackWithoutWitness lets a node work with only one other, and then has its older disk meet all but that one.
 func (s *swarm) rollBackWithoutWitness() {
-	node, witness := s.drawNode(), s.drawNode()
-	if !node.IsOpen() || node == witness || !s.isRepaired() {
+	tenant, key := s.drawTenant(), s.drawKey()
+	members := s.drawReplicaNodes(tenant.ID, key)
+	if len(members) < 3 || !s.isRepaired() {
 		return
 	}
+	node, witness, lagging := members[0], members[1], members[2]
 	s.Logf("  on %s, with witness %s", node, witness)
 	id, image := node.id, node.CopyDisk()
 	rollBack := func() { node.RestoreDisk(image, s.drawBool(0.7)) }
@@ -49,14 +67,16 @@ func (s *swarm) rollBackWithoutWitness() {
 		s.visitCrossingLinks(side, func(out, in *Link) { out.IsCut, in.IsCut = isCut, isCut })
 	}
 	// With one lagging node the catalog stays available, and stores checkpoints.
-	side := drawElement(s.random, []*Node{node, witness}, []*Node{s.drawNode()})
+	side := drawElement(s.random, []*Node{node, witness}, []*Node{lagging})
 	setCut(true, side...)
-	// These sleeps outlast the other faults, because each step needs an election.
-	s.Sleep(s.drawDuration(0, 3*time.Second))
+	// These sleeps outlast the other faults. A short cut ends before a checkpoint, which would reveal the rollback.
+	unit := drawElement(s.random, 100*time.Millisecond, time.Second)
+	s.Sleep(s.drawDuration(0, 3*unit))
 	if s.drawBool(0.3) {
 		image = node.CopyDisk()
 	}
-	s.Sleep(s.drawDuration(0, 2*time.Second))
+	s.Sleep(s.drawDuration(0, 2*unit))
+	s.NewClient().Write(tenant, key, Write{}) // The workers may have ended.
 	// The cut has unsettled the cluster, so isRepaired cannot tell whether another disk was damaged meanwhile.
 	if node.id == id && !slices.ContainsFunc(s.Nodes, func(other *Node) bool { return other.lostID != 0 || other.remountedID != 0 }) {
 		s.counts["rollback without a witness"]++
@@ -67,6 +87,6 @@ func (s *swarm) rollBackWithoutWitness() {
 	setCut(false, side...)
 	setCut(true, witness)
 	s.Sleep(s.drawDuration(time.Second, 4*time.Second))
-	s.NewClient().Scan(s.drawTenant(), "", "", Read{})
+	s.NewClient().Scan(tenant, "", "", Read{})
 	setCut(false, witness)
 }
