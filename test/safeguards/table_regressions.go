@@ -37,6 +37,10 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/lease/runs.go", "return run.BootId == witness.BootId", "return run != h[len(h)-1] || run.BootId == witness.BootId"}},
 	},
 	{
+		name: "fix-unsynced-term", guard: inScript("unsynced_term"), expected: `n1 leads term`,
+		edits: []edit{{"internal/consensus/cycle.go", "voteRequests = append(voteRequests, message)", "m.sendRaft(message)"}},
+	},
+	{
 		name: "fix-bound-pre-candidate", guard: test{"internal/consensus", "TestPreCandidateDoesNotBind"}, expected: `confirmed a binding and then campaigned`,
 		edits: []edit{{"internal/consensus/promise.go", "status.RaftState != raft.StateFollower", "status.RaftState == raft.StateLeader"}},
 	},

@@ -112,6 +112,10 @@ var restartSafeguards = []safeguard{
 		edits: []edit{{recoveryBoundFile, "index < 0 && exempt == nil", "index < 0"}},
 	},
 	{
+		name: "R4-no-destroyed-member", guard: inScript("checkpoint_destroyed_member"), expected: earlyActivation,
+		edits: []edit{{recoveryBoundFile, "{ return answer.IsDestroyed }", "{ return false }"}},
+	},
+	{
 		name: "R4-confirmed-spans", guard: inScript("checkpoint_unconfirmed_span"), expected: earlyActivation,
 		edits: []edit{{recoveryBoundFile, " || !c.Spans.Covers(shard.Span())", ""}},
 	},
