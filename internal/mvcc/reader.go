@@ -40,7 +40,7 @@ type Reader struct {
 // NewReader returns a view of the current state. The caller must close it.
 func (e *Engine) NewReader() *Reader {
 	proposalCount := e.deleted.proposalCount.Load()
-	iterator, err := e.db.NewIter(nil)
+	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount}
 	r.key = r.keyStorage[:0]
 	return r
