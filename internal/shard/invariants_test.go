@@ -61,6 +61,8 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 		"negative_kind":              {func(in input) { in.mutation.Kind = -1 }, "this build does not know"},
 		"unknown_mutation_field":     {func(in input) { addUnknownField(in.mutation) }, "this build does not know"},
 		"unknown_command_field":      {func(in input) { addUnknownField(in.command) }, "this build does not know"},
+		"unknown_fence_field":        {func(in input) { in.command.Fence = &wire.Fence{}; addUnknownField(in.command.Fence) }, "this build does not know"},
+		"unknown_reshape_field":      {func(in input) { setReshape(in, 2, generation+1); addUnknownField(in.command.Reshape) }, "this build does not know"},
 		"repeated_timestamp":         {func(in input) { in.mutation.Timestamp = stamp }, "timestamp 100 is not above"},
 		"unordered_mutations":        {func(in input) { in.command.Mutations = append(in.command.Mutations, in.mutation) }, "applied stamp 101"},
 		"above_ceiling":              {func(in input) { in.mutation.Timestamp = ceiling + 1 }, "at most the ceiling 200"},
