@@ -73,9 +73,6 @@ func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 func (f *fixture) takeOver() {
 	f.term++
 	acquired, err := f.acquire(f.term)
-	for wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED { // An earlier controller committed first. Package controller retries too.
-		acquired, err = f.acquire(f.term)
-	}
 	require.NoError(f, err)
 	f.catalog = acquired
 	go func() { _ = acquired.Run(f.ctx) }()
