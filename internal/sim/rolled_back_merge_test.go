@@ -35,3 +35,25 @@ func TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
 		require.False(c, restored.id == id && f.hasAbsorbed(restored), "the node absorbed the shard under its rolled-back ID")
 	})
 }
+
+// The log is current, so no recovery precedes its replay. The left shard replays the merge before the right one its last write.
+func TestOlderEngineDoesNotAbsorbAShardWhoseFreezeItLost(t *testing.T) {
+	runScenario(t, untruncatedConfig, func(c *Cluster) {
+		f := newMergeFixture(c)
+		restored := f.lagging
+		restored.FlushEngine()
+		image := restored.CopyDisk()
+		f.client.MustPut(f.tenant, "right")
+		// The destruction of the right replica would be a second proof of the rollback.
+		restored.BlocksEngineCalls = func() bool { return f.hasAbsorbed(restored) }
+		f.client.MustMerge(f.tenant.ID, "left", "right")
+		c.Sleep(time.Second)
+		require.True(c, f.hasAbsorbed(restored))
+
+		restored.RestoreDirectory(image, "engine", false)
+		c.Heal()
+		c.Sleep(3 * time.Second)
+		c.WaitUntilSettled()
+		f.readFromLaggingNode()
+	})
+}

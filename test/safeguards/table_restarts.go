@@ -108,7 +108,7 @@ var restartSafeguards = []safeguard{
 		edits: []edit{{recoveryBoundFile, "case index < 0 || ", "case index < 0 || false && "}},
 	},
 	{
-		name: "R4-one-silent-peer", guard: inScript("checkpoint_two_silent_peers"), expected: `awaits=n3 awaits=n4`,
+		name: "R4-one-silent-peer", guard: inScript("checkpoint_two_silent_peers"), expected: `unconfirmed awaits=n4`,
 		edits: []edit{{recoveryBoundFile, "index < 0 && exempt == nil", "index < 0"}},
 	},
 	{

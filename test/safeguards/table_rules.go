@@ -165,7 +165,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "merge.Partner.Generation != left.Generation", "false"}},
 	},
 	{
-		name: "S2-absorb-needs-freeze", guard: inSimulation("TestRolledBackNodeDoesNotAbsorbAShardWhoseFreezeItLost"), expected: wrongRead,
+		name: "S2-absorb-needs-freeze", guard: inSimulation("TestOlderEngineDoesNotAbsorbAShardWhoseFreezeItLost"), expected: wrongRead,
 		edits: []edit{skipAbsorbCheck},
 	},
 	{
