@@ -21,7 +21,8 @@ this, because they stepped one clock or all of them, and widened the checker's b
 | Ask the catalog's leader | Ceilings must renew without the catalog, and it is one machine |
 | A majority of a random sample | With zones of 5, 1 and 1 nodes, the shards survive the large zone's loss but no clock could be verified |
 | A majority of zones, each by its answering nodes | Two isolated machines in two zones pass |
-| **Half of the weight, with equal weight for each zone, and more agreeing than refuting nodes** | Chosen. One formula for any number of zones |
+| Half of the weight, with equal weight for each zone, and more agreeing than refuting nodes | Built first. The review moved the time by an hour with the smaller of two zones |
+| **That, and most of the nodes; or, after a second, most of the zones and three nodes** | Chosen. Of two equal zones, neither verifies a clock alone |
 
 It replaces the peer majority, the cached verdict and the special case for a step to an outdated estimate. The pairwise check for
 grants stays, because it reacts to a drift within 100 ms, and the sample only within 5 s. A healthy node sends 11 queries in 5 s.
@@ -54,3 +55,9 @@ The evidence is a node's `max_granted`, which no client can raise beyond the bou
 A requested ceiling was `max(window, demand + 1 ms) + round trip`. A new leader demands its floor, which already held one round trip of up to 3 s,
 so each failover over a stalled link added another. The round trip is now added before the maximum. I could not reproduce it with a
 scripted cluster, because links that slow end the epochs. `TestSuccessiveFloorsDoNotAddUpRoundTrips` shows the arithmetic.
+
+## The independent review
+
+- The minimum was passed on for ever, and adopted from anyone. One node whose two clocks jumped together moved the cluster by 54 minutes.
+  It is now dropped once the clocks catch up, sent only by a verified node, and refused from a node whose wall clock is ahead.
+- A node that started during a holdover followed its wall clock, and sessions waited 2.3 s. It now joins the holdover.

@@ -50,3 +50,12 @@ query only after they have stored the asker's run, and a promotion records the m
 ## Left as limits
 
 A sole voter has no witness. It trusts its disk only in a cluster that is known to have fewer than three nodes.
+
+## The independent review
+
+| Finding | Fix |
+| --- | --- |
+| A rollback of only `engine/`, with a reboot and a checkpoint, revived a removed replica and lost a write | The check moved from boot memory into the log, as a sum of the tombstones |
+| A peer with a hung disk never answers, and was not named | It is named |
+| A second run of a node ended the first run's epoch, although a copy can run beside its original (reasoned) | The old epoch binds until its leases expire |
+| A one-node cluster that moved and then grew leaves an original that matches its boot memory (reasoned) | Documented. Refusing it would stop every one-node cluster that restarts with `--join` before the others run |

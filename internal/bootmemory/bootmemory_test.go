@@ -26,7 +26,7 @@ func TestNextProcessLoadsTheLastWitnessAndRecord(t *testing.T) {
 	file := NewFile(vfs.Default, directory, "token")
 	requireContent(t, directory, "token", nil, nil)
 	// The second record is the shorter one, so it must not keep the end of the first.
-	for index, record := range []*wire.BootRecord{{BootId: 7, DestroyedShardId: 8, DestroyedReplicaId: 9}, {BootId: 7}} {
+	for index, record := range []*wire.BootRecord{{BootId: 7}, {BootId: 7}} {
 		witness := &wire.Witness{BootId: 6, Sequence: uint64(index)}
 		require.NoError(t, file.Save(witness, record))
 		requireContent(t, directory, "token", witness, record)

@@ -59,7 +59,7 @@ type timeline struct {
 	verifiedOffset time.Duration
 	// acceptedOffset is the one that timestamps follow. It differs from verifiedOffset only until holdoverEnd, which is otherwise 0.
 	acceptedOffset, holdoverEnd time.Duration
-	// minimumOrigin is the value of getMinimum at monotonic time 0, or 0 if timestamps have not been ahead. It never falls.
+	// minimumOrigin is the value of getMinimum at monotonic time 0, or 0 unless timestamps are ahead.
 	minimumOrigin time.Duration
 }
 
@@ -72,13 +72,6 @@ func (t *timeline) getMinimum(now hlc.Reading) time.Duration {
 
 func (t *timeline) getCorrection(now hlc.Reading) time.Duration {
 	return max(t.acceptedOffset-t.verifiedOffset, t.getMinimum(now)-now.Wall)
-}
-
-func (t *timeline) encodeMinimum(now hlc.Reading) int64 {
-	if t.minimumOrigin == 0 {
-		return 0
-	}
-	return int64(t.getMinimum(now))
 }
 
 // Clock is an hlc.Clock whose readings have a Correction and a verdict. It is safe for concurrent use.
@@ -137,16 +130,27 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 			c.checkedOffset, c.nextCheckAt, c.nextQueryAt, c.nextDrawAt = now.Offset(), 0, 0, now.Monotonic+redrawInterval
 		}
 		if c.nextCheckAt == 0 && now.Monotonic >= c.nextQueryAt {
-			query, targets = &wire.ClockMessage{QueryMonotonic: int64(now.Monotonic), Minimum: t.encodeMinimum(now)}, c.selectTargets(t, now)
+			query, targets = c.newMessage(t, now, int64(now.Monotonic)), c.selectTargets(t, now)
 		}
 		if c.nextCheckAt == 0 {
 			c.concludeCheck(t, now)
+		}
+		if c.isVerified(t, now) && t.getMinimum(now) < now.Monotonic+t.acceptedOffset {
+			t.minimumOrigin = 0
 		}
 		if now.Correction = t.getCorrection(now); c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead {
 			c.cover(t, maxGranted, now)
 		}
 	})
 	return query, targets
+}
+
+func (c *Clock) newMessage(t *timeline, now hlc.Reading, queryMonotonic int64) *wire.ClockMessage {
+	message := &wire.ClockMessage{QueryMonotonic: queryMonotonic}
+	if t.minimumOrigin != 0 && c.isVerified(t, now) {
+		message.Minimum, message.MinimumWall = int64(t.getMinimum(now)), int64(now.Wall)
+	}
+	return message
 }
 
 func (c *Clock) selectTargets(t *timeline, now hlc.Reading) []keyspace.NodeID {
@@ -168,10 +172,16 @@ func (c *Clock) concludeCheck(t *timeline, now hlc.Reading) {
 	case verdictRefuted:
 		t.isVerified, c.nextCheckAt = false, now.Monotonic+queryInterval
 	case verdictAgreed:
-		// If only this node's offset has changed, its monotonic clock has stopped, as in a frozen virtual machine.
+		if t.acceptedOffset == 0 {
+			t.acceptedOffset = c.sample.findHeldOffset(now, maxSkew)
+		}
+		// If only this node's offset has changed, its monotonic clock may have stopped or jumped, as in a frozen virtual machine.
 		isCommonStep := c.hasStepped(t, now) &&
 			c.sample.tally(now, func(m measurement) bool { return m.accepted.Admits(t.acceptedOffset, maxSkew) }) == verdictAgreed
 		t.isVerified, t.verifiedOffset, c.nextCheckAt = true, offset, now.Monotonic+checkInterval
+		if c.hasStepped(t, now) && !isCommonStep && t.holdoverEnd == 0 {
+			t.minimumOrigin, c.nextCheckAt = 0, now.Monotonic // The next answers replace a minimum that followed that clock.
+		}
 		if isCommonStep && t.holdoverEnd == 0 {
 			t.holdoverEnd = now.Monotonic + holdoverDuration
 		}
@@ -186,7 +196,10 @@ func (c *Clock) concludeCheck(t *timeline, now hlc.Reading) {
 // Receive handles a message from node. It returns the answer to a query, and otherwise nil.
 func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answer *wire.ClockMessage) {
 	c.update(func(t *timeline, now hlc.Reading) {
-		c.adoptMinimum(t, time.Duration(message.Minimum), now)
+		// A minimum follows its node's monotonic clock. If that has run ahead, so has the wall clock, or it has stepped.
+		if time.Duration(message.MinimumWall) <= now.Wall+c.config.MaxClockSkew {
+			c.adoptMinimum(t, time.Duration(message.Minimum), now)
+		}
 		if message.Answer != nil {
 			c.sample.record(node, message.Answer, time.Duration(message.QueryMonotonic), now)
 			return
@@ -195,7 +208,8 @@ func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answe
 		if c.hasStepped(t, now) {
 			clocks.Accepted = int64(now.Monotonic + t.acceptedOffset)
 		}
-		answer = &wire.ClockMessage{QueryMonotonic: message.QueryMonotonic, Minimum: t.encodeMinimum(now), Answer: clocks}
+		answer = c.newMessage(t, now, message.QueryMonotonic)
+		answer.Answer = clocks
 	})
 	return answer
 }

@@ -140,12 +140,18 @@ func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
 	}
 }
 
-func TestLargestZoneCannotVerifyItselfAndIsNotNeeded(t *testing.T) {
-	c := newTestCluster(7, 1)
-	c.members[5].Zone, c.members[6].Zone = "second", "third"
-	c.nodes[5].partition, c.nodes[6].partition = 1, 1
-	c.run(10 * time.Second)
-	require.Equal(t, []int{0, 1, 2, 3, 4}, c.listUnverified())
+func TestVerdictOnEachSideOfAPartitionBetweenUnequalZones(t *testing.T) {
+	// Each letter is a node's zone. Zone a is cut off from the others.
+	for zones, expected := range map[string][]int{
+		"aaaaabbc": {0, 1, 2, 3, 4}, "aaabc": {0, 1, 2, 3, 4}, "aaabb": {3, 4}, "aaabbb": {0, 1, 2, 3, 4, 5}, "aab": {2}, "ab": nil,
+	} {
+		c := newTestCluster(len(zones), 1)
+		for index, zone := range zones {
+			c.members[index].Zone, c.nodes[index].partition = string(zone), min(int(zone-'a'), 1)
+		}
+		c.run(10 * time.Second)
+		require.Equal(t, expected, c.listUnverified(), zones)
+	}
 }
 
 func TestPartitionKeepsAVerifiedClockAndDriftEndsIt(t *testing.T) {

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// sampleSize is four nodes in each of three zones. With one zone down, two more may be down or wrong.
+	// sampleSize is four nodes in each of three zones. With one zone down, one more may be down or wrong.
 	sampleSize = 12
+	// minDecidingCount keeps two nodes that are alone in their zones from deciding.
+	minDecidingCount = 3
 	// zoneWeight is divisible by every number up to sampleSize.
 	zoneWeight = 27720
 )
@@ -36,6 +38,8 @@ type sampledNode struct {
 	id keyspace.NodeID
 	// The weights of one zone's nodes add up to zoneWeight.
 	weight int
+	// zoneSize counts the nodes of its zone, sampled or not.
+	zoneSize int
 }
 
 // sample is the nodes that a check asks, and their answers.
@@ -70,34 +74,48 @@ func (s *sample) draw(self keyspace.NodeID, members []*wire.Node) (others []keys
 	}
 	slices.SortStableFunc(members, func(a, b *wire.Node) int { return cmp.Compare(ranks[a.Id], ranks[b.Id]) })
 	members = members[:min(len(members), sampleSize)]
+	sampledCounts := map[string]int{}
 	for _, member := range members {
-		zoneSizes[member.Zone] = ranks[member.Id] + 1
+		sampledCounts[member.Zone] = ranks[member.Id] + 1
 	}
 	for _, member := range members {
-		s.nodes = append(s.nodes, sampledNode{id: keyspace.NodeID(member.Id), weight: zoneWeight / zoneSizes[member.Zone]})
+		s.nodes = append(s.nodes, sampledNode{id: keyspace.NodeID(member.Id), weight: zoneWeight / sampledCounts[member.Zone], zoneSize: zoneSizes[member.Zone]})
 		others = append(others, keyspace.NodeID(member.Id))
 	}
 	return others[1:]
 }
 
-// tally decides for the side that has half of the weight and more nodes than the other. This node agrees with itself.
-// Of three zones, one alone has too little weight, and two have enough.
+// side sums the sampled nodes with one opinion.
+type side struct{ count, zoneWeight, nodeWeight int }
+
+func (s *side) add(node sampledNode) {
+	s.count, s.zoneWeight, s.nodeWeight = s.count+1, s.zoneWeight+node.weight, s.nodeWeight+node.weight*node.zoneSize
+}
+
+// tally decides for a side that has more sampled nodes than the other, half of the zones, and most of the cluster's nodes.
+// This node agrees with itself. Of three zones, one alone is too little, and two are enough.
 func (s *sample) tally(now hlc.Reading, agrees func(measurement) bool) verdict {
-	var totalWeight, agreeingWeight, refutingWeight, margin int
+	var all, agreeing, refuting side
 	for index, node := range s.nodes {
-		totalWeight += node.weight
+		all.add(node)
 		measured, isMeasured := s.measurements[node.id]
 		switch isRecent := isMeasured && now.Monotonic-measured.askedAt < checkInterval; {
 		case index == 0 || (isRecent && agrees(measured)):
-			agreeingWeight, margin = agreeingWeight+node.weight, margin+1
+			agreeing.add(node)
 		case isRecent:
-			refutingWeight, margin = refutingWeight+node.weight, margin-1
+			refuting.add(node)
 		}
 	}
+	// Shards outlive the zone with the most nodes, and one node of two. Those first get time to answer.
+	hasWaited := now.Monotonic-s.startedAt >= redrawInterval
+	outweighs := func(own, other side) bool {
+		isRemainder := (2*own.zoneWeight > all.zoneWeight && own.count >= minDecidingCount) || all.count == 2
+		return own.count > other.count && 2*own.zoneWeight >= all.zoneWeight && (2*own.nodeWeight > all.nodeWeight || (hasWaited && isRemainder))
+	}
 	switch {
-	case 2*agreeingWeight >= totalWeight && margin > 0:
+	case outweighs(agreeing, refuting):
 		return verdictAgreed
-	case 2*refutingWeight >= totalWeight && margin < 0:
+	case outweighs(refuting, agreeing):
 		return verdictRefuted
 	}
 	return verdictUndecided
@@ -112,4 +130,21 @@ func (s *sample) record(node keyspace.NodeID, answer *wire.ClockMessage_Answer, 
 			accepted: hlc.EstimateOffset(time.Duration(answer.Accepted), roundTrip, now),
 		}
 	}
+}
+
+// findHeldOffset returns the offset that all other measured nodes, and at least two, stamp with, or 0.
+// A node that starts during a holdover thus joins it.
+func (s *sample) findHeldOffset(now hlc.Reading, maxSkew time.Duration) time.Duration {
+	var estimates []hlc.OffsetEstimate
+	for _, node := range s.nodes {
+		if measured, isMeasured := s.measurements[node.id]; isMeasured && measured.wall.Admits(now.Offset(), maxSkew) {
+			estimates = append(estimates, measured.accepted)
+		}
+	}
+	if len(estimates) < 2 || slices.ContainsFunc(estimates, func(estimate hlc.OffsetEstimate) bool {
+		return estimate.Admits(now.Offset(), maxSkew) || !estimate.Admits(estimates[0].Low, maxSkew)
+	}) {
+		return 0
+	}
+	return estimates[0].Low
 }

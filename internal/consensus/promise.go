@@ -50,7 +50,7 @@ type binding struct {
 
 // isBound notices the end of the bound epoch. The table's EndedFloor covers that epoch from then on.
 func (b binding) isBound() bool {
-	if m := b.member; b.epoch != 0 && m.getPeer(b.leaderNode).Epoch != b.epoch {
+	if m := b.member; b.epoch != 0 && !m.getPeer(b.leaderNode).HasEpoch(b.epoch) {
 		b.epoch = 0
 		m.election.leaderContactAt = m.now() // A leader that is back already gets time to bind again.
 	}

@@ -54,7 +54,8 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return host.IsNodeLost(member.Node()) })
 	conditions := host.Conditions()
 	for _, member := range required {
-		if !conditions.Peers.GetPeer(member.Node()).IsAlive() {
+		// A node whose disk hangs cannot record the asker's run, and so does not answer.
+		if peer := conditions.Peers.GetPeer(member.Node()); !peer.IsAlive() || (peer.DiskSlow && s.find(member.ID()) == nil) {
 			awaited = append(awaited, member.Node())
 		}
 	}

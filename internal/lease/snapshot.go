@@ -31,7 +31,9 @@ type Peer struct {
 	IsWitnessDurable bool
 	// Epoch is this node's epoch for the peer.
 	Epoch Epoch
-	Grant Grant
+	// PreviousEpoch is that of the run before Boot, until its leases expire. That run may continue on a copy of the disk.
+	PreviousEpoch Epoch
+	Grant         Grant
 	// These flags are the peer's own reports.
 	DiskSlow, DiskFull, ClockUnhealthy, IsDraining, IsCatchingUp, IsOverloaded, IsDegraded bool
 	// HeartbeatAt is when the newest heartbeat of Boot arrived, if hasHeartbeat.
@@ -46,6 +48,9 @@ type Peer struct {
 	hasClock                 bool
 	clock                    hlc.OffsetEstimate
 }
+
+// HasEpoch reports whether epoch, which is not 0, still binds the replicas of this node.
+func (p *Peer) HasEpoch(epoch Epoch) bool { return epoch == p.Epoch || epoch == p.PreviousEpoch }
 
 // IsAlive reports whether a frame from the peer arrived within the last Period.
 func (p *Peer) IsAlive() bool { return p.Epoch != 0 }

@@ -40,6 +40,8 @@ type peerState struct {
 	delays   delays
 	// grantedUntil is when the last of the leases that this node has granted in Epoch expires.
 	grantedUntil time.Duration
+	// previousGrantedUntil is the same for PreviousEpoch.
+	previousGrantedUntil time.Duration
 	// heldLease is the duration of the peer's newest grant, or 0.
 	heldLease time.Duration
 	// reserved is the reserved_ceiling of the last heartbeat to the peer.
@@ -145,8 +147,10 @@ func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (rem
 		if !origin.Runs.Includes(peer.makeWitness()) {
 			return peer.sequence, RolledBack
 		}
+		next := peerState{Peer: Peer{Node: node, Boot: origin.Boot, Runs: origin.Runs, AdmittedAt: now.Monotonic}, sequence: peer.sequence}
+		next.PreviousEpoch, next.previousGrantedUntil = cmp.Or(peer.PreviousEpoch, peer.Epoch), max(peer.previousGrantedUntil, peer.grantedUntil)
 		t.endEpoch(peer)
-		*peer = peerState{Peer: Peer{Node: node, Boot: origin.Boot, Runs: origin.Runs, AdmittedAt: now.Monotonic}, sequence: peer.sequence}
+		*peer = next
 		t.publish()
 	}
 	peer.sequence = max(peer.sequence, origin.Sequence)

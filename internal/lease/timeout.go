@@ -97,6 +97,10 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) {
 		if peer.Epoch != 0 && isSilent && now.Monotonic >= peer.grantedUntil {
 			t.endEpoch(peer)
 		}
+		if peer.PreviousEpoch != 0 && now.Monotonic >= peer.previousGrantedUntil {
+			peer.PreviousEpoch = 0
+			t.version++
+		}
 	}
 	if t.version != version {
 		t.publish()

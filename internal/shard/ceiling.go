@@ -108,7 +108,7 @@ func (r *Replica) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 func (r *Replica) describeClockSkew() *wire.Response {
 	offset := r.host.Conditions().Peers.EstimateClockOffset(r.host.Conditions().Now).Round(time.Millisecond)
 	return wire.Refusef(wire.Code_CODE_CLOCK_SKEW,
-		"the clock of node %d is not known to be within max_clock_skew (%s) of half of the cluster and of a majority of shard %d's replicas; its offset from its peers' median is %s",
+		"the clock of node %d is not known to be within max_clock_skew (%s) of most of the cluster and of a majority of shard %d's replicas; its offset from its peers' median is %s",
 		r.config.Node, r.config.MaxClockSkew, r.state.Shard.ShardId, offset)
 }
 

@@ -18,9 +18,6 @@ type confirmations struct {
 	spans keyspace.SpanSet
 	// spansVersion rises with each change of spans.
 	spansVersion uint64
-	// lastDestroyed is the replica that the engine destroyed last. The logs of destroyed stay until the boot record shows that.
-	lastDestroyed raftlog.GroupID
-	destroyed     []raftlog.GroupID
 	// isRecordDue is set while the boot record lacks a change.
 	isRecordDue bool
 }
@@ -50,47 +47,37 @@ func (c *confirmations) encodeSpans() []*wire.KeySpan {
 	return wire.EncodeSpans(c.spans)
 }
 
-func (c *confirmations) recordDestroyed(group raftlog.GroupID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lastDestroyed, c.destroyed, c.isRecordDue = group, append(c.destroyed, group), true
-}
-
 // takeRecord returns nil unless a record is due. It is valid after the next sync of the log and of max_granted.
-func (c *confirmations) takeRecord(boot lease.BootID) (record *wire.BootRecord, destroyed []raftlog.GroupID) {
+func (c *confirmations) takeRecord(boot lease.BootID) *wire.BootRecord {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isRecordDue {
-		return nil, nil
+		return nil
 	}
-	destroyed, c.destroyed, c.isRecordDue = c.destroyed, nil, false
-	return &wire.BootRecord{
-		BootId: uint64(boot), ConfirmedSpans: wire.EncodeSpans(c.spans),
-		DestroyedShardId: uint64(c.lastDestroyed.Shard), DestroyedReplicaId: uint64(c.lastDestroyed.Replica),
-	}, destroyed
+	c.isRecordDue = false
+	return &wire.BootRecord{BootId: uint64(boot), ConfirmedSpans: wire.EncodeSpans(c.spans)}
 }
 
 // loadConfirmations keeps those of the previous process if the disk, whose history is runs, is as that process
 // left it. It then names this run in the boot record, so that a crash during the start does not void the proof.
-func (s *Store) loadConfirmations(runs lease.RunHistory, tombstones map[keyspace.ShardID]keyspace.ReplicaID) error {
+func (s *Store) loadConfirmations(runs lease.RunHistory) error {
 	witness, record, err := s.config.BootMemory.Load()
 	if err != nil {
 		return err
 	}
-	c, destroyed := &s.confirmations, raftlog.GroupID{Shard: keyspace.ShardID(record.GetDestroyedShardId()), Replica: keyspace.ReplicaID(record.GetDestroyedReplicaId())}
+	c := &s.confirmations
 	switch {
 	case s.config.IsIdentityNew:
 		c.spans = keyspace.SpanSet{keyspace.FullSpan()}
 	case record == nil:
 	// Any other last run was on another machine, and may have been rolled back.
-	case uint64(s.startSequence) >= witness.Sequence && runs.Includes(witness) && slices.Contains([]uint64{witness.BootId, record.BootId}, uint64(runs.GetBoot())) &&
-		(destroyed.Shard == 0 || tombstones[destroyed.Shard] > destroyed.Replica):
-		c.spans, c.lastDestroyed = wire.DecodeSpans(record.ConfirmedSpans), destroyed
+	case uint64(s.startSequence) >= witness.Sequence && runs.Includes(witness) && slices.Contains([]uint64{witness.BootId, record.BootId}, uint64(runs.GetBoot())):
+		c.spans = wire.DecodeSpans(record.ConfirmedSpans)
 	default:
 		s.config.Logger.Warn("the data directory is not as the previous process on this machine left it; its replicas wait for the other members of their shards")
 	}
 	c.isRecordDue = true
-	record, _ = c.takeRecord(s.boot)
+	record = c.takeRecord(s.boot)
 	return s.config.BootMemory.Save(&wire.Witness{BootId: uint64(runs.GetBoot()), Sequence: uint64(s.startSequence)}, record)
 }
 

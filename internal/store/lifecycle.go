@@ -86,8 +86,8 @@ func (s *Store) loadReplicas(tombstones map[keyspace.ShardID]keyspace.ReplicaID)
 	}
 	// A log without state and without a tombstone belongs to a split that will be applied again (S1).
 	for _, group := range s.config.Log.ListGroups() {
-		if group.Replica < s.findWorker(group.Shard).getSlot(group.Shard).minReplica {
-			s.config.Log.RemoveGroup(group)
+		if minReplica := s.findWorker(group.Shard).getSlot(group.Shard).minReplica; group.Replica < minReplica {
+			s.tombstones.recordDestroyed(group, minReplica)
 		}
 	}
 	return nil
@@ -142,7 +142,7 @@ func (w *worker) destroyReplica(slot *slot) {
 	slot.minReplica, slot.isBusy = minReplica, true
 	s.tasks.Go(func() {
 		if s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
-			s.confirmations.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id})
+			s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)
 			s.claims.release(slot.id)
 			w.post(input{action: func() { slot.isBusy = false }})
 		}

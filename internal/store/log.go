@@ -83,10 +83,12 @@ func (s *Store) syncLog() {
 	defer func() { s.syncer.endPass(s.config.Clock.Read()) }()
 	// The peer record is made last, so that it covers the floors of the boot record's spans, and whatever the waiter awaits.
 	waiter := s.syncer.recordWaiter.Swap(nil)
-	bootRecord, destroyed := s.confirmations.takeRecord(s.boot)
+	bootRecord := s.confirmations.takeRecord(s.boot)
+	var destroyed []raftlog.GroupID
 	var record *wire.PeerRecord
 	if s.syncer.isRecordDue.Swap(false) || bootRecord != nil || waiter != nil {
 		record = s.peers.MakeRecord()
+		destroyed, record.TombstoneSum = s.tombstones.takeDestroyed()
 	}
 	previous := s.config.Log.SyncedSequence()
 	sequence, err := s.syncWithRecords(record, bootRecord)

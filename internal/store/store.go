@@ -7,6 +7,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -99,6 +100,7 @@ type Store struct {
 	syncer        syncer
 	confirmations confirmations
 	health        nodeHealth
+	tombstones    tombstones
 	checkpointer  checkpointer
 	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
 	renewal       *task.Trigger
@@ -150,7 +152,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.loadConfirmations(record.Runs, tombstones); err != nil {
+	if err := errors.Join(s.tombstones.load(tombstones, record.TombstoneSum), s.loadConfirmations(record.Runs)); err != nil {
 		return nil, err
 	}
 	record.Runs = lease.RunHistory(record.Runs).Append(s.boot, uint64(s.startSequence))

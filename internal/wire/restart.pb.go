@@ -294,11 +294,8 @@ type BootRecord struct {
 	// The run that wrote the record. It may have ended before its first sync.
 	BootId         uint64     `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	ConfirmedSpans []*KeySpan `protobuf:"bytes,2,rep,name=confirmed_spans,json=confirmedSpans,proto3" json:"confirmed_spans,omitempty"`
-	// The replica that the engine destroyed last. An engine without its tombstone is older than the log.
-	DestroyedShardId   uint64 `protobuf:"varint,3,opt,name=destroyed_shard_id,json=destroyedShardId,proto3" json:"destroyed_shard_id,omitempty"`
-	DestroyedReplicaId uint64 `protobuf:"varint,4,opt,name=destroyed_replica_id,json=destroyedReplicaId,proto3" json:"destroyed_replica_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BootRecord) Reset() {
@@ -343,20 +340,6 @@ func (x *BootRecord) GetConfirmedSpans() []*KeySpan {
 		return x.ConfirmedSpans
 	}
 	return nil
-}
-
-func (x *BootRecord) GetDestroyedShardId() uint64 {
-	if x != nil {
-		return x.DestroyedShardId
-	}
-	return 0
-}
-
-func (x *BootRecord) GetDestroyedReplicaId() uint64 {
-	if x != nil {
-		return x.DestroyedReplicaId
-	}
-	return 0
 }
 
 // Checkpoint is a node's promise in the catalog (R4): a disk that includes witness holds
@@ -512,13 +495,11 @@ const file_internal_wire_restart_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\"&\n" +
 	"\tAllowList\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\xcf\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"o\n" +
 	"\n" +
 	"BootRecord\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12H\n" +
-	"\x0fconfirmed_spans\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.KeySpanR\x0econfirmedSpans\x12,\n" +
-	"\x12destroyed_shard_id\x18\x03 \x01(\x04R\x10destroyedShardId\x120\n" +
-	"\x14destroyed_replica_id\x18\x04 \x01(\x04R\x12destroyedReplicaId\"\xb5\x01\n" +
+	"\x0fconfirmed_spans\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.KeySpanR\x0econfirmedSpans\"\xb5\x01\n" +
 	"\n" +
 	"Checkpoint\x129\n" +
 	"\awitness\x18\x01 \x01(\v2\x1f.driftproof.internal.v1.WitnessR\awitness\x125\n" +

@@ -128,8 +128,6 @@ func (m *BootRecord) CloneVT() *BootRecord {
 	}
 	r := new(BootRecord)
 	r.BootId = m.BootId
-	r.DestroyedShardId = m.DestroyedShardId
-	r.DestroyedReplicaId = m.DestroyedReplicaId
 	if rhs := m.ConfirmedSpans; rhs != nil {
 		tmpContainer := make([]*KeySpan, len(rhs))
 		for k, v := range rhs {
@@ -472,16 +470,6 @@ func (m *BootRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DestroyedReplicaId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DestroyedReplicaId))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.DestroyedShardId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DestroyedShardId))
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.ConfirmedSpans) > 0 {
 		for iNdEx := len(m.ConfirmedSpans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ConfirmedSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -735,12 +723,6 @@ func (m *BootRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.DestroyedShardId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DestroyedShardId))
-	}
-	if m.DestroyedReplicaId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DestroyedReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1376,44 +1358,6 @@ func (m *BootRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DestroyedShardId", wireType)
-			}
-			m.DestroyedShardId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DestroyedShardId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DestroyedReplicaId", wireType)
-			}
-			m.DestroyedReplicaId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DestroyedReplicaId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2322,44 +2266,6 @@ func (m *BootRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DestroyedShardId", wireType)
-			}
-			m.DestroyedShardId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DestroyedShardId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DestroyedReplicaId", wireType)
-			}
-			m.DestroyedReplicaId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DestroyedReplicaId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -282,7 +282,9 @@ type ClockMessage struct {
 	// The lowest time that the cluster's earlier timestamps permit, or 0.
 	Minimum int64 `protobuf:"varint,2,opt,name=minimum,proto3" json:"minimum,omitempty"`
 	// Unset in a query.
-	Answer        *ClockMessage_Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	Answer *ClockMessage_Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	// With minimum: the sender's wall clock.
+	MinimumWall   int64 `protobuf:"varint,4,opt,name=minimum_wall,json=minimumWall,proto3" json:"minimum_wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *ClockMessage) GetAnswer() *ClockMessage_Answer {
 	return nil
 }
 
+func (x *ClockMessage) GetMinimumWall() int64 {
+	if x != nil {
+		return x.MinimumWall
+	}
+	return 0
+}
+
 // PeerRecord is the Raft log's metadata record.
 type PeerRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +356,9 @@ type PeerRecord struct {
 	// This node's runs, oldest first.
 	Runs []*Run `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Set while the catalog may hold a checkpoint of this node.
-	AllowList     *AllowList `protobuf:"bytes,5,opt,name=allow_list,json=allowList,proto3" json:"allow_list,omitempty"`
+	AllowList *AllowList `protobuf:"bytes,5,opt,name=allow_list,json=allowList,proto3" json:"allow_list,omitempty"`
+	// At most the sum of the engine's tombstones.
+	TombstoneSum  uint64 `protobuf:"varint,6,opt,name=tombstone_sum,json=tombstoneSum,proto3" json:"tombstone_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +419,13 @@ func (x *PeerRecord) GetAllowList() *AllowList {
 		return x.AllowList
 	}
 	return nil
+}
+
+func (x *PeerRecord) GetTombstoneSum() uint64 {
+	if x != nil {
+		return x.TombstoneSum
+	}
+	return 0
 }
 
 // SnapshotHeader starts the transfer of a Raft snapshot.
@@ -655,14 +673,15 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
-	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xd0\x01\n" +
+	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xf3\x01\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
-	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x1a8\n" +
+	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x12!\n" +
+	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a8\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\x03R\baccepted\"\xe5\x01\n" +
+	"\baccepted\x18\x02 \x01(\x03R\baccepted\"\x8a\x02\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +
@@ -670,7 +689,8 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"maxGranted\x12/\n" +
 	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
 	"\n" +
-	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowListJ\x04\b\x04\x10\x05\"\xe1\x01\n" +
+	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowList\x12#\n" +
+	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05\"\xe1\x01\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +

@@ -97,6 +97,7 @@ func (m *ClockMessage) CloneVT() *ClockMessage {
 	r.QueryMonotonic = m.QueryMonotonic
 	r.Minimum = m.Minimum
 	r.Answer = m.Answer.CloneVT()
+	r.MinimumWall = m.MinimumWall
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -115,6 +116,7 @@ func (m *PeerRecord) CloneVT() *PeerRecord {
 	r := new(PeerRecord)
 	r.MaxGranted = m.MaxGranted
 	r.AllowList = m.AllowList.CloneVT()
+	r.TombstoneSum = m.TombstoneSum
 	if rhs := m.Witnesses; rhs != nil {
 		tmpContainer := make([]*Witness, len(rhs))
 		for k, v := range rhs {
@@ -507,6 +509,11 @@ func (m *ClockMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinimumWall != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinimumWall))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Answer != nil {
 		size, err := m.Answer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -559,6 +566,11 @@ func (m *PeerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TombstoneSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneSum))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AllowList != nil {
 		size, err := m.AllowList.MarshalToSizedBufferVT(dAtA[:i])
@@ -865,6 +877,9 @@ func (m *ClockMessage) SizeVT() (n int) {
 		l = m.Answer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinimumWall != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinimumWall))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -893,6 +908,9 @@ func (m *PeerRecord) SizeVT() (n int) {
 	if m.AllowList != nil {
 		l = m.AllowList.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TombstoneSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneSum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1667,6 +1685,25 @@ func (m *ClockMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinimumWall", wireType)
+			}
+			m.MinimumWall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinimumWall |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1832,6 +1869,25 @@ func (m *PeerRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneSum", wireType)
+			}
+			m.TombstoneSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2912,6 +2968,25 @@ func (m *ClockMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinimumWall", wireType)
+			}
+			m.MinimumWall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinimumWall |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3077,6 +3152,25 @@ func (m *PeerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneSum", wireType)
+			}
+			m.TombstoneSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
