@@ -22,7 +22,7 @@ func TestSyncIsAcknowledgedOnlyAfterTheBootRecord(t *testing.T) {
 }
 
 // Otherwise an older engine would revive the replica without its log, and the boot record would not show it.
-func TestDestroyedReplicaKeepsItsLogUntilTheBootRecordNamesIt(t *testing.T) {
+func TestDestroyedReplicaKeepsItsLogUntilTheTombstoneIsRecorded(t *testing.T) {
 	for _, isRecordSaved := range []bool{false, true} {
 		runWithStore(t, func(f *storeFixture) {
 			if !isRecordSaved {

@@ -28,11 +28,11 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "T6-half-of-the-weight", guard: test{"internal/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
-		edits: []edit{{clockSampleFile, "2*agreeingWeight >= totalWeight && margin > 0", "margin > 1"}},
+		edits: []edit{{clockSampleFile, "return own.count > other.count && ", "return own.count > other.count+1 || "}},
 	},
 	{
-		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestLargestZoneCannotVerifyItselfAndIsNotNeeded"}, expected: `Not equal`,
-		edits: []edit{{clockSampleFile, "zoneWeight / zoneSizes[member.Zone]", "1"}},
+		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestVerdictOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
+		edits: []edit{{clockSampleFile, "zoneWeight / sampledCounts[member.Zone]", "1"}},
 	},
 	{
 		name: "T6-drift", guard: test{"internal/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,

@@ -26,11 +26,11 @@ var proofSafeguards = []safeguard{
 	},
 	{
 		name: "R1-destroyed-replica", guard: inSimulation("TestOlderEngineDoesNotReviveADestroyedReplica"), expected: `both led shard|exact-reads violated`,
-		edits: []edit{{confirmationsFile, "destroyed.Shard == 0 ||", "true ||"}},
+		edits: []edit{{"internal/store/tombstones.go", "t.sum < recordedSum", "false"}},
 	},
 	{
-		name: "R1-record-before-log-removal", guard: test{"internal/store", "TestDestroyedReplicaKeepsItsLogUntilTheBootRecordNamesIt"}, expected: `whether the log exists`,
-		edits: []edit{{"internal/store/lifecycle.go", "s.confirmations.recordDestroyed(", "s.config.Log.RemoveGroup("}},
+		name: "R1-record-before-log-removal", guard: test{"internal/store", "TestDestroyedReplicaKeepsItsLogUntilTheTombstoneIsRecorded"}, expected: `whether the log exists`,
+		edits: []edit{{"internal/store/lifecycle.go", "s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)", "s.config.Log.RemoveGroup(raftlog.GroupID{Shard: slot.id, Replica: id})"}},
 	},
 	{
 		name: "R1-record-before-acknowledgement", guard: test{"internal/store", "TestSyncIsAcknowledgedOnlyAfterTheBootRecord"}, expected: `lacks an acknowledged sync`,
