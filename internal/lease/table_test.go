@@ -66,6 +66,20 @@ func TestTheHistoryOfANewBootEndsTheEpoch(t *testing.T) {
 	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
 }
 
+// The earlier run may continue on a copy of the disk.
+func TestLeaseOfAnEarlierRunBindsUntilItExpires(t *testing.T) {
+	network, holder, grantor := startPair()
+	epoch := holder.findPeer(grantor).Grant.Epoch
+	holder.restart()
+	grantor.Admit(holder.id, holder.origin, grantor.read())
+	network.elapsed += Period - 1
+	grantor.EndSilentEpochs(grantor.read())
+	require.True(t, grantor.findPeer(holder).HasEpoch(epoch))
+	network.elapsed++
+	grantor.EndSilentEpochs(grantor.read())
+	require.False(t, grantor.findPeer(holder).HasEpoch(epoch))
+}
+
 func TestRestartKeepsTheFloorAndStartsANewEpoch(t *testing.T) {
 	network, holder, grantor := startPair()
 	grant := holder.findPeer(grantor).Grant

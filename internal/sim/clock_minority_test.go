@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSmallerOfTwoZonesStampsNoWrite(t *testing.T) {
+	for _, isCut := range []bool{true, false} {
+		t.Run(fmt.Sprint("isCut=", isCut), func(t *testing.T) {
+			runScenario(t, Config{NodeCount: 5, ZoneCount: 2, ShardCount: 8}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				zone := []*Node{c.Nodes[1], c.Nodes[3]}
+				if isCut {
+					c.Partition(zone...)
+				}
+				setClockOffsets(zone, time.Hour)
+				for _, node := range zone {
+					node.Kill()
+					node.Start()
+				}
+				writeFor(c, tenant, 3*time.Second)
+				c.Heal()
+				c.Sleep(6 * time.Second)
+				require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), 5*time.Second)
+			})
+		})
+	}
+}
+
+func TestJumpOfOneMonotonicClockMovesNoTimestamp(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6, CommonClockError: 8 * time.Second}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		for _, offset := range []time.Duration{8 * time.Second, 0} {
+			setClockOffsets(c.Nodes, offset)
+			restartAfterPowerLoss(c)
+			client.MustPut(tenant, "key")
+		}
+		c.Sleep(100 * time.Second)
+		c.Nodes[5].clock.monotonicOrigin += time.Hour
+		c.Nodes[5].SetClockOffset(time.Hour)
+		c.Sleep(3 * time.Second)
+		c.Nodes[5].SetClockOffset(0)
+		c.Sleep(3 * time.Second)
+		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), 5*time.Second)
+	})
+}
+
+func TestNodeThatStartsDuringAHoldoverJoinsIt(t *testing.T) {
+	for _, offset := range []time.Duration{time.Hour, -time.Hour, 3 * time.Second, -3 * time.Second} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runScenario(t, Config{CommonClockError: offset.Abs()}, func(c *Cluster) {
+				client, tenant, _ := createTenantWithKey(c)
+				client.MustSplit(tenant.ID, "middle")
+				setClockOffsets(c.Nodes, offset)
+				c.Sleep(time.Second)
+				c.Nodes[0].Kill()
+				c.Nodes[0].Start()
+				c.Sleep(5 * time.Second)
+				client.MustLead(tenant.ID, "key", c.Nodes[0])
+				client.MustLead(tenant.ID, "right", c.Nodes[1])
+				c.Sleep(5 * time.Second)
+				for _, key := range []string{"key", "right", "key", "right"} {
+					put := client.Write(tenant, key, Write{})
+					require.True(c, put.IsServed(), put)
+					require.Less(c, time.Duration(put.Returned-put.Invoked), time.Second)
+				}
+			})
+		})
+	}
+}
