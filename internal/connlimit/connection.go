@@ -7,17 +7,18 @@ import (
 	"time"
 )
 
-// silentHost owns a host's connections until their first byte, so that a flood of silent ones displaces no handshake from the same address.
-type silentHost netip.Addr
+// idleHost owns a host's Unauthenticated connections before their first byte and after their handshake,
+// so that a flood of them displaces no handshake from the same address.
+type idleHost netip.Addr
 
 // Connection is an accepted connection.
 type Connection struct {
 	*net.TCPConn
 	limiter *Limiter
 
-	// owner is nil after the connection's removal. limiter.mutex guards it, acceptedAt and the writes of class.
+	// owner is nil after the connection's removal. limiter.mutex guards it, graceStart and the writes of class.
 	owner      any
-	acceptedAt time.Duration
+	graceStart time.Duration
 	// class never decreases.
 	class atomic.Int32
 	// usedAt is when bytes last arrived or a request ended, or 0 before the first byte.
@@ -67,6 +68,21 @@ func (c *Connection) EndRequest() {
 	if c != nil {
 		c.RecordUse()
 		c.requestCount.Add(-1)
+		c.EndHandshake()
+	}
+}
+
+// EndHandshake shortens the grace period of a connection that is still Unauthenticated.
+func (c *Connection) EndHandshake() {
+	if c.getClass() != Unauthenticated {
+		return
+	}
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	if host, isHost := c.owner.(netip.Addr); isHost && c.getClass() == Unauthenticated {
+		c.limiter.removeConnection(c)
+		c.limiter.addConnection(c, Unauthenticated, idleHost(host))
+		c.graceStart = c.limiter.readClock()
 	}
 }
 
@@ -77,7 +93,7 @@ func (c *Connection) RecordUse() {
 	}
 	c.limiter.mutex.Lock()
 	defer c.limiter.mutex.Unlock()
-	if _, isSilent := c.owner.(silentHost); isSilent {
+	if _, isIdle := c.owner.(idleHost); isIdle {
 		c.limiter.removeConnection(c)
 		c.limiter.addConnection(c, Unauthenticated, c.getHost())
 	}

@@ -34,6 +34,8 @@ const (
 	listenBacklog = 4096
 	// maxBacklogDelay is how long a connection waits in a full backlog.
 	maxBacklogDelay = time.Second
+	// minHandshakePeriod covers a TLS handshake over a long link or on a starved machine. With less, none completes under a flood.
+	minHandshakePeriod = 250 * time.Millisecond
 	// sampleCount is the number of an owner's connections among which the least recently used one is chosen.
 	sampleCount = 32
 )
@@ -58,6 +60,8 @@ type Limiter struct {
 	origin time.Time
 	// gracePeriod protects a connection that was just accepted or used. It is the longest that keeps maxBacklogDelay.
 	gracePeriod time.Duration
+	// handshakePeriod replaces it from a connection's first byte until EndHandshake. handshakePeriod >= gracePeriod.
+	handshakePeriod time.Duration
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
@@ -66,6 +70,7 @@ type Limiter struct {
 // New returns a limiter with a positive limit for each class.
 func New(limits [ClassCount]int) *Limiter {
 	l := &Limiter{origin: time.Now(), gracePeriod: maxBacklogDelay * time.Duration(min(limits[Unauthenticated], listenBacklog)) / listenBacklog}
+	l.handshakePeriod = max(l.gracePeriod, minHandshakePeriod)
 	for class, limit := range limits {
 		l.classes[class] = classState{Stats: Stats{Limit: limit}, owners: map[any]connectionSet{}}
 	}
@@ -109,16 +114,20 @@ func (l *Limiter) admitNew(accepted *Connection) (delay time.Duration) {
 	defer func() { evicted.Abort() }()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	accepted.acceptedAt = l.readClock()
+	accepted.graceStart = l.readClock()
 	if state := &l.classes[Unauthenticated]; state.OpenCount == state.Limit {
 		// Activity does not count here, because it needs no credentials.
-		oldest := findOldest(state.findLargestSet(nil), func(c *Connection) (time.Duration, bool) { return c.acceptedAt, true })
-		if delay = oldest.acceptedAt + l.gracePeriod - accepted.acceptedAt; delay > 0 {
+		oldest := findOldest(state.findLargestSet(nil), func(c *Connection) (time.Duration, bool) { return c.graceStart, true })
+		period := l.handshakePeriod
+		if _, isIdle := oldest.owner.(idleHost); isIdle {
+			period = l.gracePeriod
+		}
+		if delay = oldest.graceStart + period - accepted.graceStart; delay > 0 {
 			return delay
 		}
 		evicted = l.evictConnection(oldest)
 	}
-	l.addConnection(accepted, Unauthenticated, silentHost(accepted.getHost()))
+	l.addConnection(accepted, Unauthenticated, idleHost(accepted.getHost()))
 	return 0
 }
 

@@ -20,7 +20,7 @@ func startFixture(t *testing.T, limit int) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	limiter := New([ClassCount]int{limit, limit, limit})
-	limiter.gracePeriod = 0
+	limiter.gracePeriod, limiter.handshakePeriod = 0, 0
 	return &fixture{Limiter: limiter, t: t, listener: limiter.WrapListener(listener)}
 }
 

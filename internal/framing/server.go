@@ -76,6 +76,9 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 		return nil, nil, err
 	}
 	if string(prefix) != preface {
+		if observed, isObserved := connection.(observedConnection); isObserved {
+			observed.EndHandshake()
+		}
 		return &prefixedConnection{secured, prefix}, info, nil
 	}
 	stream := newStream(peer.NewContext(d.server.ctx, &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr(), AuthInfo: info}), secured, socket)

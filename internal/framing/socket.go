@@ -29,6 +29,7 @@ func (blockingSocket) TryWrite([]byte) (int, error) { return 0, nil }
 type observedConnection interface {
 	syscall.Conn
 	RecordUse()
+	EndHandshake()
 }
 
 func newSocket(connection net.Conn) (*bufferedSocket, error) {

@@ -93,12 +93,12 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	grpcListener, err := net.ListenTCP("tcp", endpoints.grpcListen)
+	grpcListener, err := connlimit.ListenTCP(endpoints.grpcListen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer grpcListener.Close()
-	httpListener, err := net.ListenTCP("tcp", endpoints.httpListen)
+	httpListener, err := connlimit.ListenTCP(endpoints.httpListen)
 	if err != nil {
 		return fmt.Errorf("--http: %w", err)
 	}

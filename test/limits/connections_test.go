@@ -68,7 +68,7 @@ func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
 				leaking = createTenantCredentials(t, admin, anonymous, "leaking")
 			}
 			for _, node := range cluster.Nodes {
-				t.Cleanup(node.HoldIdleConnections(makeContext(t), leaking, 2*descriptorLimit))
+				t.Cleanup(node.HoldIdleConnections(t.Context(), leaking, 2*descriptorLimit))
 			}
 			requireService(t, cluster, healthy, cluster.Nodes)
 

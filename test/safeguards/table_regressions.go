@@ -14,6 +14,10 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/merge.go", "return p.command.Watermark != 0", "return true"}},
 	},
 	{
+		name: "fix-stalled-reader", guard: test{"internal/batchconn", "TestStalledReaderLosesItsMemoryToAWaiter"}, expected: `some memory is still held`,
+		edits: []edit{{"internal/batchconn/server.go", "defer state.releaseMemory()", ""}},
+	},
+	{
 		name: "fix-connection-limit", guard: test{"internal/connlimit", "TestSilentConnectionsDisplaceOnlyEachOther"}, expected: `Not equal`,
 		edits: []edit{{"internal/connlimit/limiter.go", "&l.classes[Unauthenticated]; state.OpenCount == state.Limit", "&l.classes[Unauthenticated]; false"}},
 	},

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package connlimit
+
+import "net"
+
+// ListenTCP is net.ListenTCP: only Linux has TCP_DEFER_ACCEPT.
+func ListenTCP(address *net.TCPAddr) (*net.TCPListener, error) { return net.ListenTCP("tcp", address) }
