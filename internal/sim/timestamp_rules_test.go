@@ -90,6 +90,13 @@ func TestWriteIsStampedAboveAnEarlierRead(t *testing.T) {
 			leader.SetClockOffset(-maxOffset)
 			restartAfterPowerLoss(client.cluster)
 		},
+		"restart": func(client *Client, _ kv.TenantInfo, leader *Node) {
+			leader.SetClockOffset(-maxOffset)
+			for _, node := range client.cluster.Nodes {
+				node.Kill()
+				node.Start()
+			}
+		},
 		"split": func(client *Client, tenant kv.TenantInfo, _ *Node) { client.MustSplit(tenant.ID, "boundary") },
 	} {
 		t.Run(name, func(t *testing.T) {

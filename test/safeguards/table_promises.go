@@ -34,7 +34,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,
-		edits: []edit{{"internal/shard/write.go", "case fence != nil:", "case false:"}},
+		edits: []edit{{"internal/shard/write.go", "case fence != nil:", "case false:"}, {invariantsFile, "r.fences[tenant] != nil", "false"}},
 	},
 	{
 		name: "tenant-delete-id", guard: inSimulation("TestLateTenantDeleteKeepsTheSuccessor"), expected: `cleanup violated: a tenant was not found`,

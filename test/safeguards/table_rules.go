@@ -53,7 +53,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/consensus/election.go", ", Floor: uint64(m.binding.getVoteFloor())", ""}},
 	},
 	{
-		name: "B5-floor-after-restart", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/power_loss"), expected: wrongRead,
+		name: "B5-floor-after-restart", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/restart"), expected: wrongRead,
 		edits: []edit{{"internal/lease/table.go", "endedFloor: maxGranted, ", ""}},
 	},
 	{
