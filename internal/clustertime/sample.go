@@ -14,7 +14,7 @@ import (
 const (
 	// sampleSize is four nodes in each of three zones. With one zone down, one more may be down or wrong.
 	sampleSize = 12
-	// minDecidingCount keeps two nodes that are alone in their zones from deciding.
+	// minDecidingCount keeps two nodes that are alone in their zones from deciding for a larger cluster.
 	minDecidingCount = 3
 	// zoneWeight is divisible by every number up to sampleSize.
 	zoneWeight = 27720
@@ -109,7 +109,8 @@ func (s *sample) tally(now hlc.Reading, agrees func(measurement) bool) verdict {
 	// Shards outlive the zone with the most nodes, and one node of two. Those first get time to answer.
 	hasWaited := now.Monotonic-s.startedAt >= redrawInterval
 	outweighs := func(own, other side) bool {
-		isRemainder := (2*own.zoneWeight > all.zoneWeight && own.count >= minDecidingCount) || all.count == 2
+		isLargeEnough := own.count >= minDecidingCount || 2*own.nodeWeight >= all.nodeWeight
+		isRemainder := (2*own.zoneWeight > all.zoneWeight && isLargeEnough) || all.count == 2
 		return own.count > other.count && 2*own.zoneWeight >= all.zoneWeight && (2*own.nodeWeight > all.nodeWeight || (hasWaited && isRemainder))
 	}
 	switch {

@@ -72,3 +72,17 @@ func TestNodeThatStartsDuringAHoldoverJoinsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown(t *testing.T) {
+	runScenario(t, Config{NodeCount: 4, ShardCount: 8, RepairDelay: time.Hour}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		c.WaitUntilSettled()
+		c.Nodes[0].Kill()
+		c.Nodes[3].Kill()
+		client.MustPut(tenant, "key")
+		c.Nodes[1].Kill()
+		c.Nodes[1].Start()
+		c.Sleep(3 * time.Second)
+		client.MustPut(tenant, "key")
+	})
+}
