@@ -91,7 +91,8 @@ groups:
           summary: "A certificate of {{ $labels.instance }} expires within 30 days."
           runbook: docs/security.md#certificates
       - alert: DriftproofTokensStale
-        expr: time() - driftproof_tokens_refresh_timestamp_seconds > 60 and driftproof_ready == 1
+        # The age at the scrape. time() would add the age of the sample, up to a scrape interval.
+        expr: timestamp(driftproof_tokens_refresh_timestamp_seconds) - driftproof_tokens_refresh_timestamp_seconds > 60 and driftproof_ready == 1
         for: 1m
         labels: {severity: warning}
         annotations:

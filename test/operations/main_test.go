@@ -42,7 +42,13 @@ func runNodeScript(t *testing.T, script string, environment []string, arguments 
 	_, err := os.Stat(filepath.Join(filepath.Dir(script), "node_modules"))
 	requireInstalled(t, "'make install-npm-packages'", err)
 	_, _ = os.Stat(script) // go test reuses a cached result unless a file that the test examined has changed.
-	command := exec.CommandContext(t.Context(), findProgram(t, "node"), append([]string{script}, arguments...)...)
+	return runProgram(t, findProgram(t, "node"), environment, append([]string{script}, arguments...)...)
+}
+
+// runProgram requires success, and returns the combined output.
+func runProgram(t *testing.T, path string, environment []string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), path, arguments...)
 	command.Env = append(os.Environ(), environment...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
