@@ -8,6 +8,8 @@ import (
 
 // Health summarizes the live nodes' last reports, which are about a second old.
 type Health struct {
+	// State is "healthy", "degraded" or "unavailable". Summary counts the shards and nodes with a fault, and Warnings has the other causes.
+	State, Summary string
 	// Reads covers gets, and Writes puts and deletes.
 	Reads, Writes Traffic
 	// OverloadedRate is the operations a second that are refused with ErrOverloaded.
@@ -38,6 +40,8 @@ type NodeHealth struct {
 	RequestRate       float64
 	GarbageWriteCount uint64
 	IsDiskFull        bool
+	// These describe the volume of the data directory.
+	DiskAvailableBytes, DiskTotalBytes uint64
 	// IsCatchingUp is set from a start until the node's replicas are current.
 	IsCatchingUp bool
 	// DegradedCause is empty unless the node is much slower than its peers: slow_disk, slow_network, slow_process or unreachable.
@@ -51,6 +55,7 @@ func convertMilliseconds[T int64 | float32](milliseconds T) time.Duration {
 func convertHealth(health *wire.ClusterHealth) Health {
 	traffic := health.GetTraffic()
 	return Health{
+		State: health.GetState(), Summary: health.GetSummary(),
 		Reads:          Traffic{float64(traffic.GetReadRate()), convertMilliseconds(traffic.GetReadP50Ms()), convertMilliseconds(traffic.GetReadP99Ms())},
 		Writes:         Traffic{float64(traffic.GetWriteRate()), convertMilliseconds(traffic.GetWriteP50Ms()), convertMilliseconds(traffic.GetWriteP99Ms())},
 		OverloadedRate: float64(traffic.GetOverloadedRate()), Retention: convertMilliseconds(health.GetRetentionMs()),
@@ -69,5 +74,6 @@ func convertNodeHealth(health *wire.NodeHealth) NodeHealth {
 		MaxClockSkew: convertMilliseconds(health.GetMaxClockSkewMs()), CeilingHeadroom: convertMilliseconds(health.GetCeilingHeadroomMs()),
 		RequestRate: float64(health.GetRequestRate()), GarbageWriteCount: health.GetGarbageWriteCount(), IsDiskFull: health.GetDiskFull(),
 		DegradedCause: health.GetDegradation().GetCause(), IsCatchingUp: health.GetCatchingUp(),
+		DiskAvailableBytes: health.GetDisk().GetAvailableBytes(), DiskTotalBytes: health.GetDisk().GetTotalBytes(),
 	}
 }

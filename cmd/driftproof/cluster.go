@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -63,6 +64,7 @@ func newStatusDocument(status client.Status) apijson.Status {
 func formatStatus(status client.Status) table {
 	rows := table{
 		{"Cluster:", formatText(status.ClusterID)},
+		{"Health:", formatText(strings.TrimSuffix(status.Health.State+": "+status.Health.Summary, ": "))},
 		{"Version:", formatClusterVersion(status)},
 		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
 	}

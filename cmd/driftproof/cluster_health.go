@@ -24,7 +24,6 @@ type statusDocument struct {
 	OverloadedRate      float64          `json:"overloaded_per_second"`
 	UnavailableShardIDs []string         `json:"unavailable_shard_ids"`
 	HotShardIDs         []string         `json:"hot_shard_ids"`
-	Warnings            []string         `json:"warnings"`
 }
 
 type trafficDocument struct {
@@ -46,11 +45,11 @@ func listShardIDs(shards []client.Shard) []string {
 }
 
 func addHealth(status apijson.Status, health client.Health) statusDocument {
+	status.Health, status.HealthSummary, status.Warnings = health.State, health.Summary, append([]string{}, health.Warnings...)
 	return statusDocument{
 		Status: status, Retention: health.Retention.String(), Watermark: health.Watermark, WatermarkCause: health.WatermarkCause,
 		GarbageWriteCount: health.GarbageWriteCount, Reads: newTrafficDocument(health.Reads), Writes: newTrafficDocument(health.Writes),
 		OverloadedRate: health.OverloadedRate, UnavailableShardIDs: listShardIDs(health.UnavailableShards), HotShardIDs: listShardIDs(health.HotShards),
-		Warnings: append([]string{}, health.Warnings...),
 	}
 }
 

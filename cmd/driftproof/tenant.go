@@ -13,8 +13,8 @@ import (
 )
 
 func newTenantCommand() *cobra.Command {
-	return newGroupCommand("tenant", "Create, delete, list and limit tenants",
-		newTenantCreateCommand(), newTenantDeleteCommand(), newTenantListCommand(), newTenantSetLimitCommand(), newTenantLimitsCommand())
+	return newGroupCommand("tenant", "Create, delete, list, measure and limit tenants",
+		newTenantCreateCommand(), newTenantDeleteCommand(), newTenantListCommand(), newTenantUsageCommand(), newTenantSetLimitCommand(), newTenantLimitsCommand())
 }
 
 func formatTenants(tenants ...kv.TenantInfo) table {

@@ -257,6 +257,9 @@ type Status struct {
 	SafePoint                 hlc.Timestamp  `json:"safe_point"`
 	RecoveryWaits             []RecoveryWait `json:"recovery_waits"`
 	IsCatalogUnavailable      bool           `json:"catalog_unavailable"`
+	Health                    string         `json:"health"`
+	HealthSummary             string         `json:"health_summary"`
+	Warnings                  []string       `json:"warnings"`
 }
 
 // NewStatus converts status.
@@ -272,5 +275,8 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		SafePoint:                 hlc.Timestamp(status.GetSafePoint()),
 		RecoveryWaits:             convertAll(status.GetRecoveryWaits(), newRecoveryWait),
 		IsCatalogUnavailable:      status.GetCatalogUnavailable(),
+		Health:                    status.GetHealth().GetState(),
+		HealthSummary:             status.GetHealth().GetSummary(),
+		Warnings:                  append([]string{}, status.GetHealth().GetWarnings()...),
 	}
 }

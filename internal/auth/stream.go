@@ -127,6 +127,8 @@ func (g *guard) authorizeControl(value []byte) error {
 		access, isOwnTenant = AccessRead, operation.DeleteSnapshot.GetTenantId() == tenant.GetId()
 	case *wire.ControlRequest_ListSnapshots:
 		access, isOwnTenant = AccessRead, operation.ListSnapshots.GetTenantId() == tenant.GetId()
+	case *wire.ControlRequest_GetTenantRate:
+		access, isOwnTenant = AccessRead, operation.GetTenantRate.GetTenantId() == tenant.GetId()
 	case *wire.ControlRequest_GetSafePoint:
 		access, isOwnTenant = AccessRead, operation.GetSafePoint.GetTenantId() == tenant.GetId()
 	case *wire.ControlRequest_ListTenants, *wire.ControlRequest_GetCatalogInfo, *wire.ControlRequest_GetSettings:

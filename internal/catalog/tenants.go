@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -69,6 +70,16 @@ func (c *Catalog) ResolveTenant(ctx context.Context, name string, at, after hlc.
 	}
 	tenant, err := decodeTenant(item)
 	return tenant, readAt, err
+}
+
+// ReadTenantName returns the name of tenant id, or "" if it does not exist at timestamp at. With at 0 it is a current read.
+func (c *Catalog) ReadTenantName(ctx context.Context, id keyspace.TenantID, at hlc.Timestamp) (string, error) {
+	item, _, err := c.readItem(ctx, makeIDKey(tenantPrefix, uint64(id)), at, 0)
+	if item == nil {
+		return "", err
+	}
+	tenant, err := decodeTenant(item)
+	return tenant.GetName(), err
 }
 
 // ListAppliedTenants returns the tenant that has name in each replica that answers scan, which is

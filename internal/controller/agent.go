@@ -59,6 +59,10 @@ type AgentConfig struct {
 	// GetAbsentNodes returns the node's record, and OnAbsentNodes is called with each of the controller's.
 	GetAbsentNodes func() *wire.AbsentNodes
 	OnAbsentNodes  func(*wire.AbsentNodes)
+	// GetDiskSpace returns wire.NodeMetrics.Disk.
+	GetDiskSpace func() *wire.DiskSpace
+	// FindFirstTenant is that of mvcc.Engine.
+	FindFirstTenant func(keyspace.Span) (keyspace.TenantID, bool, error)
 	// OnUnreachable is called once in each unreachableDelay for which all reports have failed.
 	OnUnreachable func()
 	// RetiredNodes returns the earlier IDs of this node whose data it still keeps.
@@ -284,7 +288,7 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	report := &wire.NodeReport{
 		Node: a.config.Node, Sequence: a.sequence, BaseSequence: a.baseSequence, ClockOffsetMs: offset.Milliseconds(), ClockHealthy: isHealthy,
 		CatchingUp: !a.config.Store.HasCaughtUp(), DiskFull: a.config.IsDiskFull != nil && a.config.IsDiskFull(), Unconfirmed: a.listUnconfirmed(replicas),
-		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion, Metrics: a.sampler.getMetrics(&a.config, replicas),
+		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion, Metrics: a.sampler.getMetrics(&a.config, replicas, a.meter.tenants.getLoads()),
 	}
 	a.limiter.addDemands(report, a.config.Runtime.Now())
 	a.addServedShards(report, replicas)

@@ -19,13 +19,13 @@ const (
 	sampleInterval = time.Second
 	// historyLength is the number of samples in the dashboard's plots.
 	historyLength = 300
-	// maxListedShards bounds the lists of unavailable and of hot shards.
+	// maxListedShards bounds the lists of unavailable, hot and large shards.
 	maxListedShards = 10
 	// watermarkLagTimeout is how much longer than the GC interval the lowest watermark stays below its permitted value before its shard is named as the cause.
 	watermarkLagTimeout = 10 * time.Second
 )
 
-// monitor holds what a status needs beyond the last reports, so that a status reads nothing from the catalog.
+// monitor holds what a status needs beyond the last reports, so that a status does not depend on a read of the catalog.
 type monitor struct {
 	gcInterval time.Duration
 
@@ -38,6 +38,7 @@ type monitor struct {
 	laggingSince time.Time
 	// warnings have been logged.
 	warnings []string
+	symptoms symptoms
 }
 
 // summary is the part of a wire.ClusterHealth that follows from the last reports.
@@ -45,6 +46,9 @@ type summary struct {
 	*wire.ClusterHealth
 	safePoint, watermarkShard uint64
 	isWatermarkShardIdle      bool
+	operationRate             float32
+	// clocks covers the nodes whose clocks are accepted.
+	clocks clockRange
 }
 
 func describeNodeHealth(entry *nodeEntry, now time.Time) *wire.NodeHealth {
@@ -55,7 +59,7 @@ func describeNodeHealth(entry *nodeEntry, now time.Time) *wire.NodeHealth {
 	return &wire.NodeHealth{
 		MaxClockSkewMs: metrics.MaxClockSkewMs, CeilingHeadroomMs: metrics.CeilingHeadroomMs, GarbageWriteCount: metrics.GarbageWriteCount,
 		RequestRate: sumRates(metrics.ReadRates) + sumRates(metrics.WriteRates), DiskFull: entry.report.DiskFull,
-		Degradation: metrics.Degradation, CatchingUp: entry.report.CatchingUp,
+		Degradation: metrics.Degradation, CatchingUp: entry.report.CatchingUp, Disk: metrics.Disk,
 	}
 }
 
@@ -77,6 +81,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		reads.add(metrics.ReadRates)
 		writes.add(metrics.WriteRates)
 		traffic.OverloadedRate += metrics.OverloadedRate
+		result.operationRate += metrics.OperationRate
 		result.GarbageWriteCount += metrics.GarbageWriteCount
 		if metrics.WatermarkShardId != 0 && (result.watermarkShard == 0 || metrics.Watermark < result.Watermark) {
 			result.Watermark, result.watermarkShard, result.isWatermarkShardIdle = metrics.Watermark, metrics.WatermarkShardId, metrics.WatermarkShardIdle
@@ -86,6 +91,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		}
 		if entry.report.ClockHealthy {
 			timeCorrections = append(timeCorrections, metrics.TimeCorrectionMs)
+			result.clocks.add(entry.report)
 		}
 		nodesBySkew[metrics.MaxClockSkewMs] = append(nodesBySkew[metrics.MaxClockSkewMs], entry.node.Id)
 	}
@@ -95,7 +101,10 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
 	}
 	result.Warnings = append(result.Warnings, c.listStalledLearners(now)...)
-	result.Warnings = append(result.Warnings, describeTimeCorrection(timeCorrections)...)
+	if slices.Sort(timeCorrections); len(timeCorrections) > 0 {
+		result.TimeCorrectionMs = timeCorrections[len(timeCorrections)/2]
+	}
+	result.Warnings = append(result.Warnings, describeTimeCorrection(time.Duration(result.TimeCorrectionMs)*time.Millisecond)...)
 	if len(nodesBySkew) > 1 {
 		result.Warnings = append(result.Warnings, describeSkewBounds(nodesBySkew))
 	}
@@ -103,12 +112,8 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 }
 
 // describeTimeCorrection returns a warning if the median node stamps with another time than its clock's.
-func describeTimeCorrection(milliseconds []int64) (warnings []string) {
-	if len(milliseconds) == 0 {
-		return nil
-	}
-	slices.Sort(milliseconds)
-	switch correction := time.Duration(milliseconds[len(milliseconds)/2]) * time.Millisecond; {
+func describeTimeCorrection(correction time.Duration) (warnings []string) {
+	switch {
 	case correction > 0:
 		return []string{fmt.Sprintf("timestamps are %v ahead of the clocks, which were ahead earlier; they run 10%% slow until the clocks catch up", roundUpCorrection(correction))}
 	case correction < 0:
@@ -165,6 +170,15 @@ func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.Sha
 	return unavailable, hot, handoverCount
 }
 
+func (c *cluster) listLargestShards() (largest []*wire.ShardSummary) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shard := range selectHighest(c.shards, maxListedShards, func(shard *shardEntry) uint64 { return shard.load.sizeBytes }) {
+		largest = append(largest, shard.summarize())
+	}
+	return largest
+}
+
 func (s *shardEntry) summarize() *wire.ShardSummary {
 	result := &wire.ShardSummary{ShardId: s.route.Shard.ShardId, LeaderNodeId: s.route.LeaderNodeId, RequestRate: s.load.rate, SizeBytes: s.load.sizeBytes}
 	for _, replica := range s.route.Shard.Replicas {
@@ -187,15 +201,18 @@ func (m *monitor) recordSample(current summary, now time.Time) (newWarnings []st
 	} else if current.Watermark != m.watermark || m.laggingSince.IsZero() {
 		m.watermark, m.laggingSince = current.Watermark, now
 	}
-	newWarnings = slices.DeleteFunc(slices.Clone(current.Warnings), func(warning string) bool { return slices.Contains(m.warnings, warning) })
-	m.warnings = current.Warnings
+	m.symptoms.recordSample(current)
+	warnings := slices.Concat(m.symptoms.listWarnings(), current.Warnings)
+	newWarnings = slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return slices.Contains(m.warnings, warning) })
+	m.warnings = warnings
 	return newWarnings
 }
 
-// completeHealth adds the cause of the watermark and, on request, the history.
-func (m *monitor) completeHealth(current summary, includesHistory bool, now time.Time) {
+// completeHealth adds the symptoms, the cause of the watermark and, on request, the history. If that cause is a snapshot, it returns it.
+func (m *monitor) completeHealth(current summary, includesHistory bool, now time.Time) (cause *wire.Snapshot) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	current.Warnings = append(m.symptoms.listWarnings(), current.Warnings...)
 	if includesHistory {
 		current.History = slices.Clone(m.history)
 	}
@@ -207,10 +224,11 @@ func (m *monitor) completeHealth(current summary, includesHistory bool, now time
 	case snapshot == nil || snapshot.Timestamp > current.safePoint:
 		current.WatermarkCause = "the retention"
 	case snapshot.TenantId == uint64(keyspace.CatalogTenant):
-		current.WatermarkCause = fmt.Sprintf("snapshot %d of the cluster", snapshot.Id)
+		cause, current.WatermarkCause = snapshot, fmt.Sprintf("snapshot %d of the cluster", snapshot.Id)
 	default:
-		current.WatermarkCause = fmt.Sprintf("snapshot %d of tenant %d", snapshot.Id, snapshot.TenantId)
+		cause, current.WatermarkCause = snapshot, fmt.Sprintf("snapshot %d of tenant %d", snapshot.Id, snapshot.TenantId)
 	}
+	return cause
 }
 
 func (s *session) summarizeNodes(now time.Time) summary {
@@ -220,13 +238,15 @@ func (s *session) summarizeNodes(now time.Time) summary {
 	return current
 }
 
-func (s *session) getStatus(includesHistory bool) *wire.ClusterStatus {
+func (s *session) getStatus(ctx context.Context, includesHistory bool) *wire.ClusterStatus {
 	now := s.config.Runtime.Now()
 	status, current := s.cluster.getStatus(now), s.summarizeNodes(now)
 	current.UnavailableShards, current.HotShards, current.HandoverShardCount = s.cluster.listNotableShards(now)
 	current.RetentionMs = time.Duration(s.limits.getSettings().GetRetentionNs()).Milliseconds()
-	s.monitor.completeHealth(current, includesHistory, now)
+	current.LargestShards = s.cluster.listLargestShards()
+	s.describeTenants(ctx, current.ClusterHealth, s.monitor.completeHealth(current, includesHistory, now))
 	status.Health, status.ClusterVersion = current.ClusterHealth, s.encodeClusterVersion()
+	AssessHealth(status)
 	return status
 }
 
@@ -235,6 +255,7 @@ func (s *session) sampleHealth(context.Context) error {
 	if s.cluster.isAwaitingReports(now) {
 		return nil
 	}
+	s.tenants.recordSample(s.cluster.listTenantLoads(now))
 	for _, warning := range s.monitor.recordSample(s.summarizeNodes(now), now) {
 		s.config.Logger.Warn("the cluster status has a new warning", "warning", warning)
 	}

@@ -38,6 +38,8 @@ type meter struct {
 	config *AgentConfig
 	// shards is used only by that task.
 	shards map[keyspace.ShardID]*shardMeter
+	// tenants is measured after the shards.
+	tenants tenantMeter
 
 	mutex sync.Mutex
 	// splitBytes and splitRate are the controller's thresholds, or 0 before its first response.
@@ -120,6 +122,7 @@ func (m *meter) measureShards() {
 			m.mutex.Unlock()
 		}
 	}
+	m.tenants.measureTenants(m.config, led, now)
 	if len(m.shards) == len(led) {
 		return
 	}

@@ -24,7 +24,7 @@ type metricsSampler struct {
 }
 
 // getMetrics returns a new measurement if one is due, and otherwise the last.
-func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.ReplicaStatus) *wire.NodeMetrics {
+func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.ReplicaStatus, tenants []*wire.TenantLoad) *wire.NodeMetrics {
 	now := config.Runtime.Now()
 	elapsed := now.Sub(m.sampledAt)
 	if elapsed < minMetricsInterval {
@@ -50,6 +50,10 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 			metrics.Watermark, metrics.WatermarkShardId = uint64(replica.Watermark), replica.Route.Shard.ShardId
 			metrics.WatermarkShardIdle = !replica.HasGarbage
 		}
+	}
+	metrics.OperationRate, metrics.Tenants = float32(float64(stats.Requests-m.stats.Requests)/elapsed.Seconds()), tenants
+	if config.GetDiskSpace != nil {
+		metrics.Disk = config.GetDiskSpace()
 	}
 	m.stats, m.sampledAt, m.metrics = stats, now, metrics
 	return metrics

@@ -31,7 +31,9 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		return s.getSafePoint(ctx, keyspace.TenantID(operation.GetSafePoint.TenantId), after)
 	case *wire.ControlRequest_GetStatus:
 		s.awaitFirstReports(ctx)
-		return &wire.ControlResponse{Status: s.getStatus(operation.GetStatus.GetIncludeHistory())}, nil
+		return &wire.ControlResponse{Status: s.getStatus(ctx, operation.GetStatus.GetIncludeHistory())}, nil
+	case *wire.ControlRequest_GetTenantRate:
+		return &wire.ControlResponse{TenantRate: s.tenants.getRate(operation.GetTenantRate.GetTenantId())}, nil
 	case *wire.ControlRequest_GetSettings:
 		settings, err := s.readSettings(ctx)
 		return &wire.ControlResponse{Settings: settings}, err

@@ -28,6 +28,7 @@ type session struct {
 	cluster *cluster
 	limits  limitTable
 	monitor monitor
+	tenants tenantRanking
 	// tokenLog is nil until the cluster is large.
 	tokenLog atomic.Pointer[tokenLogSample]
 	// joinRefusal is the last one of checkGrowth, or nil.

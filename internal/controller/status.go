@@ -8,6 +8,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// maxAffectedShards bounds wire.NodeStatus.AffectedShardIds.
+const maxAffectedShards = 64
+
 // getFirstReportsTimeout is how long after its start a controller still expects the first report of a live node.
 func (c *cluster) getFirstReportsTimeout() time.Duration { return c.getSteadyReportInterval() * 3 / 2 }
 
@@ -31,8 +34,13 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	defer c.mutex.Unlock()
 	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
 	status.UnavailableShardCount, status.RecoveryWaits = uint64(c.countGaps()), c.listRecoveryWaits(now)
-	leaderCounts := map[uint64]uint64{}
+	leaderCounts, affectedShards := map[uint64]uint64{}, map[uint64][]uint64{}
 	for _, shard := range c.shards {
+		for _, replica := range shard.route.Shard.Replicas {
+			if id := replica.NodeId; !c.nodesByID[replica.Node()].isLive(now) && len(affectedShards[id]) < maxAffectedShards {
+				affectedShards[id] = append(affectedShards[id], shard.route.Shard.ShardId)
+			}
+		}
 		if c.isServing(shard, now) {
 			leaderCounts[shard.route.LeaderNodeId]++
 		} else {
@@ -48,6 +56,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode, Health: describeNodeHealth(entry, now),
 				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(), ClusterVersion: entry.report.GetClusterVersion(),
 				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
+				AffectedShardIds: affectedShards[entry.node.Id],
 			})
 		}
 	}

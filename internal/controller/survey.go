@@ -62,6 +62,7 @@ func (s *Survey) GetStatus() *wire.ClusterStatus {
 		Warnings: []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
 	}
 	status.Health.UnavailableShards, _, _ = c.listNotableShards(s.takenAt)
+	AssessHealth(status)
 	return status
 }
 

@@ -35,6 +35,8 @@ type Reader struct {
 	key           []byte
 	// keyStorage backs key while keys are short.
 	keyStorage [96]byte
+	// omittedValueBytes sums the lengths of the values that keys-only scans have omitted.
+	omittedValueBytes uint64
 }
 
 // NewReader returns a view of the current state. The caller must close it.

@@ -109,6 +109,12 @@ func TestKeysOnlyScanReadsNoBlobFile(t *testing.T) {
 		require.GreaterOrEqual(t, len(items), separatedKeyCount/2)
 		require.Zero(t, readCount.Load(), "%+v", options)
 	}
+	reader := f.NewReader()
+	usage, _, err := reader.MeasurePage(keyspace.FullSpan(), hlc.Max)
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	require.Greater(t, usage.ValueBytes, uint64(len(makeSeparatedValue(0))))
+	require.Zero(t, readCount.Load())
 	f.scanPages(ScanOptions{At: hlc.Max, IsReverse: true})
 	require.Positive(t, readCount.Load())
 	require.NoError(t, f.Close())

@@ -182,6 +182,7 @@ func openVersionCursor(view *pebble.Iterator, keys keyRange, pausingLimit byte) 
 
 func (r *Reader) fetchScannedValue(cursor *versionCursor, isKeysOnly bool) ([]byte, error) {
 	if isKeysOnly {
+		r.omittedValueBytes += uint64(getValueLength(cursor.iterator))
 		return nil, nil
 	}
 	return r.fetchValue(cursor.iterator)

@@ -91,6 +91,9 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	path := cmp.Or(request.URL.RawPath, request.URL.EscapedPath())
 	route, variables, allowedMethods := findRoute(h.routes, request.Method, path)
 	request, err := h.authorize(request, route, variables)
+	if err != nil && h.refuseNavigation(writer, request, err) {
+		return
+	}
 	var connection *connlimit.Connection
 	if err == nil && route != nil {
 		if connection, err = beginHTTPRequest(request, route); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/dashboard"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -37,6 +38,16 @@ func (h *httpHandler) authorize(request *http.Request, route *route, variables p
 	return request.WithContext(auth.WithPrincipal(request.Context(), principal)), principal.Authorize(access, variables.tenant, id)
 }
 
+// refuseNavigation answers with a page if err refuses the credentials of a browser that opens the dashboard. It reports whether it did.
+func (h *httpHandler) refuseNavigation(writer http.ResponseWriter, request *http.Request, err error) bool {
+	code, message := describeError(err)
+	if h.config.Authenticator == nil || !dashboard.IsNavigation(request) || (code != wire.Code_CODE_UNAUTHENTICATED && code != wire.Code_CODE_PERMISSION_DENIED) {
+		return false
+	}
+	dashboard.RefuseNavigation(writer, request, message, authenticationChallenges)
+	return true
+}
+
 // checkHost stops DNS rebinding, by which a page has this node as its own origin under the page's DNS name.
 func checkHost(header, loopbackHost string) error {
 	host := (&url.URL{Host: header}).Hostname()
@@ -59,7 +70,7 @@ func checkOrigin(request *http.Request) error {
 		if len(header["Origin"]) == 0 || (err == nil && origin.Host != "" && origin.Host == request.Host) {
 			return nil
 		}
-	case request.Method == http.MethodGet && request.URL.Path == "/" && header.Get("Sec-Fetch-Dest") == "document":
+	case dashboard.IsNavigation(request):
 		return nil
 	}
 	return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "the Origin or Sec-Fetch-Site header shows a request from a web page of another origin")

@@ -101,7 +101,13 @@ func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, er
 	if request.WithChecksums {
 		options.Checksums = &checksums
 	}
-	response.Items, response.ResumeKey, err = reader.ScanPage(span, options)
+	if request.UsageOnly {
+		var usage mvcc.Usage
+		usage, response.ResumeKey, err = reader.MeasurePage(span, read.Timestamp)
+		response.ItemCount, response.KeyBytes, response.ValueBytes = usage.KeyCount, usage.KeyBytes, usage.ValueBytes
+	} else {
+		response.Items, response.ResumeKey, err = reader.ScanPage(span, options)
+	}
 	response.SinceChecksum, response.Checksum = checksums.Since, checksums.At
 	if response.ResumeKey == nil && !reachesEnd {
 		response.ResumeKey = span.End.UserKey()

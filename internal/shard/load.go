@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// One request in sampleInterval leaves its key in a ring of maxSampleCount. The interval is prime, so it follows no batch size.
-	sampleInterval = 17
+	// SampleInterval is the number of requests for each key in the ring of maxSampleCount. It is prime, so it follows no batch size.
+	SampleInterval = 17
 	maxSampleCount = 256
 )
 
@@ -25,7 +25,7 @@ type load struct {
 }
 
 func (l *load) record(call *Call) {
-	if l.requestCount.Add(1)%sampleInterval != 0 {
+	if l.requestCount.Add(1)%SampleInterval != 0 {
 		return
 	}
 	key := keyspace.MakeKey(call.tenant(), call.Request.Key)

@@ -124,6 +124,9 @@ func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 	return ReplicaStatus{}, false
 }
 
+// KeySampleInterval is the number of requests for each key of SampleKeys.
+const KeySampleInterval = shard.SampleInterval
+
 // SampleKeys returns keys of recent requests to a shard that this node leads, oldest first.
 func (s *Store) SampleKeys(id keyspace.ShardID) []keyspace.Key {
 	if replica := s.registry.get(id); replica != nil {

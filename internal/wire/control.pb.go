@@ -111,6 +111,7 @@ type ControlRequest struct {
 	//	*ControlRequest_TenantReservation
 	//	*ControlRequest_GetSettings
 	//	*ControlRequest_ChangeSettings
+	//	*ControlRequest_GetTenantRate
 	Operation     isControlRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -399,6 +400,15 @@ func (x *ControlRequest) GetChangeSettings() *ChangeSettingsRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetGetTenantRate() *GetTenantRateRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_GetTenantRate); ok {
+			return x.GetTenantRate
+		}
+	}
+	return nil
+}
+
 type isControlRequest_Operation interface {
 	isControlRequest_Operation()
 }
@@ -526,6 +536,11 @@ type ControlRequest_ChangeSettings struct {
 	ChangeSettings *ChangeSettingsRequest `protobuf:"bytes,51,opt,name=change_settings,json=changeSettings,proto3,oneof"`
 }
 
+type ControlRequest_GetTenantRate struct {
+	// -> tenant_rate.
+	GetTenantRate *GetTenantRateRequest `protobuf:"bytes,55,opt,name=get_tenant_rate,json=getTenantRate,proto3,oneof"`
+}
+
 func (*ControlRequest_CreateTenant) isControlRequest_Operation() {}
 
 func (*ControlRequest_DeleteTenant) isControlRequest_Operation() {}
@@ -576,6 +591,8 @@ func (*ControlRequest_GetSettings) isControlRequest_Operation() {}
 
 func (*ControlRequest_ChangeSettings) isControlRequest_Operation() {}
 
+func (*ControlRequest_GetTenantRate) isControlRequest_Operation() {}
+
 type ControlResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -601,6 +618,7 @@ type ControlResponse struct {
 	// One for each of directory.routes, without split keys.
 	ShardLoads    []*ShardLoad         `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
 	ReportBatch   *ReportBatchResponse `protobuf:"bytes,14,opt,name=report_batch,json=reportBatch,proto3" json:"report_batch,omitempty"`
+	TenantRate    float64              `protobuf:"fixed64,55,opt,name=tenant_rate,json=tenantRate,proto3" json:"tenant_rate,omitempty"`
 	Settings      *Settings            `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -767,6 +785,13 @@ func (x *ControlResponse) GetReportBatch() *ReportBatchResponse {
 		return x.ReportBatch
 	}
 	return nil
+}
+
+func (x *ControlResponse) GetTenantRate() float64 {
+	if x != nil {
+		return x.TenantRate
+	}
+	return 0
 }
 
 func (x *ControlResponse) GetSettings() *Settings {
@@ -1610,9 +1635,11 @@ type NodeStatus struct {
 	// What the node has stored. Unset until it has reported to this controller.
 	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Unset unless the node is live.
-	Health        *NodeHealth `protobuf:"bytes,9,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Health *NodeHealth `protobuf:"bytes,9,opt,name=health,proto3" json:"health,omitempty"`
+	// For a node that is not live, the first few shards that have a replica on it.
+	AffectedShardIds []uint64 `protobuf:"varint,55,rep,packed,name=affected_shard_ids,json=affectedShardIds,proto3" json:"affected_shard_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1711,6 +1738,13 @@ func (x *NodeStatus) GetClusterVersion() *ClusterVersion {
 func (x *NodeStatus) GetHealth() *NodeHealth {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetAffectedShardIds() []uint64 {
+	if x != nil {
+		return x.AffectedShardIds
 	}
 	return nil
 }
@@ -3486,7 +3520,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xe0\x0f\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xb8\x10\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3523,8 +3557,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12a\n" +
 	"\x12tenant_reservation\x18* \x01(\v20.driftproof.internal.v1.TenantReservationRequestH\x00R\x11tenantReservation\x12O\n" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
-	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettingsB\v\n" +
-	"\toperation\"\x9a\t\n" +
+	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12V\n" +
+	"\x0fget_tenant_rate\x187 \x01(\v2,.driftproof.internal.v1.GetTenantRateRequestH\x00R\rgetTenantRateB\v\n" +
+	"\toperation\"\xbb\t\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -3550,7 +3585,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rnode_progress\x18\f \x01(\v2$.driftproof.internal.v1.NodeProgressR\fnodeProgress\x12B\n" +
 	"\vshard_loads\x18\r \x03(\v2!.driftproof.internal.v1.ShardLoadR\n" +
 	"shardLoads\x12N\n" +
-	"\freport_batch\x18\x0e \x01(\v2+.driftproof.internal.v1.ReportBatchResponseR\vreportBatch\x12<\n" +
+	"\freport_batch\x18\x0e \x01(\v2+.driftproof.internal.v1.ReportBatchResponseR\vreportBatch\x12\x1f\n" +
+	"\vtenant_rate\x187 \x01(\x01R\n" +
+	"tenantRate\x12<\n" +
 	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"g\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -3603,7 +3640,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ablocker\x18\x05 \x01(\tR\ablocker\"B\n" +
 	"\x11SplitShardRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xc4\x03\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xf2\x03\n" +
 	"\n" +
 	"NodeStatus\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12\x12\n" +
@@ -3615,7 +3652,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\aretired\x18\a \x01(\bR\aretired\x124\n" +
 	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12:\n" +
-	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\"\xaf\x04\n" +
+	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\x12,\n" +
+	"\x12affected_shard_ids\x187 \x03(\x04R\x10affectedShardIds\"\xaf\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -3842,23 +3880,24 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*TenantReservationRequest)(nil),   // 45: driftproof.internal.v1.TenantReservationRequest
 	(*GetSettingsRequest)(nil),         // 46: driftproof.internal.v1.GetSettingsRequest
 	(*ChangeSettingsRequest)(nil),      // 47: driftproof.internal.v1.ChangeSettingsRequest
-	(*Directory)(nil),                  // 48: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 49: driftproof.internal.v1.ClusterVersion
-	(*Checkpoint)(nil),                 // 50: driftproof.internal.v1.Checkpoint
-	(*CatalogInfo)(nil),                // 51: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 52: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 53: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 54: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 55: driftproof.internal.v1.ClusterHealth
-	(*RecoveryWait)(nil),               // 56: driftproof.internal.v1.RecoveryWait
-	(*Route)(nil),                      // 57: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 58: driftproof.internal.v1.Descriptor
-	(*WaitingReplica)(nil),             // 59: driftproof.internal.v1.WaitingReplica
-	(*NodeMetrics)(nil),                // 60: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 61: driftproof.internal.v1.TenantRate
-	(*AbsentNodes)(nil),                // 62: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 63: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 64: driftproof.internal.v1.Code
+	(*GetTenantRateRequest)(nil),       // 48: driftproof.internal.v1.GetTenantRateRequest
+	(*Directory)(nil),                  // 49: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 50: driftproof.internal.v1.ClusterVersion
+	(*Checkpoint)(nil),                 // 51: driftproof.internal.v1.Checkpoint
+	(*CatalogInfo)(nil),                // 52: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 53: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 54: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 55: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 56: driftproof.internal.v1.ClusterHealth
+	(*RecoveryWait)(nil),               // 57: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 58: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 59: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 60: driftproof.internal.v1.WaitingReplica
+	(*NodeMetrics)(nil),                // 61: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 62: driftproof.internal.v1.TenantRate
+	(*AbsentNodes)(nil),                // 63: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 64: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 65: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3883,73 +3922,74 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	45, // 19: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
 	46, // 20: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
 	47, // 21: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	3,  // 22: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 23: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 24: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 25: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 26: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	48, // 27: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	49, // 28: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	27, // 29: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	50, // 30: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
-	51, // 31: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	3,  // 32: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
-	16, // 33: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 34: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29, // 35: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	52, // 36: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
-	0,  // 37: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 38: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	53, // 39: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 40: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	49, // 41: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	54, // 42: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
-	18, // 43: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	49, // 44: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	55, // 45: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	56, // 46: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
-	53, // 47: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	57, // 48: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 49: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	53, // 50: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 51: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	58, // 52: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 53: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	49, // 54: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	59, // 55: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	60, // 56: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	61, // 57: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 58: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 59: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	48, // 60: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 61: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	58, // 62: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	49, // 63: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	62, // 64: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	52, // 65: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	61, // 66: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 67: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 68: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	57, // 69: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	53, // 70: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	58, // 71: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	49, // 72: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	49, // 73: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	63, // 74: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 75: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 76: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 77: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 78: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	53, // 79: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 80: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 81: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	64, // 82: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 83: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	48, // 22: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
+	3,  // 23: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 24: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 25: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 26: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 27: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	49, // 28: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	50, // 29: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	27, // 30: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	51, // 31: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
+	52, // 32: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	3,  // 33: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
+	16, // 34: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 35: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	29, // 36: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	53, // 37: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 38: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 39: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	54, // 40: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 41: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	50, // 42: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	55, // 43: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 44: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	50, // 45: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	56, // 46: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	57, // 47: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	54, // 48: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	58, // 49: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 50: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	54, // 51: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 52: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	59, // 53: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 54: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	50, // 55: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	60, // 56: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	61, // 57: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	62, // 58: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 59: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 60: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	49, // 61: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 62: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	59, // 63: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	50, // 64: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	63, // 65: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	53, // 66: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	62, // 67: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 68: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 69: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	58, // 70: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	54, // 71: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	59, // 72: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	50, // 73: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	50, // 74: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	64, // 75: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 76: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 77: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 78: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 79: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	54, // 80: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 81: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 82: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	65, // 83: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 84: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3990,6 +4030,7 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_TenantReservation)(nil),
 		(*ControlRequest_GetSettings)(nil),
 		(*ControlRequest_ChangeSettings)(nil),
+		(*ControlRequest_GetTenantRate)(nil),
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}

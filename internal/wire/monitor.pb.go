@@ -76,6 +76,122 @@ func (x *TenantRate) GetRate() float64 {
 	return 0
 }
 
+type GetTenantRateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTenantRateRequest) Reset() {
+	*x = GetTenantRateRequest{}
+	mi := &file_internal_wire_monitor_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTenantRateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTenantRateRequest) ProtoMessage() {}
+
+func (x *GetTenantRateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_monitor_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTenantRateRequest.ProtoReflect.Descriptor instead.
+func (*GetTenantRateRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetTenantRateRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+// TenantLoad holds estimates, for ranking.
+type TenantLoad struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// Requests a second that reached a leader.
+	RequestRate float32 `protobuf:"fixed32,2,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	// One replica's size on disk, with all versions.
+	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Set only in a status. Empty if the tenant is deleted, or the catalog has not answered.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantLoad) Reset() {
+	*x = TenantLoad{}
+	mi := &file_internal_wire_monitor_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantLoad) ProtoMessage() {}
+
+func (x *TenantLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_monitor_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantLoad.ProtoReflect.Descriptor instead.
+func (*TenantLoad) Descriptor() ([]byte, []int) {
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TenantLoad) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TenantLoad) GetRequestRate() float32 {
+	if x != nil {
+		return x.RequestRate
+	}
+	return 0
+}
+
+func (x *TenantLoad) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *TenantLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Settings is the catalog's record of what an operator can change online.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -90,7 +206,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[1]
+	mi := &file_internal_wire_monitor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +218,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[1]
+	mi := &file_internal_wire_monitor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +231,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetVersion() uint64 {
@@ -147,7 +263,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[2]
+	mi := &file_internal_wire_monitor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +275,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[2]
+	mi := &file_internal_wire_monitor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +288,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{4}
 }
 
 type ChangeSettingsRequest struct {
@@ -188,7 +304,7 @@ type ChangeSettingsRequest struct {
 
 func (x *ChangeSettingsRequest) Reset() {
 	*x = ChangeSettingsRequest{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[3]
+	mi := &file_internal_wire_monitor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +316,7 @@ func (x *ChangeSettingsRequest) String() string {
 func (*ChangeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[3]
+	mi := &file_internal_wire_monitor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +329,7 @@ func (x *ChangeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeSettingsRequest) GetChange() isChangeSettingsRequest_Change {
@@ -273,6 +389,11 @@ type NodeMetrics struct {
 	ReadRates      []float32 `protobuf:"fixed32,6,rep,packed,name=read_rates,json=readRates,proto3" json:"read_rates,omitempty"`
 	WriteRates     []float32 `protobuf:"fixed32,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
 	OverloadedRate float32   `protobuf:"fixed32,8,opt,name=overloaded_rate,json=overloadedRate,proto3" json:"overloaded_rate,omitempty"`
+	// All shard operations a second, the refused ones included.
+	OperationRate float32 `protobuf:"fixed32,40,opt,name=operation_rate,json=operationRate,proto3" json:"operation_rate,omitempty"`
+	// In tenant_id order: the tenants with sampled requests, and the largest ones, in the shards that the node serves.
+	Tenants []*TenantLoad `protobuf:"bytes,41,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Disk    *DiskSpace    `protobuf:"bytes,42,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The node has replicas, and has not synced its log for several seconds.
 	LogStalled bool `protobuf:"varint,9,opt,name=log_stalled,json=logStalled,proto3" json:"log_stalled,omitempty"`
 	// The time that the node stamps with, less its clock. It is 0 unless most clocks have stepped, or have been ahead.
@@ -285,7 +406,7 @@ type NodeMetrics struct {
 
 func (x *NodeMetrics) Reset() {
 	*x = NodeMetrics{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[4]
+	mi := &file_internal_wire_monitor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +418,7 @@ func (x *NodeMetrics) String() string {
 func (*NodeMetrics) ProtoMessage() {}
 
 func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[4]
+	mi := &file_internal_wire_monitor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +431,7 @@ func (x *NodeMetrics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetrics.ProtoReflect.Descriptor instead.
 func (*NodeMetrics) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeMetrics) GetMaxClockSkewMs() int64 {
@@ -376,6 +497,27 @@ func (x *NodeMetrics) GetOverloadedRate() float32 {
 	return 0
 }
 
+func (x *NodeMetrics) GetOperationRate() float32 {
+	if x != nil {
+		return x.OperationRate
+	}
+	return 0
+}
+
+func (x *NodeMetrics) GetTenants() []*TenantLoad {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *NodeMetrics) GetDisk() *DiskSpace {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 func (x *NodeMetrics) GetLogStalled() bool {
 	if x != nil {
 		return x.LogStalled
@@ -409,7 +551,7 @@ type Degradation struct {
 
 func (x *Degradation) Reset() {
 	*x = Degradation{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[5]
+	mi := &file_internal_wire_monitor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +563,7 @@ func (x *Degradation) String() string {
 func (*Degradation) ProtoMessage() {}
 
 func (x *Degradation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[5]
+	mi := &file_internal_wire_monitor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +576,7 @@ func (x *Degradation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Degradation.ProtoReflect.Descriptor instead.
 func (*Degradation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Degradation) GetCause() string {
@@ -458,6 +600,59 @@ func (x *Degradation) GetPeerDelayMs() float32 {
 	return 0
 }
 
+// DiskSpace describes the volume of a data directory. total_bytes is 0 if the file system reports no capacity.
+type DiskSpace struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AvailableBytes uint64                 `protobuf:"varint,1,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	TotalBytes     uint64                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DiskSpace) Reset() {
+	*x = DiskSpace{}
+	mi := &file_internal_wire_monitor_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSpace) ProtoMessage() {}
+
+func (x *DiskSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_monitor_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
+func (*DiskSpace) Descriptor() ([]byte, []int) {
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DiskSpace) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 type NodeHealth struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	MaxClockSkewMs    int64                  `protobuf:"varint,1,opt,name=max_clock_skew_ms,json=maxClockSkewMs,proto3" json:"max_clock_skew_ms,omitempty"`
@@ -466,6 +661,7 @@ type NodeHealth struct {
 	RequestRate       float32      `protobuf:"fixed32,3,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	GarbageWriteCount uint64       `protobuf:"varint,4,opt,name=garbage_write_count,json=garbageWriteCount,proto3" json:"garbage_write_count,omitempty"`
 	DiskFull          bool         `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Disk              *DiskSpace   `protobuf:"bytes,40,opt,name=disk,proto3" json:"disk,omitempty"`
 	Degradation       *Degradation `protobuf:"bytes,20,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	CatchingUp        bool         `protobuf:"varint,21,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -474,7 +670,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[6]
+	mi := &file_internal_wire_monitor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +682,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[6]
+	mi := &file_internal_wire_monitor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +695,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeHealth) GetMaxClockSkewMs() int64 {
@@ -537,6 +733,13 @@ func (x *NodeHealth) GetDiskFull() bool {
 	return false
 }
 
+func (x *NodeHealth) GetDisk() *DiskSpace {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
 func (x *NodeHealth) GetDegradation() *Degradation {
 	if x != nil {
 		return x.Degradation
@@ -566,7 +769,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[7]
+	mi := &file_internal_wire_monitor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +781,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[7]
+	mi := &file_internal_wire_monitor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +794,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -646,7 +849,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[8]
+	mi := &file_internal_wire_monitor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +861,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[8]
+	mi := &file_internal_wire_monitor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +874,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Traffic) GetUnixMs() int64 {
@@ -749,13 +952,23 @@ type ClusterHealth struct {
 	Warnings  []string        `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The shards that count as unavailable only because the report after a planned split or transfer is still due.
 	HandoverShardCount uint64 `protobuf:"varint,10,opt,name=handover_shard_count,json=handoverShardCount,proto3" json:"handover_shard_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// "healthy", "degraded" or "unavailable".
+	State string `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
+	// Counts the shards and nodes that have a fault, such as "1 shard unavailable, 3 nodes down". Empty if there is none.
+	Summary string `protobuf:"bytes,41,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Each of the next three has a few elements, highest first.
+	LargestShards  []*ShardSummary `protobuf:"bytes,42,rep,name=largest_shards,json=largestShards,proto3" json:"largest_shards,omitempty"`
+	HotTenants     []*TenantLoad   `protobuf:"bytes,43,rep,name=hot_tenants,json=hotTenants,proto3" json:"hot_tenants,omitempty"`
+	LargestTenants []*TenantLoad   `protobuf:"bytes,44,rep,name=largest_tenants,json=largestTenants,proto3" json:"largest_tenants,omitempty"`
+	// The median of NodeMetrics.time_correction_ms.
+	TimeCorrectionMs int64 `protobuf:"varint,45,opt,name=time_correction_ms,json=timeCorrectionMs,proto3" json:"time_correction_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterHealth) Reset() {
 	*x = ClusterHealth{}
-	mi := &file_internal_wire_monitor_proto_msgTypes[9]
+	mi := &file_internal_wire_monitor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +980,7 @@ func (x *ClusterHealth) String() string {
 func (*ClusterHealth) ProtoMessage() {}
 
 func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_monitor_proto_msgTypes[9]
+	mi := &file_internal_wire_monitor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +993,7 @@ func (x *ClusterHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterHealth.ProtoReflect.Descriptor instead.
 func (*ClusterHealth) Descriptor() ([]byte, []int) {
-	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterHealth) GetTraffic() *Traffic {
@@ -853,6 +1066,48 @@ func (x *ClusterHealth) GetHandoverShardCount() uint64 {
 	return 0
 }
 
+func (x *ClusterHealth) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ClusterHealth) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *ClusterHealth) GetLargestShards() []*ShardSummary {
+	if x != nil {
+		return x.LargestShards
+	}
+	return nil
+}
+
+func (x *ClusterHealth) GetHotTenants() []*TenantLoad {
+	if x != nil {
+		return x.HotTenants
+	}
+	return nil
+}
+
+func (x *ClusterHealth) GetLargestTenants() []*TenantLoad {
+	if x != nil {
+		return x.LargestTenants
+	}
+	return nil
+}
+
+func (x *ClusterHealth) GetTimeCorrectionMs() int64 {
+	if x != nil {
+		return x.TimeCorrectionMs
+	}
+	return 0
+}
+
 var File_internal_wire_monitor_proto protoreflect.FileDescriptor
 
 const file_internal_wire_monitor_proto_rawDesc = "" +
@@ -861,7 +1116,16 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\n" +
 	"TenantRate\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\x83\x01\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\"3\n" +
+	"\x14GetTenantRateRequest\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"\x7f\n" +
+	"\n" +
+	"TenantLoad\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12!\n" +
+	"\frequest_rate\x18\x02 \x01(\x02R\vrequestRate\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\x83\x01\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12:\n" +
@@ -870,7 +1134,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\x95\x04\n" +
+	"\x06change\"\xb1\x05\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -882,7 +1146,10 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"read_rates\x18\x06 \x03(\x02R\treadRates\x12\x1f\n" +
 	"\vwrite_rates\x18\a \x03(\x02R\n" +
 	"writeRates\x12'\n" +
-	"\x0foverloaded_rate\x18\b \x01(\x02R\x0eoverloadedRate\x12\x1f\n" +
+	"\x0foverloaded_rate\x18\b \x01(\x02R\x0eoverloadedRate\x12%\n" +
+	"\x0eoperation_rate\x18( \x01(\x02R\roperationRate\x12<\n" +
+	"\atenants\x18) \x03(\v2\".driftproof.internal.v1.TenantLoadR\atenants\x125\n" +
+	"\x04disk\x18* \x01(\v2!.driftproof.internal.v1.DiskSpaceR\x04disk\x12\x1f\n" +
 	"\vlog_stalled\x18\t \x01(\bR\n" +
 	"logStalled\x12,\n" +
 	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
@@ -890,14 +1157,19 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +
-	"\rpeer_delay_ms\x18\x03 \x01(\x02R\vpeerDelayMs\"\xbf\x02\n" +
+	"\rpeer_delay_ms\x18\x03 \x01(\x02R\vpeerDelayMs\"U\n" +
+	"\tDiskSpace\x12'\n" +
+	"\x0favailable_bytes\x18\x01 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
+	"totalBytes\"\xf6\x02\n" +
 	"\n" +
 	"NodeHealth\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12!\n" +
 	"\frequest_rate\x18\x03 \x01(\x02R\vrequestRate\x12.\n" +
 	"\x13garbage_write_count\x18\x04 \x01(\x04R\x11garbageWriteCount\x12\x1b\n" +
-	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12E\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x125\n" +
+	"\x04disk\x18( \x01(\v2!.driftproof.internal.v1.DiskSpaceR\x04disk\x12E\n" +
 	"\vdegradation\x18\x14 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12\x1f\n" +
 	"\vcatching_up\x18\x15 \x01(\bR\n" +
 	"catchingUp\"\xbb\x01\n" +
@@ -919,7 +1191,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\fwrite_p50_ms\x18\a \x01(\x02R\n" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\b \x01(\x02R\n" +
-	"writeP99Ms\"\x87\x04\n" +
+	"writeP99Ms\"\xc4\x06\n" +
 	"\rClusterHealth\x129\n" +
 	"\atraffic\x18\x01 \x01(\v2\x1f.driftproof.internal.v1.TrafficR\atraffic\x129\n" +
 	"\ahistory\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.TrafficR\ahistory\x12!\n" +
@@ -932,7 +1204,14 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"hot_shards\x18\b \x03(\v2$.driftproof.internal.v1.ShardSummaryR\thotShards\x12\x1a\n" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x120\n" +
 	"\x14handover_shard_count\x18\n" +
-	" \x01(\x04R\x12handoverShardCountB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	" \x01(\x04R\x12handoverShardCount\x12\x14\n" +
+	"\x05state\x18( \x01(\tR\x05state\x12\x18\n" +
+	"\asummary\x18) \x01(\tR\asummary\x12K\n" +
+	"\x0elargest_shards\x18* \x03(\v2$.driftproof.internal.v1.ShardSummaryR\rlargestShards\x12C\n" +
+	"\vhot_tenants\x18+ \x03(\v2\".driftproof.internal.v1.TenantLoadR\n" +
+	"hotTenants\x12K\n" +
+	"\x0flargest_tenants\x18, \x03(\v2\".driftproof.internal.v1.TenantLoadR\x0elargestTenants\x12,\n" +
+	"\x12time_correction_ms\x18- \x01(\x03R\x10timeCorrectionMsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_monitor_proto_rawDescOnce sync.Once
@@ -946,33 +1225,42 @@ func file_internal_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_internal_wire_monitor_proto_rawDescData
 }
 
-var file_internal_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_monitor_proto_goTypes = []any{
 	(*TenantRate)(nil),            // 0: driftproof.internal.v1.TenantRate
-	(*Settings)(nil),              // 1: driftproof.internal.v1.Settings
-	(*GetSettingsRequest)(nil),    // 2: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil), // 3: driftproof.internal.v1.ChangeSettingsRequest
-	(*NodeMetrics)(nil),           // 4: driftproof.internal.v1.NodeMetrics
-	(*Degradation)(nil),           // 5: driftproof.internal.v1.Degradation
-	(*NodeHealth)(nil),            // 6: driftproof.internal.v1.NodeHealth
-	(*ShardSummary)(nil),          // 7: driftproof.internal.v1.ShardSummary
-	(*Traffic)(nil),               // 8: driftproof.internal.v1.Traffic
-	(*ClusterHealth)(nil),         // 9: driftproof.internal.v1.ClusterHealth
+	(*GetTenantRateRequest)(nil),  // 1: driftproof.internal.v1.GetTenantRateRequest
+	(*TenantLoad)(nil),            // 2: driftproof.internal.v1.TenantLoad
+	(*Settings)(nil),              // 3: driftproof.internal.v1.Settings
+	(*GetSettingsRequest)(nil),    // 4: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil), // 5: driftproof.internal.v1.ChangeSettingsRequest
+	(*NodeMetrics)(nil),           // 6: driftproof.internal.v1.NodeMetrics
+	(*Degradation)(nil),           // 7: driftproof.internal.v1.Degradation
+	(*DiskSpace)(nil),             // 8: driftproof.internal.v1.DiskSpace
+	(*NodeHealth)(nil),            // 9: driftproof.internal.v1.NodeHealth
+	(*ShardSummary)(nil),          // 10: driftproof.internal.v1.ShardSummary
+	(*Traffic)(nil),               // 11: driftproof.internal.v1.Traffic
+	(*ClusterHealth)(nil),         // 12: driftproof.internal.v1.ClusterHealth
 }
 var file_internal_wire_monitor_proto_depIdxs = []int32{
-	0, // 0: driftproof.internal.v1.Settings.limits:type_name -> driftproof.internal.v1.TenantRate
-	0, // 1: driftproof.internal.v1.ChangeSettingsRequest.limit:type_name -> driftproof.internal.v1.TenantRate
-	5, // 2: driftproof.internal.v1.NodeMetrics.degradation:type_name -> driftproof.internal.v1.Degradation
-	5, // 3: driftproof.internal.v1.NodeHealth.degradation:type_name -> driftproof.internal.v1.Degradation
-	8, // 4: driftproof.internal.v1.ClusterHealth.traffic:type_name -> driftproof.internal.v1.Traffic
-	8, // 5: driftproof.internal.v1.ClusterHealth.history:type_name -> driftproof.internal.v1.Traffic
-	7, // 6: driftproof.internal.v1.ClusterHealth.unavailable_shards:type_name -> driftproof.internal.v1.ShardSummary
-	7, // 7: driftproof.internal.v1.ClusterHealth.hot_shards:type_name -> driftproof.internal.v1.ShardSummary
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: driftproof.internal.v1.Settings.limits:type_name -> driftproof.internal.v1.TenantRate
+	0,  // 1: driftproof.internal.v1.ChangeSettingsRequest.limit:type_name -> driftproof.internal.v1.TenantRate
+	2,  // 2: driftproof.internal.v1.NodeMetrics.tenants:type_name -> driftproof.internal.v1.TenantLoad
+	8,  // 3: driftproof.internal.v1.NodeMetrics.disk:type_name -> driftproof.internal.v1.DiskSpace
+	7,  // 4: driftproof.internal.v1.NodeMetrics.degradation:type_name -> driftproof.internal.v1.Degradation
+	8,  // 5: driftproof.internal.v1.NodeHealth.disk:type_name -> driftproof.internal.v1.DiskSpace
+	7,  // 6: driftproof.internal.v1.NodeHealth.degradation:type_name -> driftproof.internal.v1.Degradation
+	11, // 7: driftproof.internal.v1.ClusterHealth.traffic:type_name -> driftproof.internal.v1.Traffic
+	11, // 8: driftproof.internal.v1.ClusterHealth.history:type_name -> driftproof.internal.v1.Traffic
+	10, // 9: driftproof.internal.v1.ClusterHealth.unavailable_shards:type_name -> driftproof.internal.v1.ShardSummary
+	10, // 10: driftproof.internal.v1.ClusterHealth.hot_shards:type_name -> driftproof.internal.v1.ShardSummary
+	10, // 11: driftproof.internal.v1.ClusterHealth.largest_shards:type_name -> driftproof.internal.v1.ShardSummary
+	2,  // 12: driftproof.internal.v1.ClusterHealth.hot_tenants:type_name -> driftproof.internal.v1.TenantLoad
+	2,  // 13: driftproof.internal.v1.ClusterHealth.largest_tenants:type_name -> driftproof.internal.v1.TenantLoad
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_monitor_proto_init() }
@@ -980,7 +1268,7 @@ func file_internal_wire_monitor_proto_init() {
 	if File_internal_wire_monitor_proto != nil {
 		return
 	}
-	file_internal_wire_monitor_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_wire_monitor_proto_msgTypes[5].OneofWrappers = []any{
 		(*ChangeSettingsRequest_RetentionNs)(nil),
 		(*ChangeSettingsRequest_Limit)(nil),
 	}
@@ -990,7 +1278,7 @@ func file_internal_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_monitor_proto_rawDesc), len(file_internal_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

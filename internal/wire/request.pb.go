@@ -380,6 +380,8 @@ type Request struct {
 	Reverse bool `protobuf:"varint,51,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// A scan omits the values.
 	KeysOnly bool `protobuf:"varint,52,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// A scan returns item_count, key_bytes and value_bytes in place of items. It ignores since, reverse, limit and with_checksums.
+	UsageOnly bool `protobuf:"varint,61,opt,name=usage_only,json=usageOnly,proto3" json:"usage_only,omitempty"`
 	// A scan also returns checksum and since_checksum.
 	WithChecksums bool `protobuf:"varint,40,opt,name=with_checksums,json=withChecksums,proto3" json:"with_checksums,omitempty"`
 	// A write meets the fence before it is checked for duplicates (N3). CODE_TENANT_NOT_FOUND then covers only this attempt.
@@ -637,6 +639,13 @@ func (x *Request) GetKeysOnly() bool {
 	return false
 }
 
+func (x *Request) GetUsageOnly() bool {
+	if x != nil {
+		return x.UsageOnly
+	}
+	return false
+}
+
 func (x *Request) GetWithChecksums() bool {
 	if x != nil {
 		return x.WithChecksums
@@ -878,12 +887,14 @@ type Response struct {
 	VersionTimestamp uint64  `protobuf:"fixed64,6,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
 	Items            []*Item `protobuf:"bytes,7,rep,name=items,proto3" json:"items,omitempty"`
 	// The user key at which a scan continues, in this shard or the next. Empty when the scan is complete.
-	ResumeKey []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	HasMore   bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	Route     *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
-	Watermark uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Checksum  uint64 `protobuf:"fixed64,12,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	ItemCount uint64 `protobuf:"varint,13,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	ResumeKey  []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	HasMore    bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Route      *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
+	Watermark  uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Checksum   uint64 `protobuf:"fixed64,12,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	ItemCount  uint64 `protobuf:"varint,13,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	KeyBytes   uint64 `protobuf:"varint,61,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	ValueBytes uint64 `protobuf:"varint,62,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// The length of a value that max_value_bytes has excluded.
 	OmittedValueBytes uint32 `protobuf:"varint,50,opt,name=omitted_value_bytes,json=omittedValueBytes,proto3" json:"omitted_value_bytes,omitempty"`
 	SinceChecksum     uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
@@ -1008,6 +1019,20 @@ func (x *Response) GetChecksum() uint64 {
 func (x *Response) GetItemCount() uint64 {
 	if x != nil {
 		return x.ItemCount
+	}
+	return 0
+}
+
+func (x *Response) GetKeyBytes() uint64 {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return 0
+}
+
+func (x *Response) GetValueBytes() uint64 {
+	if x != nil {
+		return x.ValueBytes
 	}
 	return 0
 }
@@ -1287,7 +1312,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xa0\t\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbf\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1325,7 +1350,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12&\n" +
 	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12\x18\n" +
 	"\areverse\x183 \x01(\bR\areverse\x12\x1b\n" +
-	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12%\n" +
+	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
+	"\n" +
+	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
 	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\"\xea\x01\n" +
@@ -1343,7 +1370,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x9a\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd8\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1360,7 +1387,10 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\twatermark\x18\v \x01(\x06R\twatermark\x12\x1a\n" +
 	"\bchecksum\x18\f \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\r \x01(\x04R\titemCount\x12.\n" +
+	"item_count\x18\r \x01(\x04R\titemCount\x12\x1b\n" +
+	"\tkey_bytes\x18= \x01(\x04R\bkeyBytes\x12\x1f\n" +
+	"\vvalue_bytes\x18> \x01(\x04R\n" +
+	"valueBytes\x12.\n" +
 	"\x13omitted_value_bytes\x182 \x01(\rR\x11omittedValueBytes\x12%\n" +
 	"\x0esince_checksum\x18( \x01(\x06R\rsinceChecksum\"K\n" +
 	"\fRequestBatch\x12;\n" +

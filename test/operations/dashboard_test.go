@@ -9,15 +9,20 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/dashboard"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 // markup is also in browser/dashboard.js.
@@ -33,6 +38,41 @@ func TestDashboardOfSecuredCluster(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{IsSecure: true})
 	runBrowser(t, "real", "https://"+cluster.Nodes[0].HTTPAddress, "DRIFTPROOF_TOKEN_FILE="+cluster.Security.AdminTokenFile)
+}
+
+func TestDashboardExplainsRefusedTokens(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, IsSecure: true})
+	runAdminCLI(t, cluster, "tenant create acme")
+	passwords := []string{"wrong", runAdminCLI(t, cluster, "token create --role read-write --tenant acme"), runAdminCLI(t, cluster, "token create --role monitor")}
+	runBrowser(t, "signIn", "https://"+cluster.Nodes[0].HTTPAddress, "PASSWORDS="+strings.Join(passwords, " "))
+}
+
+func TestEveryInterfaceReportsClocksThatAreTooFarApart(t *testing.T) {
+	t.Parallel()
+	const expected = "by more than --max-clock-skew (750ms)"
+	cluster := clustertest.Start(t, localcluster.Config{})
+	waitForStatusText(t, cluster, " healthy\n")
+	harness.SetClockOffset(t, cluster.Nodes[0], -450*time.Millisecond)
+	harness.SetClockOffset(t, cluster.Nodes[2], 450*time.Millisecond)
+	waitForStatusText(t, cluster, expected)
+	harness.WaitUntil(t, "the API reports the clocks", func() bool {
+		body := harness.Request{Method: http.MethodGet, Path: "/v1/status"}.RequireSuccess(t, cluster.Nodes[1]).Body
+		return strings.Contains(body, `"health":"degraded"`) && strings.Contains(body, expected)
+	})
+	runBrowser(t, "skewed", "http://"+cluster.Nodes[1].HTTPAddress)
+	harness.SetClockOffset(t, cluster.Nodes[0], 0)
+	harness.SetClockOffset(t, cluster.Nodes[2], 0)
+	waitForStatusText(t, cluster, " healthy\n")
+}
+
+func TestDashboardRanksTenantsAndListsTheShardsOfADeadNode(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{})
+	harness.CreateTenant(t, cluster.Nodes[0], "small").PutKeys(t, cluster.Nodes[0], "k", 10, 64)
+	harness.CreateTenant(t, cluster.Nodes[0], "large").WriteUntilLogsAreTruncated(t, cluster.Nodes)
+	require.NoError(t, cluster.Nodes[2].Stop())
+	runBrowser(t, "deadNode", "http://"+cluster.Nodes[0].HTTPAddress)
 }
 
 // makeLargeStatus returns 600 nodes and 4,000 shards. Nodes 100 to 102 are down, and node 7 has a bad clock.
@@ -71,6 +111,15 @@ func makeLargeStatus() *wire.ClusterStatus {
 	status.Nodes[6].ClockHealthy, status.Nodes[6].ClockOffsetMs = false, -3_600_000
 	status.Nodes[0].Node.Address, status.Nodes[1].Node.Zone = markup, markup
 	status.Nodes[0].Node.Build = &wire.Build{Name: markup, MinimumVersion: 2, MaximumVersion: 3}
+	status.Nodes[99].AffectedShardIds = []uint64{78, 77}
+	status.Nodes[0].Health.Degradation = &wire.Degradation{Cause: "slow_disk", DelayMs: 80, PeerDelayMs: 2}
+	status.Nodes[0].Health.Disk = &wire.DiskSpace{AvailableBytes: 25 << 30, TotalBytes: 100 << 30}
+	health.Traffic.WriteP99Ms, health.TimeCorrectionMs = 1040, 90_000
+	health.HotShards[0].RequestRate, health.HotShards[0].ReplicaNodeIds = 123_456, []uint64{597, 598, 599, 600}
+	health.LargestShards = []*wire.ShardSummary{{ShardId: 55, LeaderNodeId: 1, SizeBytes: 500 << 20}}
+	health.HotTenants = []*wire.TenantLoad{{TenantId: 8999, Name: strings.Repeat("w", 128), RequestRate: 123_456}}
+	health.LargestTenants = []*wire.TenantLoad{{TenantId: 520, Name: markup, SizeBytes: 200 << 30}}
+	controller.AssessHealth(status)
 	return status
 }
 
@@ -99,6 +148,7 @@ func TestDashboardWhileTheCatalogWaits(t *testing.T) {
 			NodeId: id, Address: markup, ShardIds: []uint64{1, 77}, Remedy: "Start it", Command: wire.FormatDeclareLostCommand(id),
 		})
 	}
+	controller.AssessHealth(status)
 	server := httptest.NewServer(dashboard.NewHandler(func(context.Context) (*wire.ClusterStatus, error) { return status, nil }))
 	defer server.Close()
 	runBrowser(t, "waiting", server.URL)

@@ -44,7 +44,8 @@ func TestRetentionChangesOnlineAndOutlivesFlags(t *testing.T) {
 		return errors.Is(err, client.ErrBelowWatermark)
 	})
 	requireCLI(t, cluster, "snapshot create --tenant acme")
-	waitForStatusText(t, cluster, "held back by snapshot 1 of tenant 1")
+	waitForStatusText(t, cluster, "held back by snapshot 1 of tenant 1 (acme), which expires at 2")
+	waitForStatusText(t, cluster, "To release it: driftproof snapshot delete 1")
 
 	requireCLI(t, cluster, "cluster set-retention 48h")
 	cluster.Nodes[2].Command = append(cluster.Nodes[2].Command, "--max-clock-skew", "500ms")

@@ -79,7 +79,7 @@ var httpAudiences = map[string]audience{
 	"POST " + ownPath + `/write-batch {"writes":[{"key":"dw=="}]}`: writers,
 	"GET " + ownPath: readers, "GET " + ownPath + "/keys/k": readers, "GET " + ownPath + "/keys": readers,
 	"GET " + ownPath + "/history/k": readers, "POST " + ownPath + `/multi-get {"keys":["aw=="]}`: readers,
-	"GET " + ownPath + "/watermark": readers, "GET " + ownPath + "/locate/k": readers,
+	"GET " + ownPath + "/watermark": readers, "GET " + ownPath + "/locate/k": readers, "GET " + ownPath + "/usage": readers,
 	"POST " + ownPath + `/snapshots {"ttl":"1m"}`: readers, "GET " + ownPath + "/snapshots": readers, "DELETE " + ownPath + "/snapshots/999": readers,
 	"GET " + ownPath + "/keys/k?tenant_id=999": clusterReaders, "GET /v1/tenants/absent/keys/k": clusterReaders,
 }
@@ -91,7 +91,7 @@ var namedAudiences = map[string]audience{
 
 	"Put": writers, "Delete": writers, "WriteBatch": writers, "GetStatus": monitors,
 	"Get": readers, "MultiGet": readers, "Scan": readers, "History": readers, "GetTenant": readers, "GetWatermark": readers, "Locate": readers,
-	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders,
+	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders, "GetUsage": readers,
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
 	"OPERATION_INSPECT_NODE": nodes, "OPERATION_SURVEY_STATUS": monitors,
@@ -99,7 +99,7 @@ var namedAudiences = map[string]audience{
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
-	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders,
+	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders, "get_tenant_rate": readers,
 	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes, "checkpoint": nodes,
 }
 

@@ -365,6 +365,177 @@ func (x *ListTenantsResponse) GetTenants() []*Tenant {
 	return nil
 }
 
+type GetUsageRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Unset for a timestamp that covers every write acknowledged so far.
+	At            *uint64     `protobuf:"varint,4,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	Consistency   Consistency `protobuf:"varint,5,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
+	AllowFollower bool        `protobuf:"varint,6,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageRequest) Reset() {
+	*x = GetUsageRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageRequest) ProtoMessage() {}
+
+func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetUsageRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetUsageRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *GetUsageRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *GetUsageRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *GetUsageRequest) GetAt() uint64 {
+	if x != nil && x.At != nil {
+		return *x.At
+	}
+	return 0
+}
+
+func (x *GetUsageRequest) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *GetUsageRequest) GetAllowFollower() bool {
+	if x != nil {
+		return x.AllowFollower
+	}
+	return false
+}
+
+type GetUsageResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	TenantId  uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The next three are exact: the totals of a scan at timestamp.
+	KeyCount   uint64 `protobuf:"varint,3,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	KeyBytes   uint64 `protobuf:"varint,4,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	ValueBytes uint64 `protobuf:"varint,5,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
+	// An estimate for about the last minute, whatever the timestamp is.
+	RequestsPerSecond float64 `protobuf:"fixed64,6,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GetUsageResponse) Reset() {
+	*x = GetUsageResponse{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageResponse) ProtoMessage() {}
+
+func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
+func (*GetUsageResponse) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetUsageResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetKeyBytes() uint64 {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetValueBytes() uint64 {
+	if x != nil {
+		return x.ValueBytes
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetRequestsPerSecond() float64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 type DeleteTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -378,7 +549,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[5]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +561,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[5]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +574,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{5}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteTenantRequest) GetName() string {
@@ -437,7 +608,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[6]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +620,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[6]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +633,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{6}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteTenantResponse) GetDeletedAt() uint64 {
@@ -496,7 +667,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +679,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +692,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{7}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutRequest) GetTenant() string {
@@ -596,7 +767,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +779,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +792,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{8}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteRequest) GetTenant() string {
@@ -683,7 +854,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +866,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +879,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{9}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResponse) GetTimestamp() uint64 {
@@ -734,7 +905,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +917,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +930,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{10}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Write) GetKey() []byte {
@@ -817,7 +988,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1000,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1013,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{11}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteBatchRequest) GetTenant() string {
@@ -886,7 +1057,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1069,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1082,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{12}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResult) GetTimestamp() uint64 {
@@ -947,7 +1118,7 @@ type WriteBatchResponse struct {
 
 func (x *WriteBatchResponse) Reset() {
 	*x = WriteBatchResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1130,7 @@ func (x *WriteBatchResponse) String() string {
 func (*WriteBatchResponse) ProtoMessage() {}
 
 func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1143,7 @@ func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchResponse.ProtoReflect.Descriptor instead.
 func (*WriteBatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{13}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteBatchResponse) GetTimestamp() uint64 {
@@ -1007,7 +1178,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1190,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1203,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1097,7 +1268,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1280,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1293,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetResponse) GetTimestamp() uint64 {
@@ -1163,7 +1334,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1346,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1359,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MultiGetRequest) GetTenant() string {
@@ -1254,7 +1425,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1437,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1450,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetResult) GetKey() []byte {
@@ -1322,7 +1493,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1505,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1518,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MultiGetResponse) GetTimestamp() uint64 {
@@ -1398,7 +1569,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1581,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1594,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanRequest) GetTenant() string {
@@ -1538,7 +1709,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1721,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1734,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1607,7 +1778,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1790,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1803,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanResponse) GetTimestamp() uint64 {
@@ -1675,7 +1846,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1858,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1871,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -1778,7 +1949,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1961,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1974,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -1840,7 +2011,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2023,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2036,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryResponse) GetTimestamp() uint64 {
@@ -1904,7 +2075,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2087,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2100,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Snapshot) GetId() uint64 {
@@ -1977,7 +2148,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2160,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2173,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateSnapshotRequest) GetTenant() string {
@@ -2052,7 +2223,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2235,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2248,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteSnapshotRequest) GetTenant() string {
@@ -2109,7 +2280,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2292,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2305,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 type ListSnapshotsRequest struct {
@@ -2148,7 +2319,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2331,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2344,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListSnapshotsRequest) GetTenant() string {
@@ -2199,7 +2370,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2382,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2395,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2244,7 +2415,7 @@ type GetWatermarkRequest struct {
 
 func (x *GetWatermarkRequest) Reset() {
 	*x = GetWatermarkRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2427,7 @@ func (x *GetWatermarkRequest) String() string {
 func (*GetWatermarkRequest) ProtoMessage() {}
 
 func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2440,7 @@ func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*GetWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetWatermarkRequest) GetTenant() string {
@@ -2298,7 +2469,7 @@ type GetWatermarkResponse struct {
 
 func (x *GetWatermarkResponse) Reset() {
 	*x = GetWatermarkResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2481,7 @@ func (x *GetWatermarkResponse) String() string {
 func (*GetWatermarkResponse) ProtoMessage() {}
 
 func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2494,7 @@ func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkResponse.ProtoReflect.Descriptor instead.
 func (*GetWatermarkResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetWatermarkResponse) GetWatermark() uint64 {
@@ -2351,7 +2522,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2534,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2547,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LocateRequest) GetTenant() string {
@@ -2412,7 +2583,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2595,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2608,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LocateResponse) GetShardId() uint64 {
@@ -2471,7 +2642,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2654,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2667,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeTokenRequest) GetId() uint64 {
@@ -2516,7 +2687,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2699,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2712,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []*RevokeTokenResponse_UnconfirmedNode {
@@ -2559,7 +2730,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2742,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2755,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 type Node struct {
@@ -2616,7 +2787,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2799,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2812,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Node) GetId() uint64 {
@@ -2761,13 +2932,17 @@ type GetStatusResponse struct {
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,20,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	// Shards wait after a restart and the catalog is unavailable, so only the nodes and the shards are known.
 	CatalogUnavailable bool `protobuf:"varint,21,opt,name=catalog_unavailable,json=catalogUnavailable,proto3" json:"catalog_unavailable,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// "healthy", "degraded" or "unavailable". The next two give the causes in English.
+	Health        string   `protobuf:"bytes,40,opt,name=health,proto3" json:"health,omitempty"`
+	HealthSummary string   `protobuf:"bytes,41,opt,name=health_summary,json=healthSummary,proto3" json:"health_summary,omitempty"`
+	Warnings      []string `protobuf:"bytes,42,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2954,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2967,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetStatusResponse) GetNodes() []*Node {
@@ -2865,6 +3040,27 @@ func (x *GetStatusResponse) GetCatalogUnavailable() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetHealth() string {
+	if x != nil {
+		return x.Health
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetHealthSummary() string {
+	if x != nil {
+		return x.HealthSummary
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 // RecoveryWait is a node whose answer unavailable shards need after a restart.
 type RecoveryWait struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2881,7 +3077,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3089,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3102,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -2955,7 +3151,7 @@ type RevokeTokenResponse_UnconfirmedNode struct {
 
 func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
 	*x = RevokeTokenResponse_UnconfirmedNode{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3163,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
 func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
 
 func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3176,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use RevokeTokenResponse_UnconfirmedNode.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse_UnconfirmedNode) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *RevokeTokenResponse_UnconfirmedNode) GetId() uint64 {
@@ -3019,7 +3215,23 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
 	"\x03_at\"F\n" +
 	"\x13ListTenantsResponse\x12/\n" +
-	"\atenants\x18\x01 \x03(\v2\x15.driftproof.v1.TenantR\atenants\"O\n" +
+	"\atenants\x18\x01 \x03(\v2\x15.driftproof.v1.TenantR\atenants\"\xdd\x01\n" +
+	"\x0fGetUsageRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x13\n" +
+	"\x02at\x18\x04 \x01(\x04H\x00R\x02at\x88\x01\x01\x12<\n" +
+	"\vconsistency\x18\x05 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
+	"\x0eallow_follower\x18\x06 \x01(\bR\rallowFollowerB\x05\n" +
+	"\x03_at\"\xd8\x01\n" +
+	"\x10GetUsageResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tkey_count\x18\x03 \x01(\x04R\bkeyCount\x12\x1b\n" +
+	"\tkey_bytes\x18\x04 \x01(\x04R\bkeyBytes\x12\x1f\n" +
+	"\vvalue_bytes\x18\x05 \x01(\x04R\n" +
+	"valueBytes\x12.\n" +
+	"\x13requests_per_second\x18\x06 \x01(\x01R\x11requestsPerSecond\"O\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -3210,7 +3422,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"build_name\x18\x14 \x01(\tR\tbuildName\x126\n" +
 	"\x17minimum_cluster_version\x18\x15 \x01(\rR\x15minimumClusterVersion\x126\n" +
-	"\x17maximum_cluster_version\x18\x16 \x01(\rR\x15maximumClusterVersion\"\xee\x03\n" +
+	"\x17maximum_cluster_version\x18\x16 \x01(\rR\x15maximumClusterVersion\"\xc9\x04\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3224,7 +3436,10 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x128\n" +
 	"\x18required_cluster_version\x18\x1f \x01(\rR\x16requiredClusterVersion\x12B\n" +
 	"\x0erecovery_waits\x18\x14 \x03(\v2\x1b.driftproof.v1.RecoveryWaitR\rrecoveryWaits\x12/\n" +
-	"\x13catalog_unavailable\x18\x15 \x01(\bR\x12catalogUnavailable\"\x90\x01\n" +
+	"\x13catalog_unavailable\x18\x15 \x01(\bR\x12catalogUnavailable\x12\x16\n" +
+	"\x06health\x18( \x01(\tR\x06health\x12%\n" +
+	"\x0ehealth_summary\x18) \x01(\tR\rhealthSummary\x12\x1a\n" +
+	"\bwarnings\x18* \x03(\tR\bwarnings\"\x90\x01\n" +
 	"\fRecoveryWait\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
@@ -3234,12 +3449,13 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x022\x8c\v\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x022\xd9\v\n" +
 	"\n" +
 	"Driftproof\x12I\n" +
 	"\fCreateTenant\x12\".driftproof.v1.CreateTenantRequest\x1a\x15.driftproof.v1.Tenant\x12C\n" +
 	"\tGetTenant\x12\x1f.driftproof.v1.GetTenantRequest\x1a\x15.driftproof.v1.Tenant\x12T\n" +
-	"\vListTenants\x12!.driftproof.v1.ListTenantsRequest\x1a\".driftproof.v1.ListTenantsResponse\x12W\n" +
+	"\vListTenants\x12!.driftproof.v1.ListTenantsRequest\x1a\".driftproof.v1.ListTenantsResponse\x12K\n" +
+	"\bGetUsage\x12\x1e.driftproof.v1.GetUsageRequest\x1a\x1f.driftproof.v1.GetUsageResponse\x12W\n" +
 	"\fDeleteTenant\x12\".driftproof.v1.DeleteTenantRequest\x1a#.driftproof.v1.DeleteTenantResponse\x12>\n" +
 	"\x03Put\x12\x19.driftproof.v1.PutRequest\x1a\x1c.driftproof.v1.WriteResponse\x12D\n" +
 	"\x06Delete\x12\x1c.driftproof.v1.DeleteRequest\x1a\x1c.driftproof.v1.WriteResponse\x12Q\n" +
@@ -3270,7 +3486,7 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Consistency)(0),                            // 0: driftproof.v1.Consistency
 	(*Tenant)(nil),                              // 1: driftproof.v1.Tenant
@@ -3278,100 +3494,105 @@ var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*GetTenantRequest)(nil),                    // 3: driftproof.v1.GetTenantRequest
 	(*ListTenantsRequest)(nil),                  // 4: driftproof.v1.ListTenantsRequest
 	(*ListTenantsResponse)(nil),                 // 5: driftproof.v1.ListTenantsResponse
-	(*DeleteTenantRequest)(nil),                 // 6: driftproof.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),                // 7: driftproof.v1.DeleteTenantResponse
-	(*PutRequest)(nil),                          // 8: driftproof.v1.PutRequest
-	(*DeleteRequest)(nil),                       // 9: driftproof.v1.DeleteRequest
-	(*WriteResponse)(nil),                       // 10: driftproof.v1.WriteResponse
-	(*Write)(nil),                               // 11: driftproof.v1.Write
-	(*WriteBatchRequest)(nil),                   // 12: driftproof.v1.WriteBatchRequest
-	(*WriteResult)(nil),                         // 13: driftproof.v1.WriteResult
-	(*WriteBatchResponse)(nil),                  // 14: driftproof.v1.WriteBatchResponse
-	(*GetRequest)(nil),                          // 15: driftproof.v1.GetRequest
-	(*GetResponse)(nil),                         // 16: driftproof.v1.GetResponse
-	(*MultiGetRequest)(nil),                     // 17: driftproof.v1.MultiGetRequest
-	(*GetResult)(nil),                           // 18: driftproof.v1.GetResult
-	(*MultiGetResponse)(nil),                    // 19: driftproof.v1.MultiGetResponse
-	(*ScanRequest)(nil),                         // 20: driftproof.v1.ScanRequest
-	(*Item)(nil),                                // 21: driftproof.v1.Item
-	(*ScanResponse)(nil),                        // 22: driftproof.v1.ScanResponse
-	(*HistoryRequest)(nil),                      // 23: driftproof.v1.HistoryRequest
-	(*Version)(nil),                             // 24: driftproof.v1.Version
-	(*HistoryResponse)(nil),                     // 25: driftproof.v1.HistoryResponse
-	(*Snapshot)(nil),                            // 26: driftproof.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),               // 27: driftproof.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),               // 28: driftproof.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),              // 29: driftproof.v1.DeleteSnapshotResponse
-	(*ListSnapshotsRequest)(nil),                // 30: driftproof.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),               // 31: driftproof.v1.ListSnapshotsResponse
-	(*GetWatermarkRequest)(nil),                 // 32: driftproof.v1.GetWatermarkRequest
-	(*GetWatermarkResponse)(nil),                // 33: driftproof.v1.GetWatermarkResponse
-	(*LocateRequest)(nil),                       // 34: driftproof.v1.LocateRequest
-	(*LocateResponse)(nil),                      // 35: driftproof.v1.LocateResponse
-	(*RevokeTokenRequest)(nil),                  // 36: driftproof.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),                 // 37: driftproof.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                    // 38: driftproof.v1.GetStatusRequest
-	(*Node)(nil),                                // 39: driftproof.v1.Node
-	(*GetStatusResponse)(nil),                   // 40: driftproof.v1.GetStatusResponse
-	(*RecoveryWait)(nil),                        // 41: driftproof.v1.RecoveryWait
-	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 42: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	(*GetUsageRequest)(nil),                     // 6: driftproof.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),                    // 7: driftproof.v1.GetUsageResponse
+	(*DeleteTenantRequest)(nil),                 // 8: driftproof.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),                // 9: driftproof.v1.DeleteTenantResponse
+	(*PutRequest)(nil),                          // 10: driftproof.v1.PutRequest
+	(*DeleteRequest)(nil),                       // 11: driftproof.v1.DeleteRequest
+	(*WriteResponse)(nil),                       // 12: driftproof.v1.WriteResponse
+	(*Write)(nil),                               // 13: driftproof.v1.Write
+	(*WriteBatchRequest)(nil),                   // 14: driftproof.v1.WriteBatchRequest
+	(*WriteResult)(nil),                         // 15: driftproof.v1.WriteResult
+	(*WriteBatchResponse)(nil),                  // 16: driftproof.v1.WriteBatchResponse
+	(*GetRequest)(nil),                          // 17: driftproof.v1.GetRequest
+	(*GetResponse)(nil),                         // 18: driftproof.v1.GetResponse
+	(*MultiGetRequest)(nil),                     // 19: driftproof.v1.MultiGetRequest
+	(*GetResult)(nil),                           // 20: driftproof.v1.GetResult
+	(*MultiGetResponse)(nil),                    // 21: driftproof.v1.MultiGetResponse
+	(*ScanRequest)(nil),                         // 22: driftproof.v1.ScanRequest
+	(*Item)(nil),                                // 23: driftproof.v1.Item
+	(*ScanResponse)(nil),                        // 24: driftproof.v1.ScanResponse
+	(*HistoryRequest)(nil),                      // 25: driftproof.v1.HistoryRequest
+	(*Version)(nil),                             // 26: driftproof.v1.Version
+	(*HistoryResponse)(nil),                     // 27: driftproof.v1.HistoryResponse
+	(*Snapshot)(nil),                            // 28: driftproof.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),               // 29: driftproof.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),               // 30: driftproof.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),              // 31: driftproof.v1.DeleteSnapshotResponse
+	(*ListSnapshotsRequest)(nil),                // 32: driftproof.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),               // 33: driftproof.v1.ListSnapshotsResponse
+	(*GetWatermarkRequest)(nil),                 // 34: driftproof.v1.GetWatermarkRequest
+	(*GetWatermarkResponse)(nil),                // 35: driftproof.v1.GetWatermarkResponse
+	(*LocateRequest)(nil),                       // 36: driftproof.v1.LocateRequest
+	(*LocateResponse)(nil),                      // 37: driftproof.v1.LocateResponse
+	(*RevokeTokenRequest)(nil),                  // 38: driftproof.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),                 // 39: driftproof.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                    // 40: driftproof.v1.GetStatusRequest
+	(*Node)(nil),                                // 41: driftproof.v1.Node
+	(*GetStatusResponse)(nil),                   // 42: driftproof.v1.GetStatusResponse
+	(*RecoveryWait)(nil),                        // 43: driftproof.v1.RecoveryWait
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 44: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
-	11, // 1: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
-	13, // 2: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
-	0,  // 3: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
-	0,  // 4: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
-	18, // 5: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
-	0,  // 6: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
-	21, // 7: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
-	0,  // 8: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
-	24, // 9: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
-	26, // 10: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	42, // 11: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
-	39, // 12: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	41, // 13: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
-	2,  // 14: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 15: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 16: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 17: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	8,  // 18: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	9,  // 19: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	12, // 20: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	15, // 21: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	17, // 22: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	20, // 23: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	23, // 24: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	27, // 25: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	28, // 26: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	30, // 27: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	32, // 28: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	34, // 29: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	38, // 30: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	36, // 31: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
-	1,  // 32: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 33: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 34: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 35: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	10, // 36: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	10, // 37: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	14, // 38: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	16, // 39: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	19, // 40: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	22, // 41: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	25, // 42: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	26, // 43: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	29, // 44: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	31, // 45: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	33, // 46: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	35, // 47: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	40, // 48: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	37, // 49: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
-	32, // [32:50] is the sub-list for method output_type
-	14, // [14:32] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	0,  // 1: driftproof.v1.GetUsageRequest.consistency:type_name -> driftproof.v1.Consistency
+	13, // 2: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
+	15, // 3: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
+	0,  // 4: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
+	0,  // 5: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
+	20, // 6: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
+	0,  // 7: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
+	23, // 8: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
+	0,  // 9: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
+	26, // 10: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
+	28, // 11: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
+	44, // 12: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	41, // 13: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	43, // 14: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
+	2,  // 15: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	3,  // 16: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	4,  // 17: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	6,  // 18: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
+	8,  // 19: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	10, // 20: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	11, // 21: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	14, // 22: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	17, // 23: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	19, // 24: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	22, // 25: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	25, // 26: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	29, // 27: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	30, // 28: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	32, // 29: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	34, // 30: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	36, // 31: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	40, // 32: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	38, // 33: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	1,  // 34: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	1,  // 35: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	5,  // 36: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	7,  // 37: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
+	9,  // 38: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	12, // 39: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	12, // 40: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	16, // 41: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	18, // 42: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	21, // 43: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	24, // 44: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	27, // 45: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	28, // 46: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	31, // 47: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	33, // 48: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	35, // 49: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	37, // 50: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	42, // 51: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	39, // 52: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	34, // [34:53] is the sub-list for method output_type
+	15, // [15:34] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }
@@ -3380,21 +3601,22 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 		return
 	}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	Driftproof_CreateTenant_FullMethodName   = "/driftproof.v1.Driftproof/CreateTenant"
 	Driftproof_GetTenant_FullMethodName      = "/driftproof.v1.Driftproof/GetTenant"
 	Driftproof_ListTenants_FullMethodName    = "/driftproof.v1.Driftproof/ListTenants"
+	Driftproof_GetUsage_FullMethodName       = "/driftproof.v1.Driftproof/GetUsage"
 	Driftproof_DeleteTenant_FullMethodName   = "/driftproof.v1.Driftproof/DeleteTenant"
 	Driftproof_Put_FullMethodName            = "/driftproof.v1.Driftproof/Put"
 	Driftproof_Delete_FullMethodName         = "/driftproof.v1.Driftproof/Delete"
@@ -66,6 +67,8 @@ type DriftproofClient interface {
 	GetTenant(ctx context.Context, in *GetTenantRequest, opts ...grpc.CallOption) (*Tenant, error)
 	// Lists the tenants in name order.
 	ListTenants(ctx context.Context, in *ListTenantsRequest, opts ...grpc.CallOption) (*ListTenantsResponse, error)
+	// Counts a tenant's keys and bytes at one timestamp, without reading the values. Its duration grows with the number of keys.
+	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error)
 	// Deletes a tenant with its data and frees its name.
 	DeleteTenant(ctx context.Context, in *DeleteTenantRequest, opts ...grpc.CallOption) (*DeleteTenantResponse, error)
 	// Writes a value. It returns once a majority of the shard's replicas have logged the write durably.
@@ -130,6 +133,16 @@ func (c *driftproofClient) ListTenants(ctx context.Context, in *ListTenantsReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListTenantsResponse)
 	err := c.cc.Invoke(ctx, Driftproof_ListTenants_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *driftproofClient) GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUsageResponse)
+	err := c.cc.Invoke(ctx, Driftproof_GetUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -298,6 +311,8 @@ type DriftproofServer interface {
 	GetTenant(context.Context, *GetTenantRequest) (*Tenant, error)
 	// Lists the tenants in name order.
 	ListTenants(context.Context, *ListTenantsRequest) (*ListTenantsResponse, error)
+	// Counts a tenant's keys and bytes at one timestamp, without reading the values. Its duration grows with the number of keys.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
 	// Deletes a tenant with its data and frees its name.
 	DeleteTenant(context.Context, *DeleteTenantRequest) (*DeleteTenantResponse, error)
 	// Writes a value. It returns once a majority of the shard's replicas have logged the write durably.
@@ -346,6 +361,9 @@ func (UnimplementedDriftproofServer) GetTenant(context.Context, *GetTenantReques
 }
 func (UnimplementedDriftproofServer) ListTenants(context.Context, *ListTenantsRequest) (*ListTenantsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTenants not implemented")
+}
+func (UnimplementedDriftproofServer) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
 }
 func (UnimplementedDriftproofServer) DeleteTenant(context.Context, *DeleteTenantRequest) (*DeleteTenantResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteTenant not implemented")
@@ -463,6 +481,24 @@ func _Driftproof_ListTenants_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DriftproofServer).ListTenants(ctx, req.(*ListTenantsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Driftproof_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DriftproofServer).GetUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Driftproof_GetUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DriftproofServer).GetUsage(ctx, req.(*GetUsageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -755,6 +791,10 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTenants",
 			Handler:    _Driftproof_ListTenants_Handler,
+		},
+		{
+			MethodName: "GetUsage",
+			Handler:    _Driftproof_GetUsage_Handler,
 		},
 		{
 			MethodName: "DeleteTenant",

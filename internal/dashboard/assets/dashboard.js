@@ -1,12 +1,16 @@
 // Polls the status, a ClusterStatus of internal/wire/control.proto in protobuf's JSON mapping, and renders it.
 import {
-  createElement, createNote, formatBytes, formatCompact, formatCount, formatDuration, formatOffset, formatQuantity, getUnixMilliseconds, replaceContent,
+  createElement, createNote, formatBytes, formatCount, formatDuration, formatLatency, formatOffset, formatQuantity, formatShardList,
+  getUnixMilliseconds, replaceContent,
 } from "./format.js";
 import { convertNode, renderNodes } from "./nodes.js";
 import { drawClockPlot, drawTimePlot } from "./plots.js";
 
 const POLL_INTERVAL_MS = 2000, REQUEST_TIMEOUT_MS = 8000;
 const MAX_SHARD_ROW_COUNT = 10;
+// Each kind of problem names at most this many nodes.
+const MAX_NODE_PROBLEM_COUNT = 10;
+const VERDICTS = { healthy: ["good", "Healthy"], degraded: ["warning", "Degraded"], unavailable: ["bad", "Shards unavailable"] };
 const main = document.querySelector("main");
 
 // Each of problems is [style, text].
@@ -15,39 +19,45 @@ function renderVerdict(style, verdict, problems) {
   replaceContent("problems", problems.map(([problemStyle, text]) => createElement("li", { class: problemStyle }, text)));
 }
 
-// Returns one problem for each of the first awaited nodes.
-function describeRecoveryWaits(waits) {
-  const problems = waits.slice(0, MAX_SHARD_ROW_COUNT).map(({ nodeId, address, shardIds, remedy, command }) => {
-    const shards = shardIds.slice(0, MAX_SHARD_ROW_COUNT).join(", ") + (shardIds.length > MAX_SHARD_ROW_COUNT ? ", …" : "");
-    return `Waiting for node ${nodeId} at ${address}: ${formatQuantity(shardIds.length, "shard")} (${shards}). ${remedy}${command && `: ${command}`}`;
-  });
-  if (waits.length > problems.length) problems.push(`Waiting for ${formatQuantity(waits.length - problems.length, "more node")}: see driftproof cluster status`);
-  return problems.map((text) => ["bad", text]);
+// Returns one problem for each of the first items, and one for the rest.
+function listNodeProblems(style, items, describe, describeRest) {
+  const problems = items.slice(0, MAX_NODE_PROBLEM_COUNT).map(describe);
+  if (items.length > problems.length) problems.push(describeRest(formatQuantity(items.length - problems.length, "more node")));
+  return problems.map((text) => [style, text]);
 }
 
-function renderProblems(status, nodes) {
-  const countNodes = (state) => nodes.filter((node) => node.state === state).length;
-  const findings = [
-    [status.unavailableShardCount, "shard", "unavailable"], [status.underReplicatedShardCount, "shard", "under-replicated"],
-    [countNodes("down"), "node", "down"], [countNodes("clock skew"), "node", "beyond the clock bound"], [countNodes("disk full"), "node", "out of disk space"],
-  ].filter(([count]) => count > 0).map(([count, noun, state]) => `${formatQuantity(count, noun)} ${state}`);
-  const problems = [...describeRecoveryWaits(status.recoveryWaits), ...status.health.warnings.map((warning) => ["warning", warning])];
-  const style = status.unavailableShardCount > 0 ? "bad" : findings.length + problems.length > 0 ? "warning" : "good";
-  if (findings.length > 0) problems.unshift([style, findings.join(", ")]);
-  renderVerdict(style, { bad: "Shards unavailable", warning: "Degraded", good: "Healthy" }[style], problems);
+const describeWait = ({ nodeId, address, shardIds, remedy, command }) =>
+  `Waiting for node ${nodeId} at ${address}: ${formatShardList(shardIds.slice(0, MAX_SHARD_ROW_COUNT), shardIds.length)}. ${remedy}${command && `: ${command}`}`;
+const describeDeadNode = (node) =>
+  `Node ${node.id} at ${node.address} is ${node.state}, with replicas of ${formatShardList(node.affectedShardIds, node.replicaCount)}`;
+const describeSlowNode = ({ id, address, degradation: { cause, delayMs, peerDelayMs } }) =>
+  `Node ${id} at ${address}: ${cause.replace("_", " ")}${delayMs > peerDelayMs ? `, a delay of ${formatLatency(delayMs)} against ${formatLatency(peerDelayMs)} on its peers` : ""}`;
+
+function renderProblems({ health, recoveryWaits }, nodes) {
+  const [style, verdict] = VERDICTS[health.state];
+  renderVerdict(style, verdict, [
+    ...(health.summary ? [[style, health.summary]] : []),
+    ...listNodeProblems("bad", recoveryWaits, describeWait, (rest) => `Waiting for ${rest}: see driftproof cluster status`),
+    ...health.warnings.map((warning) => ["warning", warning]),
+    ...listNodeProblems("warning", nodes.filter((node) => node.affectedShardIds.length > 0), describeDeadNode, (rest) => `${rest} down: see driftproof cluster shards`),
+    ...listNodeProblems("warning", nodes.filter((node) => node.degradation), describeSlowNode, (rest) => `${rest} slow: see the table of nodes`),
+  ]);
 }
 
 function renderFigures(status, nodes, liveNodes, bound) {
   const { traffic } = status.health;
   const worstClock = liveNodes.toSorted((a, b) => Math.abs(b.offset) - Math.abs(a.offset))[0];
   const worstCeiling = liveNodes.filter((node) => node.headroom !== undefined).sort((a, b) => a.headroom - b.headroom)[0];
+  const worstDisk = liveNodes.filter((node) => node.totalBytes).sort((a, b) => a.availableBytes - b.availableBytes)[0];
+  const offsets = liveNodes.map((node) => node.offset), spread = Math.max(...offsets) - Math.min(...offsets);
   const figures = [
     ["Live nodes", `${liveNodes.length} of ${nodes.length}`, `in ${formatQuantity(new Set(nodes.map((node) => node.zone)).size, "zone")}`, liveNodes.length < nodes.length],
     ["Shards", formatCount(status.shardCount), `${formatCount(status.unavailableShardCount)} unavailable`, status.unavailableShardCount > 0],
     ["Operations a second", formatCount(traffic.readRate + traffic.writeRate), `${formatCount(traffic.overloadedRate)} refused as overloaded`],
-    ["Write latency, p99", traffic.writeRate ? `${formatCompact(traffic.writeP99Ms)} ms` : "–", traffic.readRate ? `reads ${formatCompact(traffic.readP99Ms)} ms` : "no reads"],
-    worstClock && ["Largest clock offset", formatOffset(worstClock.offset), `node ${worstClock.id}, bound ${formatCount(bound)} ms`, !worstClock.isClockHealthy],
+    ["Write latency, p99", traffic.writeRate ? formatLatency(traffic.writeP99Ms) : "–", traffic.readRate ? `reads ${formatLatency(traffic.readP99Ms)}` : "no reads"],
+    worstClock && ["Largest clock offset", formatOffset(worstClock.offset), `node ${worstClock.id}, bound ${formatCount(bound)} ms`, !worstClock.isClockHealthy || spread > bound],
     worstCeiling && ["Least ceiling headroom", `${formatCount(worstCeiling.headroom)} ms`, `node ${worstCeiling.id}`, worstCeiling.headroom <= 0],
+    worstDisk && ["Least free disk", formatBytes(worstDisk.availableBytes), `node ${worstDisk.id}, of ${formatBytes(worstDisk.totalBytes)}`, worstDisk.state === "disk full"],
   ];
   replaceContent("figures", figures.filter(Boolean).map(([label, value, note, isBad]) =>
     createElement("div", {}, createNote(label), createElement("strong", { class: isBad ? "bad" : "" }, value), createNote(note))));
@@ -66,16 +76,32 @@ function renderGarbage({ health, safePoint }) {
   ].flatMap(([label, value, note]) => [createElement("dt", {}, label), createElement("dd", {}, value, createNote(note))]));
 }
 
-function renderShards({ unavailableShards, hotShards }) {
-  const createRow = (tag, style, cells) =>
-    createElement("tr", { class: style }, ...cells.map((cell, index) => createElement(tag, { class: index >= 3 ? "number" : "" }, cell)));
-  const createShardRow = (shard, style, leader, rate) => createRow("td", style, [
-    shard.shardId === "1" ? "1 (catalog)" : shard.shardId, leader, shard.replicaNodeIds.join(", "), formatBytes(shard.sizeBytes), rate,
+// Each of rows is { style, cells, load }. load supplies the size and the rate. A row with a style has no rate.
+function renderRanking(id, headings, rows) {
+  const createRow = (tag, style, cells) => createElement("tr", { class: style },
+    ...cells.map((cell, index) => createElement(tag, { class: index >= headings.length ? "number" : "" }, cell)));
+  replaceContent(id, [
+    createRow("th", "", [...headings, "Size", "Requests/s"]),
+    ...rows.map(({ style = "", cells, load }) => createRow("td", style, [...cells, load.sizeBytes > 0 ? formatBytes(load.sizeBytes) : "–", style ? "–" : formatCount(load.requestRate)])),
   ]);
-  replaceContent("shards", [createRow("th", "", ["Shard", "Leader", "Replicas", "Size", "Requests/s"]), ...[
-    ...unavailableShards.map((shard) => createShardRow(shard, "bad", "none", "–")),
-    ...hotShards.map((shard) => createShardRow(shard, "", shard.leaderNodeId, formatCount(shard.requestRate))),
-  ].slice(0, MAX_SHARD_ROW_COUNT)]);
+}
+
+function renderRankings(health) {
+  const isBySize = (id) => {
+    const selector = document.getElementById(id);
+    selector.onchange = () => renderRankings(health);
+    return selector.value === "size";
+  };
+  const createShardRow = (shard, style) => ({
+    style, load: shard, cells: [shard.shardId === "1" ? "1 (catalog)" : shard.shardId, style ? "none" : shard.leaderNodeId, shard.replicaNodeIds.join(", ")],
+  });
+  const isAvailable = ({ shardId }) => !health.unavailableShards.some((shard) => shard.shardId === shardId);
+  renderRanking("shards", ["Shard", "Leader", "Replicas"], [
+    ...health.unavailableShards.map((shard) => createShardRow(shard, "bad")),
+    ...(isBySize("shard-order") ? health.largestShards : health.hotShards).filter(isAvailable).map((shard) => createShardRow(shard)),
+  ].slice(0, MAX_SHARD_ROW_COUNT));
+  renderRanking("tenants", ["Tenant", "ID"],
+    (isBySize("tenant-order") ? health.largestTenants : health.hotTenants).map((tenant) => ({ load: tenant, cells: [tenant.name || "–", tenant.tenantId] })));
 }
 
 const formatVersion = ({ active, required }) => `version ${active}${required > active ? `, upgrading to ${required}` : ""}`;
@@ -92,7 +118,9 @@ function renderStatus(status) {
   renderProblems(status, nodes);
   renderFigures(status, nodes, liveNodes, bound);
   renderGarbage(status);
-  renderShards(status.health);
+  renderRankings(status.health);
+  const lead = Number(status.health.timeCorrectionMs);
+  replaceContent("time-lead", [lead === 0 ? "Cluster time equals the clocks" : `Cluster time is ${formatOffset(lead)} from the clocks`]);
   renderNodes(nodes);
   drawTimePlot(document.getElementById("throughput"), samples, [
     { label: "gets", field: "readRate", style: "read" }, { label: "puts and deletes", field: "writeRate", style: "write" },
@@ -101,13 +129,14 @@ function renderStatus(status) {
   drawTimePlot(document.getElementById("latency"), samples, [
     { label: "read p99", field: "readP99Ms", style: "read" }, { label: "p50", field: "readP50Ms", style: "read dashed" },
     { label: "write p99", field: "writeP99Ms", style: "write" }, { label: "p50", field: "writeP50Ms", style: "write dashed" },
-  ]);
+  ], formatLatency);
   drawClockPlot(document.getElementById("clocks"), liveNodes, bound);
 }
 
 async function refreshStatus() {
   try {
     const response = await fetch(`${location.origin}/dashboard/status`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (response.status === 401 || response.status === 403) throw new Error("The token is no longer accepted. Reload the page to sign in again.");
     if (!response.ok) throw new Error(`HTTP ${response.status}: ${await response.text()}`);
     const status = await response.json();
     if (status.catalogUnavailable) renderProblems(status, status.nodes.map(convertNode));

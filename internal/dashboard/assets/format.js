@@ -25,6 +25,15 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
 }
 
+export function formatLatency(milliseconds) {
+  return milliseconds < 999.5 ? `${formatCompact(milliseconds)} ms` : `${formatCompact(milliseconds / 1000)} s`;
+}
+
+// totalCount is above ids.length if the status lists only some of the shards.
+export function formatShardList(ids, totalCount = ids.length) {
+  return `${formatQuantity(totalCount, "shard")} (${ids.toSorted((a, b) => a - b).join(", ")}${totalCount > ids.length ? ", …" : ""})`;
+}
+
 export function formatOffset(milliseconds) {
   const magnitude = Math.abs(milliseconds), sign = ["−", "", "+"][Math.sign(milliseconds) + 1];
   return sign + (magnitude < 10_000 ? `${formatCount(magnitude)} ms` : formatDuration(magnitude));

@@ -1,4 +1,4 @@
-import { createElement, createNote, formatCount, formatOffset, replaceContent } from "./format.js";
+import { createElement, createNote, formatBytes, formatCount, formatOffset, replaceContent } from "./format.js";
 
 const MAX_ROW_COUNT = 30;
 // Above this many nodes, tiles are small and have no label.
@@ -6,7 +6,9 @@ const MAX_LABELED_COUNT = 60;
 
 // The states, most urgent first, with their styles.
 const STATES = new Map([
-  ["down", "bad"], ["clock skew", "bad"], ["disk full", "bad"], ["decommissioning", "warning"], ["drained", "warning"], ["retired", "idle"], ["live", "good"],
+  ["down", "bad"], ["clock skew", "bad"], ["disk full", "bad"],
+  ["unreachable", "warning"], ["slow disk", "warning"], ["slow network", "warning"], ["slow process", "warning"], ["catching up", "warning"],
+  ["decommissioning", "warning"], ["drained", "warning"], ["retired", "idle"], ["live", "good"],
 ]);
 const STATE_ORDER = [...STATES.keys()];
 
@@ -21,8 +23,10 @@ const COLUMNS = [
   { label: "Replicas", field: "replicaCount", format: formatCount },
   { label: "Leaders", field: "leaderCount", format: formatCount },
   { label: "Operations/s", field: "rate", format: formatCount },
+  { label: "Free disk", field: "availableBytes", format: (value, node) => `${formatBytes(value)} (${formatCount(100 * value / node.totalBytes)}%)` },
   { label: "Unswept writes", field: "garbageCount", format: formatCount },
-  { label: "Versions", field: "versions" },
+  { label: "Version", field: "version", format: String },
+  { label: "Supports", field: "versions" },
   { label: "Build", field: "build" },
 ];
 
@@ -46,6 +50,8 @@ export function convertNode(status) {
   return {
     id: Number(node.id), address: node.address, zone: node.zone, state: getState(status), isLive: status.live, isClockHealthy: status.clockHealthy,
     replicaCount: Number(status.replicaCount), leaderCount: Number(status.leaderCount), offset: status.live ? Number(status.clockOffsetMs) : undefined,
+    affectedShardIds: status.affectedShardIds, degradation: health?.degradation, version: status.clusterVersion?.active,
+    ...(health?.disk?.totalBytes > 0 && { availableBytes: Number(health.disk.availableBytes), totalBytes: Number(health.disk.totalBytes) }),
     ...(node.build && { build: node.build.name, versions: `${node.build.minimumVersion}–${node.build.maximumVersion}` }),
     ...(health && {
       bound: Number(health.maxClockSkewMs), rate: health.requestRate, garbageCount: Number(health.garbageWriteCount),
@@ -61,7 +67,7 @@ function compareNodes(a, b) {
 
 function createCell(node, { field, format }) {
   const style = format ? "number" : field === "state" ? STATES.get(node.state) : "";
-  return createElement("td", { class: style }, node[field] === undefined ? "–" : (format ?? String)(node[field]));
+  return createElement("td", { class: style }, node[field] === undefined ? "–" : (format ?? String)(node[field], node));
 }
 
 const tableBody = createElement("tbody", {});

@@ -1,6 +1,6 @@
 import { createElement, formatCompact, formatDuration, formatOffset } from "./format.js";
 
-const HEIGHT = 170, LEFT = 42, TOP = 8, BOTTOM = HEIGHT - 22;
+const HEIGHT = 170, LEFT = 56, TOP = 8, BOTTOM = HEIGHT - 22;
 const MIN_PERIOD_MS = 60_000;
 
 function createLabel(x, y, anchor, text) {
@@ -20,7 +20,7 @@ function roundUp(value) {
 }
 
 // Each of series is { label, field, style }. samples are oldest first, and the last is the present.
-export function drawTimePlot(container, samples, series) {
+export function drawTimePlot(container, samples, series, format = formatCompact) {
   const right = container.clientWidth - 2, latest = samples.at(-1);
   const period = Math.max(latest.unixMs - samples[0].unixMs, MIN_PERIOD_MS);
   const maximum = roundUp(Math.max(1, ...series.flatMap(({ field }) => samples.map((sample) => sample[field]))));
@@ -28,7 +28,7 @@ export function drawTimePlot(container, samples, series) {
   const scaleY = (value) => BOTTOM - (BOTTOM - TOP) * value / maximum;
   const shapes = [0, 1, 2, 3, 4].map((index) => maximum * index / 4).flatMap((value) => [
     createElement("line", { x1: LEFT, x2: right, y1: scaleY(value), y2: scaleY(value) }),
-    createLabel(LEFT - 6, scaleY(value) + 4, "end", formatCompact(value)),
+    createLabel(LEFT - 6, scaleY(value) + 4, "end", format(value)),
   ]);
   shapes.push(createLabel(LEFT, BOTTOM + 15, "start", `${formatDuration(period)} ago`), createLabel(right, BOTTOM + 15, "end", "now"));
   for (const { field, style } of series.toReversed()) {
@@ -36,7 +36,7 @@ export function drawTimePlot(container, samples, series) {
     shapes.push(createElement("polyline", { class: style, points: points.join(" ") }));
   }
   drawPlot(container, series.map(({ label }) => label).join(", "), shapes,
-    series.map(({ label, field, style }) => [style, `${style.includes("dashed") ? "┄" : "━"} ${label}: ${formatCompact(latest[field].toFixed(2))}`]));
+    series.map(({ label, field, style }) => [style, `${style.includes("dashed") ? "┄" : "━"} ${label}: ${format(latest[field].toFixed(2))}`]));
 }
 
 // Draws one row for each of nodes. An offset beyond the axis is drawn at its end.

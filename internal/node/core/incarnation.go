@@ -191,6 +191,8 @@ func (c *incarnation) startControl() {
 		NeedsSeedsToGrow:   c.node.needsSeedsToGrow,
 		GetAbsentNodes:     c.node.directory.GetAbsentNodes,
 		OnAbsentNodes:      c.node.member.LearnAbsentNodes,
+		GetDiskSpace:       c.node.encodeDiskSpace,
+		FindFirstTenant:    c.engine.FindFirstTenant,
 		OnUnreachable:      c.node.member.RequestRefresh,
 		RetiredNodes:       c.listQuarantined,
 		OnRetiredNodeEmpty: func(id keyspace.NodeID) { c.emptyNodeID.Store(uint64(id)) },

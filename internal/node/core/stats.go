@@ -6,6 +6,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/node/datadir"
 	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // Stats is a sample of a node's state. All but Space and IsDiskFull are zero while the store is not
@@ -38,6 +39,11 @@ func (n *Node) ReadStats() Stats {
 		current.tasks.group.Run(func() { current.fillStats(&stats) })
 	}
 	return stats
+}
+
+func (n *Node) encodeDiskSpace() *wire.DiskSpace {
+	space := n.space.Load()
+	return &wire.DiskSpace{AvailableBytes: space.AvailableBytes, TotalBytes: space.TotalBytes}
 }
 
 func (c *incarnation) fillStats(stats *Stats) {

@@ -5,10 +5,21 @@ import { chromium } from "playwright-core";
 
 const MARKUP = `<img src=x onerror="document.title='injected'">`;
 const [scenario, url] = process.argv.slice(2);
-const { CHROMIUM, DRIFTPROOF_TOKEN_FILE, SCREENSHOT_DIRECTORY } = process.env;
+const { CHROMIUM, DRIFTPROOF_TOKEN_FILE, PASSWORDS, SCREENSHOT_DIRECTORY } = process.env;
 
 const waitForText = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 const listNodeIDs = (page) => page.locator("#nodes tbody td:first-child").allTextContents();
+
+// Enters the next of passwords each time that the browser would show its dialog.
+async function answerPasswordDialogs(page, passwords) {
+  const session = await page.context().newCDPSession(page);
+  // A request can still be paused when the browser closes.
+  session.on("Fetch.requestPaused", ({ requestId }) => session.send("Fetch.continueRequest", { requestId }).catch(() => {}));
+  session.on("Fetch.authRequired", ({ requestId }) => session.send("Fetch.continueWithAuth", {
+    requestId, authChallengeResponse: { response: "ProvideCredentials", username: "operator", password: passwords.shift() },
+  }));
+  await session.send("Fetch.enable", { handleAuthRequests: true });
+}
 
 const scenarios = {
   async real(page) {
@@ -26,6 +37,28 @@ const scenarios = {
     await waitForText(page, "#throughput .legend", /puts and deletes: [1-9]/);
     await waitForText(page, "#figures", /Write latency, p99[\d.]+ ms/);
     await waitForText(page, "#figures", /Least ceiling headroom[\d,]+ ms/);
+    await waitForText(page, "#figures", /Least free disk[\d,.]+ .iB/);
+    await waitForText(page, "#tenants", "acme");
+  },
+
+  async signIn(page, errors) {
+    for (const message of [/Not signed in: .*token/, /permits only read-write access to tenant "acme"/]) {
+      await waitForText(page, "[role=alert]", message);
+      await page.getByRole("link", { name: "Sign in again" }).click();
+    }
+    await waitForText(page, "#verdict", "Healthy");
+    errors.splice(0, errors.length, ...errors.filter((error) => !error.includes("status of 403")));
+  },
+
+  async skewed(page) {
+    await waitForText(page, "#verdict", "Degraded");
+    await waitForText(page, "#problems", "by more than --max-clock-skew");
+  },
+
+  async deadNode(page) {
+    await waitForText(page, "#problems", /is down, with replicas of \d+ shards \(1, 2/);
+    await page.getByLabel("Order of tenants").selectOption("size");
+    await waitForText(page, "#tenants tr:nth-child(2)", /^large2[\d,.]+ MiB/);
   },
 
   async waiting(page) {
@@ -42,6 +75,21 @@ const scenarios = {
     assert.match(await page.locator("#shards tr").nth(1).innerText(), /^77\s+none\s+100, 101, 102/);
     assert.match(await page.locator("#garbage").innerText(), /3 h ago[^]*shard 77/);
     assert.ok(await page.locator("*").count() < 4000, "the document's size is bounded");
+
+    await waitForText(page, "#problems", "Node 100 at store-100.example:7400 is down, with replicas of 20 shards (77, 78, …)");
+    await waitForText(page, "#problems", "slow disk, a delay of 80 ms against 2 ms on its peers");
+    await waitForText(page, "#nodes", "25 GiB (25%)");
+    await waitForText(page, "#figures", "p991.04 s");
+    await waitForText(page, "#time-lead", "+1 min 30 s");
+    for (const width of [360, 1000, 1360]) {
+      await page.setViewportSize({ width, height: 900 });
+      const overflows = await page.locator(".ranking").evaluateAll((tables) => tables.map(({ parentElement }) => parentElement.scrollWidth - parentElement.clientWidth));
+      assert.deepEqual(overflows, [0, 0], `Requests/s is whole at ${width} px`);
+    }
+    await page.getByLabel("Order of shards").selectOption("size");
+    await waitForText(page, "#shards", "500 MiB");
+    await page.getByLabel("Order of tenants").selectOption("size");
+    await waitForText(page, "#tenants", `${MARKUP}520200 GiB`);
 
     await page.getByRole("button", { name: "Operations/s" }).click();
     assert.equal((await listNodeIDs(page))[0], "600");
@@ -79,8 +127,9 @@ try {
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("console", (message) => message.type() === "error" && errors.push(message.text()));
   page.on("request", (request) => request.url().startsWith(url) || errors.push(`request to ${request.url()}`));
+  if (PASSWORDS) await answerPasswordDialogs(page, PASSWORDS.split(" "));
   const response = await page.goto(url);
-  assert.match(response.headers()["content-security-policy"], /^default-src 'none'; script-src 'self';/);
+  assert.match(response.headers()["content-security-policy"], PASSWORDS ? /^default-src 'none';/ : /^default-src 'none'; script-src 'self';/);
   await scenarios[scenario](page, errors);
   assert.deepEqual(errors, []);
   assert.equal(await page.title(), "Driftproof");
@@ -89,6 +138,7 @@ try {
   await assert.rejects(page.evaluate(() => { document.body.innerHTML = "<b>"; }), /TrustedHTML/);
   await page.setViewportSize({ width: 400, height: 800 });
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "a narrow window needs no horizontal scrolling");
+  if (SCREENSHOT_DIRECTORY) await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${scenario}-narrow.png`, fullPage: true });
 } finally {
   await browser.close();
 }

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/bulk"
+)
+
+// usageConcurrency bounds the tenants that are measured at once.
+const usageConcurrency = 16
+
+type tenantUsage struct {
+	Name string `json:"name"`
+	apijson.Usage
+}
+
+type usageReport struct {
+	Timestamp client.Timestamp `json:"timestamp"`
+	Tenants   []tenantUsage    `json:"tenants"`
+}
+
+func newTenantUsageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "usage [NAME]",
+		Short: "Show the keys, bytes and request rate of one tenant, or of all",
+		Long: "Show the keys, bytes and request rate of one tenant, or of all at one timestamp. No value is read.\n" +
+			"Keys and bytes are exact at that timestamp. The rate is an estimate for about the last minute.",
+		Args: requireArguments,
+	}
+	flags := addClientFlags(command, bulkTimeout)
+	at := addTimestampFlag(command, "at", "timestamp to count at")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		return flags.runJob(command, false, func(ctx context.Context, job bulk.Job, output printer) (err error) {
+			var tenant *client.Tenant
+			if len(names) > 0 {
+				if tenant, err = (&tenantFlags{command: command, name: names[0]}).openTenantInJob(ctx, job, *at); err != nil {
+					return err
+				}
+			}
+			report, err := measureTenants(ctx, job, tenant, *at)
+			if err != nil {
+				return err
+			}
+			rows := table{{"NAME", "ID", "KEYS", "KEY_BYTES", "VALUE_BYTES", "REQUESTS/S", "TIMESTAMP"}}
+			for _, usage := range report.Tenants {
+				rows.addRow(formatText(usage.Name), usage.TenantID, usage.KeyCount, usage.KeyBytes, usage.ValueBytes, fmt.Sprintf("%.1f", usage.RequestRate), usage.Timestamp)
+			}
+			return output.printResult(report, rows)
+		})
+	}
+	return command
+}
+
+// measureTenants measures selected, or every tenant if it is nil. It holds the timestamp, because the count may outlast the retention.
+func measureTenants(ctx context.Context, job bulk.Job, selected *client.Tenant, at client.Timestamp) (usageReport, error) {
+	var scope bulk.SnapshotScope = job.Cluster
+	var tenants []client.TenantInfo
+	if selected != nil {
+		scope, tenants = selected, []client.TenantInfo{selected.Info()}
+	}
+	hold, err := job.StartHold(ctx, scope, at, bulk.HoldTTL)
+	if err != nil {
+		return usageReport{}, err
+	}
+	defer hold.Release()
+	if selected == nil {
+		if tenants, err = job.ListTenants(ctx, hold.Timestamp); err != nil {
+			return usageReport{}, err
+		}
+	}
+	report := usageReport{Timestamp: hold.Timestamp, Tenants: make([]tenantUsage, len(tenants))}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(usageConcurrency)
+	for index, info := range tenants {
+		group.Go(func() error {
+			usage, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.Usage, error) {
+				return job.Cluster.OpenTenant(info).GetUsage(ctx, client.At(hold.Timestamp))
+			})
+			if err != nil {
+				return fmt.Errorf("tenant %s: %w", info.Name, err)
+			}
+			report.Tenants[index] = tenantUsage{info.Name, apijson.Usage(usage)}
+			return nil
+		})
+	}
+	return report, group.Wait()
+}

@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// usageConcurrency bounds the shards of one tenant that are measured at once.
+const usageConcurrency = 16
+
+// Usage describes one tenant.
+type Usage struct {
+	TenantID  keyspace.TenantID
+	Timestamp hlc.Timestamp
+	// These equal the totals of a scan at Timestamp.
+	KeyCount, KeyBytes, ValueBytes uint64
+	// RequestRate is the controller's present estimate, in requests a second.
+	RequestRate float64
+}
+
+// GetUsage makes the tenant's shards count their keys and bytes. It selects the timestamp as ScanPage does.
+func (t *Tenant) GetUsage(ctx context.Context, options ReadOptions) (Usage, error) {
+	totals, tenant := t.read(ctx, nil, options, func(ctx context.Context, view readView) *wire.Response {
+		return t.readAtFreshTimestamp(ctx, view, []keyspace.Span{keyspace.TenantSpan(view.tenant)}, t.session.db.measureTenant)
+	})
+	if err := totals.Err(); err != nil {
+		return Usage{}, err
+	}
+	response, err := t.session.callController(ctx, &wire.ControlRequest{
+		Operation: &wire.ControlRequest_GetTenantRate{GetTenantRate: &wire.GetTenantRateRequest{TenantId: uint64(tenant)}},
+	})
+	if err != nil {
+		return Usage{}, err
+	}
+	return Usage{
+		TenantID: tenant, Timestamp: hlc.Timestamp(totals.Timestamp),
+		KeyCount: totals.ItemCount, KeyBytes: totals.KeyBytes, ValueBytes: totals.ValueBytes, RequestRate: response.TenantRate,
+	}, nil
+}
+
+// measureTenant sums disjoint key ranges, so a concurrent split or merge cannot make it count a key twice.
+func (db *DB) measureTenant(ctx context.Context, view readView) *wire.Response {
+	parts := db.router.SplitByShard(keyspace.TenantSpan(view.tenant))
+	responses := make([]*wire.Response, len(parts))
+	task.RunParallel(db.runtime, len(parts), usageConcurrency, func(index int) {
+		keys := keyRange{start: parts[index].Start.UserKey()}
+		if index+1 < len(parts) {
+			keys.end = parts[index].End.UserKey()
+		}
+		responses[index] = db.measureRange(ctx, view, keys)
+	})
+	totals := &wire.Response{Timestamp: uint64(view.at)}
+	for _, response := range responses {
+		if response.Code != wire.Code_CODE_OK {
+			return response
+		}
+		addUsage(totals, response)
+	}
+	return totals
+}
+
+func (db *DB) measureRange(ctx context.Context, view readView, keys keyRange) *wire.Response {
+	for totals := (&wire.Response{}); ; {
+		request := view.newRequest(wire.Operation_OPERATION_SCAN, keys.start)
+		request.EndKey, request.UsageOnly = keys.end, true
+		page := db.sendRequest(ctx, request)
+		if page.Code != wire.Code_CODE_OK {
+			return page
+		}
+		addUsage(totals, page)
+		if keys.start = page.ResumeKey; len(keys.start) == 0 {
+			return totals
+		}
+	}
+}
+
+func addUsage(totals, part *wire.Response) {
+	totals.ItemCount += part.ItemCount
+	totals.KeyBytes += part.KeyBytes
+	totals.ValueBytes += part.ValueBytes
+}
