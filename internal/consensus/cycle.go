@@ -84,6 +84,7 @@ func (m *Member) handleReady() {
 			m.applied = append(m.applied, message.Responses...)
 		case raftpb.MsgApp:
 			if m.leader == nil || !m.leader.isCommitNotice(message) {
+				m.leader.delayCommitIndex(message)
 				m.sendRaft(message)
 			}
 		case raftpb.MsgPreVote:

@@ -19,6 +19,8 @@ const (
 	syncInterval = 200 * time.Millisecond
 	// urgentSyncInterval replaces it while the leader cannot serve without their answers.
 	urgentSyncInterval = 40 * time.Millisecond
+	// followerApplyInterval is how often the appends of a busy shard raise the commit index.
+	followerApplyInterval = 20 * time.Millisecond
 	// maxPromotionLag is how many entries a learner may trail the applied index when it becomes a voter.
 	maxPromotionLag = 16
 )
@@ -36,6 +38,9 @@ type follower struct {
 	isProbeDue bool
 	// syncedMatch is its Raft match index at the last sync.
 	syncedMatch uint64
+	// announcedIndex is the commit index that appends carry until nextAnnouncementAt.
+	announcedIndex     *uint64
+	nextAnnouncementAt time.Duration
 }
 
 // followers schedules a leader's heartbeats and bindings.
@@ -89,6 +94,18 @@ func (l *Leader) isCommitNotice(message *raftpb.Message) bool {
 	isProbe := f.isProbeDue
 	f.isProbeDue = false
 	return len(message.Entries) == 0 && !isProbe && l.Phase == PhaseServing && l.member.now() >= l.announceUntil
+}
+
+// delayCommitIndex lowers the commit index of an append, which is always safe, so that the follower applies many entries at once. l may be nil.
+func (l *Leader) delayCommitIndex(message *raftpb.Message) {
+	if l == nil || l.Phase != PhaseServing || len(message.Entries) == 0 {
+		return
+	}
+	f, now := l.getFollower(keyspace.ReplicaID(message.GetTo())), l.member.now()
+	if now >= f.nextAnnouncementAt || now < l.announceUntil {
+		f.announcedIndex, f.nextAnnouncementAt = new(message.GetCommit()), now+followerApplyInterval
+	}
+	message.Commit = f.announcedIndex
 }
 
 func (l *Leader) receiveBound(sender keyspace.ReplicaID, bound *wire.Bound) {
