@@ -20,6 +20,8 @@ const (
 	writeBufferBytes = 256 << 10
 	// unreadBytes is what a caller may send before the handler reads its message, which opens the window to the message's length.
 	unreadBytes = 64 << 10
+	// handlerGoroutineCount goroutines keep their grown stacks between calls. A call that finds them all busy starts its own.
+	handlerGoroutineCount = 128
 
 	// pingInterval is how long a connection receives nothing before it is probed. It is gRPC's minimum.
 	pingInterval = 10 * time.Second
@@ -30,6 +32,7 @@ func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(wire.Codec{}),
 		grpc.MaxRecvMsgSize(wire.MaxMessageBytes),
+		grpc.NumStreamWorkers(handlerGoroutineCount),
 		// Stop waits for every handshake, by default for two minutes. This also bounds the hello of a stream.
 		grpc.ConnectionTimeout(connectTimeout),
 		grpc.StaticStreamWindowSize(unreadBytes),
