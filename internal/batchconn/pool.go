@@ -43,7 +43,6 @@ type Pool struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
-	loop   loopDetector
 
 	// connections is replaced under mutex and never modified, so that Call takes no shared lock.
 	connections atomic.Pointer[map[string]*connection]
@@ -58,10 +57,8 @@ func NewPool(config Config) *Pool {
 	return pool
 }
 
-// Call implements router.Caller. It overwrites request.Id and request.IsClosedLoop.
+// Call implements router.Caller. It overwrites request.Id.
 func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
-	request.IsClosedLoop = p.loop.startCall()
-	defer p.loop.finishCall()
 	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
 		return p.callLocal(ctx, request)
 	}

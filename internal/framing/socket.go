@@ -20,6 +20,18 @@ type Socket interface {
 	TryWrite(data []byte) (int, error)
 }
 
+// ReadSchedule decides when a busy stream reads its socket. Only the reading goroutine calls it.
+type ReadSchedule interface {
+	// RecordArrival follows a read that waited for data, and reports whether to poll from now on.
+	RecordArrival() (shouldPoll bool)
+	// WaitForPoll finishes the previous poll and blocks until the next. It returns false if there is none.
+	WaitForPoll() bool
+	// FinishPoll follows the last poll.
+	FinishPoll()
+}
+
+type pollableSocket interface{ setSchedule(ReadSchedule) }
+
 // blockingSocket is a connection without a descriptor. The stream's goroutine does all its writes.
 type blockingSocket struct{ net.Conn }
 
@@ -45,7 +57,9 @@ func newSocket(connection net.Conn) (*bufferedSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedSocket{Socket: newTCPSocket(connection, descriptor), descriptor: descriptor, onReceive: onReceive}, nil
+	socket := newTCPSocket(connection, descriptor)
+	pollable, _ := Socket(socket).(pollableSocket)
+	return &bufferedSocket{Socket: socket, pollable: pollable, descriptor: descriptor, onReceive: onReceive}, nil
 }
 
 // bufferedSocket lies below TLS, which cannot resume a partial write. After the handshake its Write
@@ -54,7 +68,8 @@ type bufferedSocket struct {
 	Socket
 	// isBuffering is set, and Socket may be replaced, only before the stream is used concurrently.
 	isBuffering bool
-	// descriptor and onReceive may be nil.
+	// pollable, descriptor and onReceive may be nil.
+	pollable   pollableSocket
 	descriptor syscall.RawConn
 	onReceive  func()
 

@@ -63,6 +63,13 @@ func (s *Stream) Context() context.Context { return s.ctx }
 // SetUserTimeout makes Linux end the stream when its data stays unacknowledged for timeout (TCP_USER_TIMEOUT).
 func (s *Stream) SetUserTimeout(timeout time.Duration) error { return s.socket.setUserTimeout(timeout) }
 
+// SetReadSchedule makes the stream poll its socket while it is busy, instead of waking for each packet. It must precede the first read of a frame.
+func (s *Stream) SetReadSchedule(schedule ReadSchedule) {
+	if s.socket.pollable != nil {
+		s.socket.pollable.setSchedule(schedule)
+	}
+}
+
 // Close ends the stream. Once it returns, the Source is no longer called.
 func (s *Stream) Close() {
 	s.cancel(net.ErrClosed)

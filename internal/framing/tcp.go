@@ -17,6 +17,9 @@ type tcpSocket struct {
 	read, write   transfer
 	readCallback  func(descriptor uintptr) bool
 	writeCallback func(descriptor uintptr)
+	// wasReadable is false if the last read returned EAGAIN.
+	wasReadable bool
+	polling
 }
 
 type transfer struct {
@@ -49,15 +52,19 @@ func (t *transfer) finish(pollError error) (int, error) {
 
 func newTCPSocket(connection net.Conn, descriptor syscall.RawConn) *tcpSocket {
 	s := &tcpSocket{Conn: connection, descriptor: descriptor}
-	s.readCallback = func(descriptor uintptr) bool { return s.read.run("read", readDescriptor, descriptor) }
+	s.readCallback = func(descriptor uintptr) bool {
+		s.wasReadable = s.read.run("read", readDescriptor, descriptor)
+		return s.wasReadable || s.isPolling
+	}
 	s.writeCallback = func(descriptor uintptr) { s.write.run("write", writeDescriptor, descriptor) }
 	return s
 }
 
-func (s *tcpSocket) Read(buffer []byte) (int, error) {
-	s.read.data = buffer[:min(len(buffer), maxTransferBytes)]
+// readOnce waits for data, unless the socket is being polled. It then returns 0 and nil if there is none.
+func (s *tcpSocket) readOnce(buffer []byte) (int, error) {
+	s.read.data = buffer
 	count, err := s.read.finish(s.descriptor.Read(s.readCallback))
-	if count == 0 && err == nil && len(buffer) > 0 {
+	if s.isDrained = count < len(buffer); count == 0 && err == nil && s.isDrained && s.wasReadable {
 		return 0, io.EOF
 	}
 	return count, err

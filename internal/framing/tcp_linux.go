@@ -28,9 +28,15 @@ func callRaw(number uintptr, descriptor int, data []byte) (int, error) {
 	return int(count), nil
 }
 
-func setUserTimeout(socket syscall.RawConn, timeout time.Duration) (err error) {
-	controlError := socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
+func setUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
+	return setOption(socket, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+func setLowWater(socket syscall.RawConn, byteCount int) error {
+	return setOption(socket, unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
+}
+
+func setOption(socket syscall.RawConn, level, option, value int) (err error) {
+	controlError := socket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, value) })
 	return errors.Join(controlError, err)
 }

@@ -73,6 +73,7 @@ type process struct {
 	callBudget, streamBudget *membudget.Budget
 
 	pacer       *pacing.Pacer
+	batcher     *pacing.Batcher
 	node        *core.Node
 	peerService transport.Service
 	// transport is that of the latest node ID, or nil.
@@ -120,7 +121,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer pacer.Close()
+	batcher, err := pacing.NewBatcher(runtime.GOMAXPROCS(0))
+	if err != nil {
+		return err
+	}
+	defer batcher.Close()
 	p := newProcess(config, endpoints, pacing.NewFS())
+	p.batcher = batcher
 	p.pacer, p.descriptors = pacer, planDescriptors(descriptorLimit, config.Memory)
 	p.callBudget, p.streamBudget = membudget.New(getTransferShare(config.Memory)), membudget.New(getTransferShare(config.Memory))
 	p.observer = observer
@@ -189,10 +196,11 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		AdmitLargeValue:   newFetchLimit(getTransferShare(p.config.Memory) / 2),
 		Pace:              p.pacer.Pace,
 		ExitToken:         p.observer.GetToken(),
+		Batcher:           p.batcher,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
 		Clock:             p.clock,
-		Runtime:           task.NewRecyclingSystem(p.pacer.BeginTask),
+		Runtime:           task.NewRecyclingSystem(),
 		Caller:            pool,
 		Exchanger:         exchanger{dialOptions: p.dialOptions},
 		OpenNetwork:       p.openNetwork,
@@ -202,10 +210,11 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 }
 
 func (p *process) submitRequests(requests []*wire.Request, respond func(*wire.Response)) {
-	if len(requests) > 0 {
-		p.pacer.ObserveRequests(len(requests), requests[0].IsClosedLoop)
-	}
 	p.node.Submit(requests, respond)
+}
+
+func (p *process) scheduleReads(stream *framing.Stream) {
+	stream.SetReadSchedule(p.batcher.NewReader())
 }
 
 func (p *process) getClusterID() string { return p.node.ClusterID() }
@@ -219,6 +228,7 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 		Dialer:         p.dialer,
 		DialOptions:    p.dialOptions,
 		Handler:        config.Handler,
+		OnStream:       p.scheduleReads,
 		Logger:         config.Logger,
 	})
 	p.transport.Store(opened)

@@ -117,7 +117,11 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 	if p.authenticator != nil {
 		submit = p.authenticator.GuardStream(ctx, principal, submit)
 	}
-	return batchconn.NewHandler(submit, p.streamBudget), batchconn.CheckClusterID(ctx, p.getClusterID())
+	serveStream := batchconn.NewHandler(submit, p.streamBudget)
+	return func(stream *framing.Stream) error {
+		p.scheduleReads(stream)
+		return serveStream(stream)
+	}, batchconn.CheckClusterID(ctx, p.getClusterID())
 }
 
 func (p *process) acceptPeerStream(ctx context.Context) (framing.Handler, error) {

@@ -38,12 +38,6 @@ type Pacer struct {
 	// behind it, so that the share of background work does not grow with the number of its tasks.
 	turn   chan struct{}
 	polled chan struct{}
-	// isInBurst is set from the start of a task until no goroutine is runnable. burstStarts then holds at most one time.
-	isInBurst   atomic.Bool
-	burstStarts chan time.Time
-	closed      chan struct{}
-	// closedLoopBalance is the recent requests of closed loops less the others, within ±maxRequestBalance.
-	closedLoopBalance atomic.Int64
 }
 
 // New returns a running Pacer. The caller closes it after the last call of Pace.
@@ -54,15 +48,12 @@ func New() (*Pacer, error) {
 	}
 	p := &Pacer{origin: time.Now(), coreCount: runtime.GOMAXPROCS(0), reader: reader, writer: writer}
 	p.turn, p.polled = make(chan struct{}, 1), make(chan struct{}, 1)
-	p.burstStarts, p.closed = make(chan time.Time, 1), make(chan struct{})
 	go p.readPipe()
-	go p.pauseAfterBursts()
 	return p, nil
 }
 
 // Close stops the Pacer.
 func (p *Pacer) Close() error {
-	close(p.closed)
 	return errors.Join(p.writer.Close(), p.reader.Close())
 }
 

@@ -4,7 +4,6 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,12 +41,6 @@ func yieldToSyncs() {
 	if syncCount.Load() > 0 {
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
 	}
-}
-
-// sleepWithSlot suspends the thread, which keeps its scheduler slot. A signal may end it early.
-func sleepWithSlot(duration time.Duration) {
-	timespec := unix.NsecToTimespec(int64(duration))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
 }
 
 // runSync makes a system call that waits for the disk to sync. address may be a converted pointer.

@@ -2,17 +2,11 @@
 
 package pacing
 
-import (
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "github.com/cockroachdb/pebble/v2/vfs"
 
 // yieldingFile syncs in the ordinary way: only Linux runs nodes on a single core.
 type yieldingFile struct{ vfs.File }
 
 func yieldToSyncs() {}
-
-func sleepWithSlot(time.Duration) {}
 
 func addDirectWrites(file vfs.File, _ string) (vfs.File, error) { return file, nil }

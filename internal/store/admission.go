@@ -25,15 +25,20 @@ const (
 	overloadReportTimeout = 5 * time.Second
 	// lightTenantLimit is the number of requests in progress up to which a tenant is exempt from shedding.
 	lightTenantLimit = 4
-	tenantSlotCount  = 1024
+	// A tenant is light while another has over heavyTenantFactor times its bytes in progress. It is neither queued nor shed.
+	heavyTenantFactor    = 8
+	tenantSlotCount      = 1024
+	tenantSampleInterval = 64
 )
 
 // admission refuses requests before any work is spent on them: when they would exceed the node's
 // memory, when a queue stands, and when their tenant is over its rate limit.
 type admission struct {
 	byteCount, requestCount atomic.Int64
-	// tenantCounts holds the requests in progress by tenant ID modulo its length.
-	tenantCounts [tenantSlotCount]atomic.Int32
+	// tenants holds the requests in progress by tenant ID modulo its length.
+	tenants [tenantSlotCount]struct{ byteCount, requestCount atomic.Int64 }
+	// largestTenant estimates the tenant with the most bytes in progress. largestSlotCount counts the requests of its element of tenants.
+	largestTenant, largestSlotCount atomic.Uint64
 	// excessSince is when requestCount rose above its limit, or 0. sheddingUntil ends the overload.
 	excessSince, sheddingUntil atomic.Int64
 	// saturationScore belongs to sampleSaturation; 0 <= saturationScore < 2*saturationSampleCount.
@@ -50,20 +55,47 @@ func measureRequest(request *wire.Request) int64 {
 func (a *admission) release(request *wire.Request) {
 	a.byteCount.Add(-measureRequest(request))
 	a.requestCount.Add(-1)
-	a.tenantCounts[request.TenantId%tenantSlotCount].Add(-1)
+	tenant := &a.tenants[request.TenantId%tenantSlotCount]
+	tenant.byteCount.Add(-measureRequest(request))
+	tenant.requestCount.Add(-1)
+}
+
+func (a *admission) getLargestTenantBytes() int64 {
+	return a.tenants[a.largestTenant.Load()%tenantSlotCount].byteCount.Load()
+}
+
+// updateLargestTenant samples requests to tell apart the tenants that share the largest element of tenants.
+func (a *admission) updateLargestTenant(tenant uint64, byteCount int64) {
+	largest := a.largestTenant.Load()
+	if (tenant-largest)%tenantSlotCount == 0 {
+		if a.largestSlotCount.Add(1)%tenantSampleInterval == 0 {
+			a.largestTenant.Store(tenant)
+		}
+	} else if byteCount > a.getLargestTenantBytes() {
+		a.largestTenant.Store(tenant)
+	}
+}
+
+func (a *admission) isLightTenant(request *wire.Request) bool {
+	if largest := a.largestTenant.Load(); (request.TenantId-largest)%tenantSlotCount == 0 {
+		return request.TenantId != largest
+	}
+	return heavyTenantFactor*a.tenants[request.TenantId%tenantSlotCount].byteCount.Load() < a.getLargestTenantBytes()
 }
 
 // admit returns a refusal, or nil.
 func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	a := &s.admission
 	byteCount, requestCount := a.byteCount.Add(measureRequest(request)), a.requestCount.Add(1)
-	tenantCount := a.tenantCounts[request.TenantId%tenantSlotCount].Add(1)
+	index := request.TenantId % tenantSlotCount
+	tenantBytes, tenantCount := a.tenants[index].byteCount.Add(measureRequest(request)), a.tenants[index].requestCount.Add(1)
 	if !request.IsSheddable() {
 		return nil
 	}
+	defer a.updateLargestTenant(request.TenantId, tenantBytes)
 	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
 	isShedding := a.observeQueue(requestCount > int64(standingQueueLimit*len(s.workers)) || byteCount > byteLimit/2, now)
-	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !s.throttle.isOtherTenant(request)) {
+	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !a.isLightTenant(request)) {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
 	if buckets := a.buckets.Load(); buckets != nil && request.IsRateLimited() {
@@ -73,7 +105,6 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 			}
 		}
 	}
-	s.throttle.sample.record(keyspace.TenantID(request.TenantId), measureRequest(request))
 	return nil
 }
 

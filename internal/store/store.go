@@ -49,6 +49,8 @@ type Config struct {
 	Clock   *clustertime.Clock
 	Runtime task.Runtime
 	Network Network
+	// Batcher is nil if no cycle ever waits.
+	Batcher Batcher
 	// WorkerCount is the number of tasks that step replicas.
 	WorkerCount  int
 	MaxClockSkew time.Duration
@@ -110,7 +112,8 @@ type Store struct {
 	sendPool                         *task.Pool
 	receiver                         snapshotReceiver
 	admission                        admission
-	throttle                         throttle
+	fairQueue                        fairQueue
+	writeLoad                        writeLoad
 	safePoints                       safePoints
 	counters                         counters
 	// tickedVersion is the peer table's version at tickedAllAt. They and pause belong to tick.
@@ -184,7 +187,7 @@ func Open(config Config) (*Store, error) {
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.maintainLog)
 	s.runPeriodically(lease.HeartbeatInterval, s.checkpointer.maintain)
-	s.runPeriodically(throttleInterval, s.reactToLoad)
+	s.runPeriodically(loadInterval, s.reactToLoad)
 	s.runPeriodically(reclaimInterval, s.reclaimSpace)
 	return s, nil
 }

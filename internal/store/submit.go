@@ -19,20 +19,13 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	s.counters.requests.Add(uint64(len(requests)))
 	now, startedAt := s.config.Clock.Read().Monotonic, s.config.Runtime.Now()
 	finish := func(call *shard.Call, response *wire.Response) {
+		s.recordResponse(call.Request, response, startedAt)
 		s.admission.release(call.Request)
-		s.throttle.countResponse(call.Request, response)
-		switch operation := call.Request.Operation; {
-		case response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED:
-		case operation == wire.Operation_OPERATION_GET:
-			s.recordLatency(&s.counters.readLatency, call.Request, response, startedAt)
-		case operation == wire.Operation_OPERATION_PUT || operation == wire.Operation_OPERATION_DELETE:
-			s.recordLatency(&s.counters.writeLatency, call.Request, response, startedAt)
-		}
 		respond(response)
 	}
 	calls := make([]shard.Call, len(requests))
 	admitted := make([]*shard.Call, 0, len(requests))
-	var throttled []*shard.Call
+	var queued []*shard.Call
 	for index, request := range requests {
 		timeout := time.Duration(request.TimeoutMs) * time.Millisecond
 		if timeout == 0 {
@@ -46,29 +39,40 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		case refusal != nil:
 			s.counters.overloadedRequests.Add(1)
 			call.Finish(refusal)
-		case s.throttle.appliesTo(request):
-			throttled = append(throttled, call)
+		case s.fairQueue.isLimiting() && request.IsSheddable() && !s.admission.isLightTenant(request):
+			queued = append(queued, call)
 		default:
 			admitted = append(admitted, call)
 		}
 	}
 	s.startCalls(admitted)
-	if len(throttled) > 0 {
-		s.throttle.enqueue(throttled, s.startCalls)
+	if len(queued) > 0 {
+		s.fairQueue.enqueue(queued, s.startCalls)
 	}
 }
 
-func (s *Store) recordLatency(latencies *histogram, request *wire.Request, response *wire.Response, startedAt time.Time) {
+func isWrite(request *wire.Request) bool {
+	return request.Operation == wire.Operation_OPERATION_PUT || request.Operation == wire.Operation_OPERATION_DELETE
+}
+
+func (s *Store) recordResponse(request *wire.Request, response *wire.Response, startedAt time.Time) {
+	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED {
+		return
+	}
 	latency := s.config.Runtime.Now().Sub(startedAt)
-	latencies.record(latency)
+	if request.Operation == wire.Operation_OPERATION_GET {
+		s.counters.readLatency.record(latency)
+	} else if isWrite(request) {
+		s.counters.writeLatency.record(latency)
+	}
 	if response.Code == wire.Code_CODE_OK {
-		s.throttle.observe(request, latency)
+		s.fairQueue.recordSuccess(request, response, s.admission.isLightTenant(request), latency)
 	}
 }
 
 // startCalls passes calls to their workers, and keeps the slice.
 func (s *Store) startCalls(calls []*shard.Call) {
-	if len(calls) == 1 || len(s.workers) == 1 {
+	if len(calls) <= 1 || len(s.workers) == 1 {
 		s.postCalls(calls)
 		return
 	}

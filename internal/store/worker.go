@@ -24,7 +24,7 @@ type input struct {
 }
 
 // worker runs the replicas whose shard ID is congruent to its index. One cycle
-// takes everything that has arrived, so the batch size follows the load and nothing waits for a timer.
+// takes everything that has arrived, so the batch size follows the load. The Batcher spaces the cycles of a busy node.
 type worker struct {
 	store   *Store
 	trigger *task.Trigger
@@ -42,7 +42,8 @@ type worker struct {
 	awaitsSync atomic.Bool
 
 	// The remaining fields belong to the cycle.
-	slots map[keyspace.ShardID]*slot
+	roundNumber uint64
+	slots       map[keyspace.ShardID]*slot
 	// ordered holds the same slots, in order of creation.
 	ordered []*slot
 	// active slots have input for this cycle. waiting slots have messages that wait for a sync.
@@ -104,6 +105,9 @@ func (w *worker) activate(slot *slot) {
 }
 
 func (w *worker) runCycle() {
+	if batcher := w.store.config.Batcher; batcher != nil && !w.messages.hasDeferred() {
+		w.roundNumber = batcher.WaitForRound(w.roundNumber)
+	}
 	isStopping := w.store.ctx.Err() != nil
 	w.mutex.Lock()
 	inbox := w.inbox
@@ -153,18 +157,26 @@ func (w *worker) dispatch(item input) {
 	if item.action != nil {
 		item.action()
 	}
+	writeCount := 0
 	for _, envelope := range item.envelopes {
 		if w.messages.admit(envelope) {
+			writeCount += len(envelope.message.Raft.GetEntries())
 			w.deliver(envelope)
 		}
 	}
 	for _, call := range item.calls {
 		if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
+			if isWrite(call.Request) {
+				writeCount++
+			}
 			slot.replica.Submit(call)
 			w.activate(slot)
 		} else {
 			w.Redirect(call)
 		}
+	}
+	if writeCount > 0 {
+		w.store.writeLoad.writeCount.Add(int64(writeCount))
 	}
 }
 

@@ -9,14 +9,13 @@ const maxIdleGoroutines = 16
 // them on goroutines whose stacks have grown already, and keeps a few of those for good.
 type RecyclingSystem struct {
 	System
-	beginTask func()
 	jobs      chan func()
 	idleCount atomic.Int64
 }
 
-// NewRecyclingSystem returns a runtime with no goroutine yet. Each task first calls beginTask.
-func NewRecyclingSystem(beginTask func()) *RecyclingSystem {
-	return &RecyclingSystem{beginTask: beginTask, jobs: make(chan func())}
+// NewRecyclingSystem returns a runtime with no goroutine yet.
+func NewRecyclingSystem() *RecyclingSystem {
+	return &RecyclingSystem{jobs: make(chan func())}
 }
 
 // Go implements Runtime.
@@ -30,7 +29,6 @@ func (s *RecyclingSystem) Go(function func()) {
 
 func (s *RecyclingSystem) run(function func()) {
 	for {
-		s.beginTask()
 		function()
 		if s.idleCount.Add(1) > maxIdleGoroutines {
 			s.idleCount.Add(-1)

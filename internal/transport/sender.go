@@ -93,6 +93,9 @@ func (s *sender) startAttempt(cancel context.CancelCauseFunc) (adopted *framing.
 
 // receiveFrames always returns an error.
 func (s *sender) receiveFrames(stream *framing.Stream) error {
+	if onStream := s.transport.config.OnStream; onStream != nil {
+		onStream(stream)
+	}
 	for {
 		frame, err := stream.ReadFrame(nil)
 		if err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	DialOptions []grpc.DialOption
 	Handler     Handler
 	Logger      *slog.Logger
+	// OnStream, if not nil, is called before the first frame of each stream is read.
+	OnStream func(*framing.Stream)
 	// IdleTimeout is how long an unused stream or connection is kept. Zero means 30 s.
 	IdleTimeout time.Duration
 }

@@ -372,8 +372,6 @@ type Request struct {
 	HistoryBefore uint64 `protobuf:"fixed64,30,opt,name=history_before,json=historyBefore,proto3" json:"history_before,omitempty"`
 	// If not 0, a scan returns the net changes above this timestamp, tombstones included. The watermark must not be above it.
 	Since uint64 `protobuf:"fixed64,26,opt,name=since,proto3" json:"since,omitempty"`
-	// A hint: the sender has a fixed number of calls in flight, so a delayed response delays its next request.
-	IsClosedLoop bool `protobuf:"varint,27,opt,name=is_closed_loop,json=isClosedLoop,proto3" json:"is_closed_loop,omitempty"`
 	// If not 0, a get may return omitted_value_bytes in place of a longer value.
 	MaxValueBytes uint32 `protobuf:"varint,50,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
 	// A scan descends from end_key, and its resume_key is the next end_key. The response has a route, and nothing else if the shard ends below end_key.
@@ -609,13 +607,6 @@ func (x *Request) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
-}
-
-func (x *Request) GetIsClosedLoop() bool {
-	if x != nil {
-		return x.IsClosedLoop
-	}
-	return false
 }
 
 func (x *Request) GetMaxValueBytes() uint32 {
@@ -1312,7 +1303,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbf\t\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x9f\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1346,8 +1337,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eother_shard_id\x18\x18 \x01(\x04R\fotherShardId\x12%\n" +
 	"\x0eallow_follower\x18\x19 \x01(\bR\rallowFollower\x12%\n" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
-	"\x05since\x18\x1a \x01(\x06R\x05since\x12$\n" +
-	"\x0eis_closed_loop\x18\x1b \x01(\bR\fisClosedLoop\x12&\n" +
+	"\x05since\x18\x1a \x01(\x06R\x05since\x12&\n" +
 	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12\x18\n" +
 	"\areverse\x183 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
@@ -1355,7 +1345,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
-	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\"\xea\x01\n" +
+	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeIdJ\x04\b\x1b\x10\x1c\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -48,7 +48,6 @@ func (m *Request) CloneVT() *Request {
 	r.AllowFollower = m.AllowFollower
 	r.HistoryBefore = m.HistoryBefore
 	r.Since = m.Since
-	r.IsClosedLoop = m.IsClosedLoop
 	r.MaxValueBytes = m.MaxValueBytes
 	r.Reverse = m.Reverse
 	r.KeysOnly = m.KeysOnly
@@ -433,18 +432,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
-	}
-	if m.IsClosedLoop {
-		i--
-		if m.IsClosedLoop {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd8
 	}
 	if m.Since != 0 {
 		i -= 8
@@ -1321,9 +1308,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.Since != 0 {
 		n += 10
 	}
-	if m.IsClosedLoop {
-		n += 3
-	}
 	if m.HistoryBefore != 0 {
 		n += 10
 	}
@@ -2140,26 +2124,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Since = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 27:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsClosedLoop", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsClosedLoop = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBefore", wireType)
@@ -4362,26 +4326,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Since = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 27:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsClosedLoop", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsClosedLoop = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryBefore", wireType)

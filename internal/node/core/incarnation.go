@@ -116,6 +116,7 @@ func (c *incarnation) open() (err error) {
 		Runtime:        config.Runtime,
 		Network:        c.network,
 		WorkerCount:    config.WorkerCount,
+		Batcher:        config.Batcher,
 		CacheBytes:     config.CacheBytes,
 		AdmissionBytes: config.AdmissionBytes,
 		MaxClockSkew:   config.MaxClockSkew,

@@ -68,6 +68,7 @@ type Config struct {
 	AdmitLargeValue                               func(byteCount int64) (release func())
 	Pace                                          func(urgency float64)
 	EngineMemoryBytes, CacheBytes, AdmissionBytes int64
+	Batcher                                       store.Batcher
 	EngineFileLimit                               int
 	ManualFlush                                   bool
 	SegmentBytes, LogKeepBytes                    int64
