@@ -81,7 +81,7 @@ linters:
             - github.com/driftproof/driftproof/internal/wire
         coordination:
           list-mode: lax
-          files: ["!$test", "**/internal/catalog/*.go", "**/internal/controller/*.go", "**/internal/kv/*.go"]
+          files: ["!$test", "**/internal/catalog/*.go", "**/internal/controller/*.go", "**/internal/rebuild/*.go", "**/internal/kv/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/catalog
@@ -157,6 +157,7 @@ linters:
             - github.com/driftproof/driftproof/internal/mvcc
             - github.com/driftproof/driftproof/internal/node/datadir
             - github.com/driftproof/driftproof/internal/raftlog
+            - github.com/driftproof/driftproof/internal/rebuild
             - github.com/driftproof/driftproof/internal/router
             - github.com/driftproof/driftproof/internal/store
             - github.com/driftproof/driftproof/internal/task

@@ -16,7 +16,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := newGroupCommand("cluster", "Inspect the cluster, and manage its nodes and shards", newClusterStatusCommand(), newClusterCheckCommand(),
 		newClusterShardsCommand(), newClusterSplitCommand(), newClusterDrainCommand(), newClusterUndrainCommand(), newClusterDecommissionCommand(),
-		newClusterDeclareLostCommand(), newClusterSetRetentionCommand(), newClusterUpgradeCommand())
+		newClusterDeclareLostCommand(), newClusterRebuildCommand(), newClusterSetRetentionCommand(), newClusterUpgradeCommand())
 	command.SuggestFor = []string{"status", "drain", "decommission"}
 	return command
 }

@@ -90,7 +90,8 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 		if access = AccessWrite; request.TenantId == uint64(keyspace.CatalogTenant) {
 			access = AccessNode
 		}
-	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_TOKEN_SYNC, wire.Operation_OPERATION_INSPECT_NODE:
+	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_TOKEN_SYNC, wire.Operation_OPERATION_INSPECT_NODE,
+		wire.Operation_OPERATION_REBUILD_STEP:
 		access = AccessNode
 	case wire.Operation_OPERATION_SURVEY_STATUS:
 		access = AccessMonitor
@@ -135,7 +136,8 @@ func (g *guard) authorizeControl(value []byte) error {
 		access = AccessReadAll
 	case *wire.ControlRequest_GetStatus:
 		access = AccessMonitor
-	case *wire.ControlRequest_Join, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch, *wire.ControlRequest_Checkpoint:
+	case *wire.ControlRequest_Join, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch, *wire.ControlRequest_Checkpoint,
+		*wire.ControlRequest_PrepareRebuild:
 		access = AccessNode
 	}
 	if !g.principal.permits(access, isOwnTenant) {

@@ -144,7 +144,7 @@ func (n *testNode) listStatusFields() (fields []string) {
 	m, status := n.member, n.member.GetStatus()
 	addField(!status.IsActive, "silent")
 	addField(status.IsActive, "%s", strings.ToLower(strings.TrimPrefix(m.role.String(), "State")))
-	addField(true, "term=%d last=%s applied=%d", status.Term, formatEntry(getLastEntry(&n.log)), n.state.AppliedIndex)
+	addField(true, "term=%d last=%s applied=%d", status.Term, formatEntry(GetLastEntry(&n.log)), n.state.AppliedIndex)
 	addField(status.IsServing, "serving")
 	addField(status.IsServing && m.leader.HasLease(), "lease")
 	// isBound would modify the member.

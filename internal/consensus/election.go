@@ -54,7 +54,7 @@ func (e *election) mayVote(last *wire.EntryID) bool {
 
 func (e *election) mayCampaign() bool {
 	m := e.member
-	return m.host.Conditions().isFitToLead() && m.state.Shard.FindByID(m.id).IsVoter() && e.mayVote(getLastEntry(m.log))
+	return m.host.Conditions().isFitToLead() && m.state.Shard.FindByID(m.id).IsVoter() && e.mayVote(GetLastEntry(m.log))
 }
 
 func getCandidateEntry(request *raftpb.Message) *wire.EntryID {

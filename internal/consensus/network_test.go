@@ -118,7 +118,7 @@ func (n *testNode) receivePacket(p packet) {
 			n.disk.state = p.snapshot
 			n.openMember()
 		}
-	case n.member != nil && isHeartbeat && p.message.Raft.GetCommit() > getLastEntry(&n.log).Index:
+	case n.member != nil && isHeartbeat && p.message.Raft.GetCommit() > GetLastEntry(&n.log).Index:
 		n.Fail(fmt.Errorf("it has acknowledged index %d, and lacks it", p.message.Raft.GetCommit()))
 	case n.member != nil:
 		n.member.Step(p.from.id, p.message)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -54,15 +53,11 @@ type recovery struct {
 	nextQueryAt  time.Duration
 }
 
-func compareEntries(a, b *wire.EntryID) int {
-	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
-}
-
 func (r *recovery) isBounded() bool { return r.member.binding.entryBound != nil }
 
 // isCoveredBy reports whether a log that ends with last holds every committed entry that the member may have forgotten.
 func (r *recovery) isCoveredBy(last *wire.EntryID) bool {
-	return r.isBounded() && compareEntries(last, r.member.binding.entryBound) >= 0
+	return r.isBounded() && last.Compare(r.member.binding.entryBound) >= 0
 }
 
 func (r *recovery) getStatus() *RecoveryStatus {

@@ -71,7 +71,7 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	for _, member := range required {
 		answer := s.find(member.ID())
 		bound.Term, bound.Floor = max(bound.Term, answer.Term), max(bound.Floor, answer.Floor)
-		if compareEntries(answer.LastEntry, bound.LastEntry) > 0 {
+		if answer.LastEntry.Compare(bound.LastEntry) > 0 {
 			bound.LastEntry = answer.LastEntry
 		}
 	}

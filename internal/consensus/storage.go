@@ -65,7 +65,8 @@ func getEntryID(log Log, index uint64) *wire.EntryID {
 	return &wire.EntryID{Index: index, Term: term}
 }
 
-func getLastEntry(log Log) *wire.EntryID {
+// GetLastEntry returns the entry that log ends with, or starts after.
+func GetLastEntry(log Log) *wire.EntryID {
 	index, _ := log.LastIndex()
 	return getEntryID(log, index)
 }

@@ -55,6 +55,9 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_Checkpoint:
 		checkpoint, err := s.catalog.UpdateCheckpoint(ctx, operation.Checkpoint)
 		return &wire.ControlResponse{Checkpoint: checkpoint}, err
+	case *wire.ControlRequest_PrepareRebuild:
+		prepared := operation.PrepareRebuild.CloneVT()
+		return &wire.ControlResponse{RebuiltShards: prepared.Shards}, s.prepareRebuild(ctx, prepared)
 	case *wire.ControlRequest_ReportBatch:
 		return &wire.ControlResponse{ReportBatch: s.applyReportBatch(ctx, operation.ReportBatch)}, nil
 	case *wire.ControlRequest_LegacyJoin, *wire.ControlRequest_LegacyReport, *wire.ControlRequest_LegacyReportBatch:

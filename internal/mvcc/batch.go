@@ -142,10 +142,11 @@ func (b *Batch) putMessage(key []byte, value message) {
 
 // PurgeTenant removes tenant's versions and retry records within span (N4). The tenant must be fenced there.
 func (b *Batch) PurgeTenant(span keyspace.Span, tenant keyspace.TenantID) {
-	b.purgeSpan(keyspace.TenantSpan(tenant).Intersect(span))
+	b.PurgeSpan(keyspace.TenantSpan(tenant).Intersect(span))
 }
 
-func (b *Batch) purgeSpan(span keyspace.Span) {
+// PurgeSpan removes all data in span.
+func (b *Batch) PurgeSpan(span keyspace.Span) {
 	if !span.IsEmpty() {
 		b.deleteRanges(makeDataRanges(span)...)
 		b.purged = append(b.purged, cloneSpan(span))

@@ -107,7 +107,7 @@ func (e *Engine) DestroyShard(shard keyspace.ShardID, span keyspace.Span, minRep
 	}
 	batch := e.NewBatch()
 	if len(span.Start) > 0 {
-		batch.purgeSpan(span)
+		batch.PurgeSpan(span)
 	}
 	batch.deleteRanges(makeShardRange(tagFence, shard), makeShardRange(tagGarbage, shard), makeShardRange(tagState, shard))
 	batch.set(tombstoneKeys.start, binary.BigEndian.AppendUint64(nil, uint64(max(minReplica, tombstones[shard]))))

@@ -28,17 +28,11 @@ func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *tran
 	header, state := t.header, t.header.State
 	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
 	var plan installation
-	var refusal error
-	decided := s.config.Runtime.NewSignal()
-	w.post(input{action: func() {
+	if err := w.runAction(func() (refusal error) {
 		plan, refusal = w.beginInstallation(state, to)
-		decided.Set()
-	}})
-	if err := decided.Wait(s.ctx); err != nil {
-		return err
-	}
-	if refusal != nil {
 		return refusal
+	}); err != nil {
+		return err
 	}
 	if plan.slot != nil {
 		if err := s.writeSnapshot(plan, t); !s.check(err) {
@@ -92,9 +86,14 @@ func (w *worker) commitSkippedSplit(slot *slot, state *wire.ShardState) bool {
 		return false
 	}
 	index := slot.replica.FindUnappliedSplit(state)
-	if index == 0 {
-		return false
+	if index != 0 {
+		w.reopenWithCommit(slot, state, index)
 	}
+	return index != 0
+}
+
+// reopenWithCommit raises the replica's commit index to index, and its term to that of state.
+func (w *worker) reopenWithCommit(slot *slot, state *wire.ShardState, index uint64) {
 	stored := slot.replica.CloneStored()
 	w.closeReplica(slot)
 	hardState := consensus.RaiseTerm(slot.log.HardState(), state)
@@ -103,7 +102,6 @@ func (w *worker) commitSkippedSplit(slot *slot, state *wire.ShardState) bool {
 	if w.store.check(w.openReplica(slot, stored)) && slot.replica != nil {
 		w.activate(slot)
 	}
-	return true
 }
 
 func (s *Store) writeSnapshot(plan installation, t *transfer) error {

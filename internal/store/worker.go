@@ -96,6 +96,20 @@ func (w *worker) postForReplica(id keyspace.ShardID, action func(*shard.Replica)
 	}})
 }
 
+// runAction runs action on the worker, and waits for its result or for the store to close.
+func (w *worker) runAction(action func() error) error {
+	var result error
+	finished := w.store.config.Runtime.NewSignal()
+	w.post(input{action: func() {
+		result = action()
+		finished.Set()
+	}})
+	if err := finished.Wait(w.store.ctx); err != nil {
+		return err
+	}
+	return result
+}
+
 func (w *worker) activate(slot *slot) {
 	if !slot.isActive {
 		slot.isActive = true

@@ -106,6 +106,7 @@ type ControlRequest struct {
 	//	*ControlRequest_LegacyReport
 	//	*ControlRequest_LegacyReportBatch
 	//	*ControlRequest_Checkpoint
+	//	*ControlRequest_PrepareRebuild
 	//	*ControlRequest_GetCatalogInfo
 	//	*ControlRequest_Restore
 	//	*ControlRequest_TenantReservation
@@ -355,6 +356,15 @@ func (x *ControlRequest) GetCheckpoint() *CheckpointRequest {
 	return nil
 }
 
+func (x *ControlRequest) GetPrepareRebuild() *PrepareRebuildRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ControlRequest_PrepareRebuild); ok {
+			return x.PrepareRebuild
+		}
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetGetCatalogInfo() *GetCatalogInfoRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*ControlRequest_GetCatalogInfo); ok {
@@ -511,6 +521,11 @@ type ControlRequest_Checkpoint struct {
 	Checkpoint *CheckpointRequest `protobuf:"bytes,30,opt,name=checkpoint,proto3,oneof"`
 }
 
+type ControlRequest_PrepareRebuild struct {
+	// -> rebuilt_shards; or CODE_CONDITION_FAILED.
+	PrepareRebuild *PrepareRebuildRequest `protobuf:"bytes,31,opt,name=prepare_rebuild,json=prepareRebuild,proto3,oneof"`
+}
+
 type ControlRequest_GetCatalogInfo struct {
 	// -> catalog_info.
 	GetCatalogInfo *GetCatalogInfoRequest `protobuf:"bytes,40,opt,name=get_catalog_info,json=getCatalogInfo,proto3,oneof"`
@@ -581,6 +596,8 @@ func (*ControlRequest_LegacyReportBatch) isControlRequest_Operation() {}
 
 func (*ControlRequest_Checkpoint) isControlRequest_Operation() {}
 
+func (*ControlRequest_PrepareRebuild) isControlRequest_Operation() {}
+
 func (*ControlRequest_GetCatalogInfo) isControlRequest_Operation() {}
 
 func (*ControlRequest_Restore) isControlRequest_Operation() {}
@@ -609,6 +626,7 @@ type ControlResponse struct {
 	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Report         *ReportResponse `protobuf:"bytes,11,opt,name=report,proto3" json:"report,omitempty"`
 	Checkpoint     *Checkpoint     `protobuf:"bytes,30,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	RebuiltShards  []*RebuiltShard `protobuf:"bytes,31,rep,name=rebuilt_shards,json=rebuiltShards,proto3" json:"rebuilt_shards,omitempty"`
 	CatalogInfo    *CatalogInfo    `protobuf:"bytes,40,opt,name=catalog_info,json=catalogInfo,proto3" json:"catalog_info,omitempty"`
 	// tenant is unset although a tenant has the name, because the caller's token is for another ID.
 	TenantHidden bool `protobuf:"varint,41,opt,name=tenant_hidden,json=tenantHidden,proto3" json:"tenant_hidden,omitempty"`
@@ -741,6 +759,13 @@ func (x *ControlResponse) GetReport() *ReportResponse {
 func (x *ControlResponse) GetCheckpoint() *Checkpoint {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetRebuiltShards() []*RebuiltShard {
+	if x != nil {
+		return x.RebuiltShards
 	}
 	return nil
 }
@@ -3520,7 +3545,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xb8\x10\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x92\x11\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
@@ -3552,14 +3577,16 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13legacy_report_batch\x18\x11 \x01(\fH\x00R\x11legacyReportBatch\x12K\n" +
 	"\n" +
 	"checkpoint\x18\x1e \x01(\v2).driftproof.internal.v1.CheckpointRequestH\x00R\n" +
-	"checkpoint\x12Y\n" +
+	"checkpoint\x12X\n" +
+	"\x0fprepare_rebuild\x18\x1f \x01(\v2-.driftproof.internal.v1.PrepareRebuildRequestH\x00R\x0eprepareRebuild\x12Y\n" +
 	"\x10get_catalog_info\x18( \x01(\v2-.driftproof.internal.v1.GetCatalogInfoRequestH\x00R\x0egetCatalogInfo\x12B\n" +
 	"\arestore\x18) \x01(\v2&.driftproof.internal.v1.RestoreRequestH\x00R\arestore\x12a\n" +
 	"\x12tenant_reservation\x18* \x01(\v20.driftproof.internal.v1.TenantReservationRequestH\x00R\x11tenantReservation\x12O\n" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12V\n" +
 	"\x0fget_tenant_rate\x187 \x01(\v2,.driftproof.internal.v1.GetTenantRateRequestH\x00R\rgetTenantRateB\v\n" +
-	"\toperation\"\xbb\t\n" +
+	"\toperation\"\x88\n" +
+	"\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
 	"\x06tenant\x18\x02 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x128\n" +
@@ -3578,7 +3605,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06report\x18\v \x01(\v2&.driftproof.internal.v1.ReportResponseR\x06report\x12B\n" +
 	"\n" +
 	"checkpoint\x18\x1e \x01(\v2\".driftproof.internal.v1.CheckpointR\n" +
-	"checkpoint\x12F\n" +
+	"checkpoint\x12K\n" +
+	"\x0erebuilt_shards\x18\x1f \x03(\v2$.driftproof.internal.v1.RebuiltShardR\rrebuiltShards\x12F\n" +
 	"\fcatalog_info\x18( \x01(\v2#.driftproof.internal.v1.CatalogInfoR\vcatalogInfo\x12#\n" +
 	"\rtenant_hidden\x18) \x01(\bR\ftenantHidden\x12A\n" +
 	"\ftoken_tenant\x180 \x01(\v2\x1e.driftproof.internal.v1.TenantR\vtokenTenant\x12I\n" +
@@ -3875,29 +3903,31 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
 	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
 	(*CheckpointRequest)(nil),          // 42: driftproof.internal.v1.CheckpointRequest
-	(*GetCatalogInfoRequest)(nil),      // 43: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),             // 44: driftproof.internal.v1.RestoreRequest
-	(*TenantReservationRequest)(nil),   // 45: driftproof.internal.v1.TenantReservationRequest
-	(*GetSettingsRequest)(nil),         // 46: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 47: driftproof.internal.v1.ChangeSettingsRequest
-	(*GetTenantRateRequest)(nil),       // 48: driftproof.internal.v1.GetTenantRateRequest
-	(*Directory)(nil),                  // 49: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 50: driftproof.internal.v1.ClusterVersion
-	(*Checkpoint)(nil),                 // 51: driftproof.internal.v1.Checkpoint
-	(*CatalogInfo)(nil),                // 52: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 53: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 54: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 55: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 56: driftproof.internal.v1.ClusterHealth
-	(*RecoveryWait)(nil),               // 57: driftproof.internal.v1.RecoveryWait
-	(*Route)(nil),                      // 58: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 59: driftproof.internal.v1.Descriptor
-	(*WaitingReplica)(nil),             // 60: driftproof.internal.v1.WaitingReplica
-	(*NodeMetrics)(nil),                // 61: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 62: driftproof.internal.v1.TenantRate
-	(*AbsentNodes)(nil),                // 63: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 64: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 65: driftproof.internal.v1.Code
+	(*PrepareRebuildRequest)(nil),      // 43: driftproof.internal.v1.PrepareRebuildRequest
+	(*GetCatalogInfoRequest)(nil),      // 44: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 45: driftproof.internal.v1.RestoreRequest
+	(*TenantReservationRequest)(nil),   // 46: driftproof.internal.v1.TenantReservationRequest
+	(*GetSettingsRequest)(nil),         // 47: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 48: driftproof.internal.v1.ChangeSettingsRequest
+	(*GetTenantRateRequest)(nil),       // 49: driftproof.internal.v1.GetTenantRateRequest
+	(*Directory)(nil),                  // 50: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 51: driftproof.internal.v1.ClusterVersion
+	(*Checkpoint)(nil),                 // 52: driftproof.internal.v1.Checkpoint
+	(*RebuiltShard)(nil),               // 53: driftproof.internal.v1.RebuiltShard
+	(*CatalogInfo)(nil),                // 54: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 55: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 56: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 57: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 58: driftproof.internal.v1.ClusterHealth
+	(*RecoveryWait)(nil),               // 59: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 60: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 61: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 62: driftproof.internal.v1.WaitingReplica
+	(*NodeMetrics)(nil),                // 63: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 64: driftproof.internal.v1.TenantRate
+	(*AbsentNodes)(nil),                // 65: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 66: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 67: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3917,79 +3947,81 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	28, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
 	41, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
 	42, // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
-	43, // 17: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	44, // 18: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	45, // 19: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
-	46, // 20: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	47, // 21: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	48, // 22: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
-	3,  // 23: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
-	3,  // 24: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
-	8,  // 25: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 26: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
-	19, // 27: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	49, // 28: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	50, // 29: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	27, // 30: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	51, // 31: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
-	52, // 32: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
-	3,  // 33: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
-	16, // 34: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
-	22, // 35: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29, // 36: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	53, // 37: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
-	0,  // 38: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
-	0,  // 39: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	54, // 40: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
-	0,  // 41: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	50, // 42: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	55, // 43: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
-	18, // 44: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	50, // 45: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	56, // 46: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	57, // 47: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
-	54, // 48: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	58, // 49: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 50: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	54, // 51: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 52: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	59, // 53: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 54: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	50, // 55: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	60, // 56: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	61, // 57: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	62, // 58: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 59: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 60: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	49, // 61: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 62: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	59, // 63: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	50, // 64: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	63, // 65: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	53, // 66: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	62, // 67: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 68: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 69: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	58, // 70: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	54, // 71: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	59, // 72: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	50, // 73: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	50, // 74: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	64, // 75: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 76: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 77: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 78: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 79: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	54, // 80: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 81: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 82: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	65, // 83: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 84: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	43, // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
+	44, // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	45, // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	46, // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
+	47, // 21: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	48, // 22: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	49, // 23: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
+	3,  // 24: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
+	3,  // 25: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
+	8,  // 26: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 27: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
+	19, // 28: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
+	50, // 29: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	51, // 30: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	27, // 31: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	52, // 32: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
+	53, // 33: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
+	54, // 34: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	3,  // 35: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
+	16, // 36: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
+	22, // 37: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
+	29, // 38: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	55, // 39: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	0,  // 40: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
+	0,  // 41: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
+	56, // 42: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	0,  // 43: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
+	51, // 44: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	57, // 45: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	18, // 46: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
+	51, // 47: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	58, // 48: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	59, // 49: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	56, // 50: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	60, // 51: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 52: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	56, // 53: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	23, // 54: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	61, // 55: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 56: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	51, // 57: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	62, // 58: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	63, // 59: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	64, // 60: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 61: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	26, // 62: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	50, // 63: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 64: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	61, // 65: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	51, // 66: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	65, // 67: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	55, // 68: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	64, // 69: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 70: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 71: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	60, // 72: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	56, // 73: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	61, // 74: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	51, // 75: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	51, // 76: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	66, // 77: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 78: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 79: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 80: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 81: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	56, // 82: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 83: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 84: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	67, // 85: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 86: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -3999,6 +4031,7 @@ func file_internal_wire_control_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_monitor_proto_init()
+	file_internal_wire_rebuild_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_restart_proto_init()
@@ -4025,6 +4058,7 @@ func file_internal_wire_control_proto_init() {
 		(*ControlRequest_LegacyReport)(nil),
 		(*ControlRequest_LegacyReportBatch)(nil),
 		(*ControlRequest_Checkpoint)(nil),
+		(*ControlRequest_PrepareRebuild)(nil),
 		(*ControlRequest_GetCatalogInfo)(nil),
 		(*ControlRequest_Restore)(nil),
 		(*ControlRequest_TenantReservation)(nil),

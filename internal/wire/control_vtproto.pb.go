@@ -242,6 +242,15 @@ func (m *ControlRequest_Checkpoint) CloneVT() isControlRequest_Operation {
 	return r
 }
 
+func (m *ControlRequest_PrepareRebuild) CloneVT() isControlRequest_Operation {
+	if m == nil {
+		return (*ControlRequest_PrepareRebuild)(nil)
+	}
+	r := new(ControlRequest_PrepareRebuild)
+	r.PrepareRebuild = m.PrepareRebuild.CloneVT()
+	return r
+}
+
 func (m *ControlRequest_GetCatalogInfo) CloneVT() isControlRequest_Operation {
 	if m == nil {
 		return (*ControlRequest_GetCatalogInfo)(nil)
@@ -332,6 +341,13 @@ func (m *ControlResponse) CloneVT() *ControlResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Snapshots = tmpContainer
+	}
+	if rhs := m.RebuiltShards; rhs != nil {
+		tmpContainer := make([]*RebuiltShard, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RebuiltShards = tmpContainer
 	}
 	if rhs := m.ShardLoads; rhs != nil {
 		tmpContainer := make([]*ShardLoad, len(rhs))
@@ -1618,6 +1634,27 @@ func (m *ControlRequest_Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ControlRequest_PrepareRebuild) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControlRequest_PrepareRebuild) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PrepareRebuild != nil {
+		size, err := m.PrepareRebuild.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ControlRequest_GetCatalogInfo) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1925,6 +1962,20 @@ func (m *ControlResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.RebuiltShards) > 0 {
+		for iNdEx := len(m.RebuiltShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RebuiltShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if m.Checkpoint != nil {
 		size, err := m.Checkpoint.MarshalToSizedBufferVT(dAtA[:i])
@@ -4827,6 +4878,18 @@ func (m *ControlRequest_Checkpoint) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ControlRequest_PrepareRebuild) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PrepareRebuild != nil {
+		l = m.PrepareRebuild.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *ControlRequest_GetCatalogInfo) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5015,6 +5078,12 @@ func (m *ControlResponse) SizeVT() (n int) {
 	if m.Checkpoint != nil {
 		l = m.Checkpoint.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RebuiltShards) > 0 {
+		for _, e := range m.RebuiltShards {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.CatalogInfo != nil {
 		l = m.CatalogInfo.SizeVT()
@@ -6704,6 +6773,47 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_Checkpoint{Checkpoint: v}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrepareRebuild", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_PrepareRebuild); ok {
+				if err := oneof.PrepareRebuild.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PrepareRebuildRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_PrepareRebuild{PrepareRebuild: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetCatalogInfo", wireType)
@@ -7643,6 +7753,40 @@ func (m *ControlResponse) UnmarshalVT(dAtA []byte) error {
 				m.Checkpoint = &Checkpoint{}
 			}
 			if err := m.Checkpoint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuiltShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RebuiltShards = append(m.RebuiltShards, &RebuiltShard{})
+			if err := m.RebuiltShards[len(m.RebuiltShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14523,6 +14667,47 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &ControlRequest_Checkpoint{Checkpoint: v}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrepareRebuild", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ControlRequest_PrepareRebuild); ok {
+				if err := oneof.PrepareRebuild.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PrepareRebuildRequest{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ControlRequest_PrepareRebuild{PrepareRebuild: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetCatalogInfo", wireType)
@@ -15466,6 +15651,40 @@ func (m *ControlResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Checkpoint = &Checkpoint{}
 			}
 			if err := m.Checkpoint.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuiltShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RebuiltShards = append(m.RebuiltShards, &RebuiltShard{})
+			if err := m.RebuiltShards[len(m.RebuiltShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -83,6 +83,10 @@ const (
 	Operation_OPERATION_SURVEY_STATUS Operation = 81
 	// To any node, which inspects all others. value: AbsentNodes -> value: Directory of the nodes that have not confirmed; or CODE_CONDITION_FAILED.
 	Operation_OPERATION_DECLARE_LOST Operation = 82
+	// To any node, which sends steps to all others. value: RebuildRequest -> value: RebuildResult; or CODE_CONDITION_FAILED.
+	Operation_OPERATION_REBUILD Operation = 83
+	// Between nodes. value: RebuildStep -> value: ReplicaInventory.
+	Operation_OPERATION_REBUILD_STEP Operation = 84
 )
 
 // Enum value maps for Operation.
@@ -111,6 +115,8 @@ var (
 		80: "OPERATION_INSPECT_NODE",
 		81: "OPERATION_SURVEY_STATUS",
 		82: "OPERATION_DECLARE_LOST",
+		83: "OPERATION_REBUILD",
+		84: "OPERATION_REBUILD_STEP",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":          0,
@@ -136,6 +142,8 @@ var (
 		"OPERATION_INSPECT_NODE":         80,
 		"OPERATION_SURVEY_STATUS":        81,
 		"OPERATION_DECLARE_LOST":         82,
+		"OPERATION_REBUILD":              83,
+		"OPERATION_REBUILD_STEP":         84,
 	}
 )
 
@@ -1402,7 +1410,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xc7\x04\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xfa\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1427,7 +1435,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x14OPERATION_TOKEN_SYNC\x100\x12\x1a\n" +
 	"\x16OPERATION_INSPECT_NODE\x10P\x12\x1b\n" +
 	"\x17OPERATION_SURVEY_STATUS\x10Q\x12\x1a\n" +
-	"\x16OPERATION_DECLARE_LOST\x10R*J\n" +
+	"\x16OPERATION_DECLARE_LOST\x10R\x12\x15\n" +
+	"\x11OPERATION_REBUILD\x10S\x12\x1a\n" +
+	"\x16OPERATION_REBUILD_STEP\x10T*J\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x13\n" +

@@ -94,13 +94,13 @@ var namedAudiences = map[string]audience{
 	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders, "GetUsage": readers,
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
-	"OPERATION_INSPECT_NODE": nodes, "OPERATION_SURVEY_STATUS": monitors,
+	"OPERATION_INSPECT_NODE": nodes, "OPERATION_REBUILD_STEP": nodes, "OPERATION_SURVEY_STATUS": monitors,
 	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers,
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
 	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders, "get_tenant_rate": readers,
-	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes, "checkpoint": nodes,
+	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes, "checkpoint": nodes, "prepare_rebuild": nodes,
 }
 
 func findAudience(name protoreflect.Name) audience {

@@ -61,7 +61,7 @@ func isNodeRequest(request *wire.Request) bool {
 	switch request.Operation {
 	case wire.Operation_OPERATION_PING, wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_CONTROL,
 		wire.Operation_OPERATION_INSPECT_NODE, wire.Operation_OPERATION_SURVEY_STATUS, wire.Operation_OPERATION_DECLARE_LOST,
-		wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
+		wire.Operation_OPERATION_REBUILD, wire.Operation_OPERATION_REBUILD_STEP, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		return true
 	default:
 		return request.RelayToNodeId != 0
@@ -90,6 +90,10 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.getSurveyStatus()) })
 	case wire.Operation_OPERATION_DECLARE_LOST:
 		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.handleDeclaration(request)) })
+	case wire.Operation_OPERATION_REBUILD:
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.handleRebuild(request)) })
+	case wire.Operation_OPERATION_REBUILD_STEP:
+		n.startTask(current, &n.controlTasks, request, respond, func() *wire.Response { return wire.EncodeResult(current.handleRebuildStep(request)) })
 	default:
 		respond(&wire.Response{Id: request.Id})
 	}

@@ -141,6 +141,11 @@ func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unc
 	if ctx.Err() != nil { // A survey that was cut short takes nodes for silent.
 		return nil, n.describeUnavailable()
 	}
+	return n.announceLost(ctx, ids, cause), nil
+}
+
+// announceLost makes every node record ids as lost.
+func (n *Node) announceLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node) {
 	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
 	n.member.AddLostNodes(ids)
 	nodes := slices.DeleteFunc(n.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
@@ -149,7 +154,7 @@ func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unc
 			unconfirmed = append(unconfirmed, nodes[index])
 		}
 	}
-	return unconfirmed, nil
+	return unconfirmed
 }
 
 // declareFormerIDsLost returns once each quarantined ID is lost or its data deleted, or when ctx is done. The declaration is checked

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+// rebuildTimeout covers a status without the catalog, and two attempts.
+const rebuildTimeout = 2 * time.Minute
+
+type rebuildDocument struct {
+	IsPlan       bool                   `json:"is_plan"`
+	ReadableFrom client.Timestamp       `json:"readable_from"`
+	Shards       []rebuiltShardDocument `json:"shards"`
+}
+
+type rebuiltShardDocument struct {
+	ID            uint64           `json:"shard_id,string"`
+	FormerID      uint64           `json:"former_shard_id,string"`
+	NodeID        uint64           `json:"node_id,string"`
+	CompleteUntil client.Timestamp `json:"complete_until"`
+	Tenants       []string         `json:"tenants,omitempty"`
+}
+
+func newClusterRebuildCommand() *cobra.Command {
+	const summary = "Replace the shards that have lost a majority, from their surviving replicas"
+	command := &cobra.Command{
+		Use: "rebuild NODE...", Short: summary, Args: requireArguments,
+		Long: summary + ".\nEach NODE is the ID or gRPC address of a node whose disk is gone and whose machine is off. All other nodes must answer.\n" +
+			"Without --accept-data-loss the command only says what may be lost.",
+	}
+	flags := addClientFlags(command, rebuildTimeout)
+	isAccepted := command.Flags().Bool("accept-data-loss", false, "declare the nodes lost and rebuild, which cannot be undone")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
+			ids, err := findNodeIDs(ctx, cluster.Client, arguments)
+			if err != nil {
+				return err
+			}
+			request := cluster.PlanRebuild
+			if *isAccepted {
+				request = cluster.RebuildShards
+			}
+			result, err := request(ctx, ids...)
+			if err != nil {
+				return err
+			}
+			document := rebuildDocument{IsPlan: !*isAccepted, ReadableFrom: result.ReadableFrom, Shards: []rebuiltShardDocument{}}
+			for _, shard := range result.Shards {
+				document.Shards = append(document.Shards, rebuiltShardDocument(shard))
+			}
+			return cluster.printResult(document, formatRebuild(document, ids))
+		})
+	}
+	return command
+}
+
+func formatRebuild(document rebuildDocument, nodeIDs []uint64) table {
+	if len(document.Shards) == 0 {
+		return table{{fmt.Sprintf("Every shard has a majority without %s.", formatIDs("node", nodeIDs))}}
+	}
+	rows := table{{"FORMER_SHARD", "NODE", "MAY_BE_LOST", "TENANTS"}}
+	for _, shard := range document.Shards {
+		tenants := strings.Join(shard.Tenants[:min(len(shard.Tenants), maxListedCount)], ", ")
+		if len(shard.Tenants) > maxListedCount {
+			tenants += fmt.Sprintf(" and %d more, which --output json lists", len(shard.Tenants)-maxListedCount)
+		}
+		if shard.FormerID == 0 {
+			rows.addRow("none", shard.NodeID, "all keys", tenants)
+		} else {
+			rows.addRow(shard.FormerID, shard.NodeID, "writes after "+shard.CompleteUntil.Time().UTC().Format(time.RFC3339Nano), tenants)
+		}
+	}
+	if document.IsPlan {
+		rows.addRow("Nothing has changed. To rebuild these shards, repeat the command with --accept-data-loss.")
+	} else {
+		rows.addRow(fmt.Sprintf("Rebuilt. These shards refuse timestamps below %s, also those of snapshots. Take a full backup now.", document.ReadableFrom))
+	}
+	return rows
+}

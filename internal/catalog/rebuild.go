@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// AddTenants gives each shard the names of the tenants of its span, and a fence for each deletion that has begun there (S8).
+// The later steps of a deletion reach the shard itself, because they fail until it exists.
+func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) error {
+	item, at, err := c.readItem(ctx, rootKey, 0, 0)
+	if err != nil {
+		return err
+	}
+	root, err := decodeItem[wire.CatalogRoot](item)
+	if err != nil {
+		return err
+	}
+	if isRestoring(root) {
+		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the cluster's restore is incomplete: restore into a new cluster")
+	}
+	tenants, err := readRecords[wire.Tenant](ctx, c, tenantPrefix, at)
+	if err != nil {
+		return err
+	}
+	deletions, err := readRecords[wire.DeletionRecord](ctx, c, deletionPrefix, at)
+	if err != nil {
+		return err
+	}
+	for id := uint64(1); id <= root.GetLastTenantId(); id++ {
+		tenant, deletion := tenants[makeIDKey(tenantPrefix, id)], deletions[makeIDKey(deletionPrefix, id)]
+		span := keyspace.TenantSpan(keyspace.TenantID(id))
+		for _, shard := range shards {
+			switch {
+			case !shard.Shard.Span().Overlaps(span) || deletion.GetDueRunningNs() != 0:
+			case deletion != nil && !deletion.Committed:
+				shard.Fences = append(shard.Fences, &wire.Fence{TenantId: id})
+			case tenant == nil:
+				shard.Fences = append(shard.Fences, &wire.Fence{TenantId: id, DeletedAt: uint64(at)})
+			default:
+				shard.TenantNames = append(shard.TenantNames, tenant.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// readRecords returns the records that have prefix at timestamp at, by key.
+func readRecords[T any, P recordPointer[T]](ctx context.Context, c *Catalog, prefix string, at hlc.Timestamp) (map[string]P, error) {
+	items, err := c.scanPrefix(ctx, prefix, at)
+	records := make(map[string]P, len(items))
+	for _, item := range items {
+		if records[string(item.Key)], err = decodeItem[T, P](item); err != nil {
+			break
+		}
+	}
+	return records, err
+}

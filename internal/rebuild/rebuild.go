@@ -1,0 +1,130 @@
+// Package rebuild replaces the shards that have lost a majority for good by new ones, with their survivors' data (S8).
+//
+// A survivor may have missed writes, ceilings, fences, splits and merges. So a new shard takes nothing from it but
+// the data: its ID and fences are from the catalog, and its span and floor from the replicas and clocks of all nodes.
+package rebuild
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// retryInterval separates two requests to a node whose replicas are changing.
+const retryInterval = 50 * time.Millisecond
+
+// Rebuild is one attempt. After any failure a new one completes the work.
+type Rebuild struct {
+	// Nodes are all that may hold a replica, apart from LostIDs, which is in ascending order.
+	Nodes   []*wire.Node
+	LostIDs []uint64
+	Router  *router.Router
+	Caller  router.Caller
+	Runtime task.Runtime
+	Logger  *slog.Logger
+}
+
+// Plan returns the shards that Execute would create. It changes nothing, and needs no catalog.
+func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
+	inventories, errs := make([]*wire.ReplicaInventory, len(r.Nodes)), make([]error, len(r.Nodes))
+	task.RunParallel(r.Runtime, len(r.Nodes), len(r.Nodes), func(index int) {
+		inventories[index], errs[index] = r.sendStep(ctx, r.Nodes[index].Id, &wire.RebuildStep{})
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	var replicas []*wire.ReplicaProgress
+	var floor uint64
+	for _, inventory := range inventories {
+		replicas, floor = append(replicas, inventory.Replicas...), max(floor, inventory.Floor)
+	}
+	shards, err := planShards(replicas, r.LostIDs, r.Nodes[0].Id)
+	return &wire.RebuildResult{Shards: shards, Floor: floor}, err
+}
+
+// Prepare has the controller check and complete the shards of plan.
+func (r *Rebuild) Prepare(ctx context.Context, plan *wire.RebuildResult, shouldAllocateIDs bool) error {
+	request := &wire.PrepareRebuildRequest{Shards: plan.Shards, LostNodeIds: r.LostIDs, AllocateIds: shouldAllocateIDs}
+	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_PrepareRebuild{PrepareRebuild: request}})
+	if err == nil {
+		plan.Shards = response.RebuiltShards
+	}
+	return err
+}
+
+// Execute requires that all Nodes refuse the lost ones, and that their clocks have passed every ceiling and lease of those.
+func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
+	plan, err := r.commitLogs(ctx)
+	if err != nil || len(plan.Shards) == 0 {
+		return &wire.RebuildResult{}, err
+	}
+	if err := r.Prepare(ctx, plan, true); err != nil {
+		return nil, err
+	}
+	for _, shard := range plan.Shards {
+		// Clients may know generations that only the lost nodes had. None rises by one in each millisecond.
+		shard.Shard.Generation = uint64(hlc.Timestamp(plan.Floor).UnixMilli())
+	}
+	for _, step := range planReplacements(plan) {
+		for _, shard := range step.Replacement.Shards {
+			r.Logger.Warn("rebuilding a shard that has lost its majority", "shard", shard.Shard.ShardId, "former_shard", step.Survivor.GetShardId(),
+				"complete_until", shard.Survivor.GetStamp(), "readable_from", plan.Floor, "tenants", shard.TenantNames)
+		}
+		if _, err := r.sendStep(ctx, step.Replacement.Shards[0].Shard.Replicas[0].NodeId, step); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// commitLogs makes the survivors apply the writes that they have only logged, which may have been acknowledged.
+// It returns a plan once it has got the same one twice, because nodes answer at different moments.
+func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
+	for previous := (&wire.RebuildResult{}); ; {
+		plan, err := r.Plan(ctx)
+		if err != nil {
+			return nil, err
+		}
+		isFinal := slices.EqualFunc(plan.Shards, previous.Shards, func(a, b *wire.RebuiltShard) bool { return proto.Equal(a, b) })
+		for _, shard := range plan.Shards {
+			if survivor := shard.Survivor; survivor.GetHasLogTail() {
+				isFinal = false
+				if _, err := r.sendStep(ctx, survivor.NodeId, &wire.RebuildStep{Survivor: survivor.Shard, CommitLog: true}); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if previous = plan; isFinal {
+			return plan, nil
+		}
+		if err := r.Runtime.Sleep(ctx, retryInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// sendStep repeats only a request for the inventory: any other step may be outdated once it is refused.
+func (r *Rebuild) sendStep(ctx context.Context, nodeID uint64, step *wire.RebuildStep) (*wire.ReplicaInventory, error) {
+	node := r.Nodes[slices.IndexFunc(r.Nodes, func(node *wire.Node) bool { return node.Id == nodeID })]
+	for value := wire.EncodeResult(step, nil).Value; ; {
+		response, err := r.Caller.Call(ctx, node.Address, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD_STEP, Value: value})
+		if err == nil {
+			err = response.Err()
+		}
+		if inventory := (&wire.ReplicaInventory{}); err == nil {
+			return inventory, inventory.UnmarshalVT(response.Value)
+		}
+		if len(value) > 0 || r.Runtime.Sleep(ctx, retryInterval) != nil {
+			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d at %s: %v", nodeID, node.Address, err)
+		}
+	}
+}

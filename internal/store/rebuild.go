@@ -1,0 +1,148 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file holds a node's steps in the rebuild of shards that have lost a majority (S8).
+
+// runForReplica runs action on the worker of the replica that has descriptor, and waits for it.
+func (s *Store) runForReplica(descriptor *wire.Descriptor, action func(*worker, *slot) error) error {
+	w := s.findWorker(descriptor.ID())
+	return w.runAction(func() error {
+		if slot := w.slots[descriptor.ID()]; slot != nil && slot.replica != nil && slot.replica.State().Shard.Generation == descriptor.Generation {
+			return action(w, slot)
+		}
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "its replica of shard %d is changing", descriptor.ShardId)
+	})
+}
+
+// ListProgress describes every replica, with the descriptors that they had at one moment.
+func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
+	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted)}
+	if now := s.config.Clock.Read(); !now.IsUnverified {
+		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
+	}
+	for _, owned := range s.claims.listOverlapping(keyspace.FullSpan()) {
+		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
+			state := slot.replica.State()
+			inventory.Floor = max(inventory.Floor, state.Stamp+1)
+			inventory.Replicas = append(inventory.Replicas, &wire.ReplicaProgress{
+				Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp,
+				LastEntry: consensus.GetLastEntry(slot.log), HasLogTail: s.hasOrdinaryEntry(slot, state.AppliedIndex+1),
+			})
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return inventory, nil
+}
+
+// hasOrdinaryEntry reports whether the log has an entry at index that leaves the members as they are.
+func (s *Store) hasOrdinaryEntry(slot *slot, index uint64) bool {
+	if index > consensus.GetLastEntry(slot.log).Index {
+		return false
+	}
+	entries, err := slot.log.Entries(index, index+1, 0)
+	return s.check(err) && entries[0].GetType() == raftpb.EntryNormal
+}
+
+// CommitLog makes the replica of survivor apply its log. It stops before a change of members, which could destroy the replica.
+func (s *Store) CommitLog(survivor *wire.Descriptor) error {
+	return s.runForReplica(survivor, func(w *worker, slot *slot) error {
+		index := slot.replica.State().AppliedIndex
+		for s.hasOrdinaryEntry(slot, index+1) {
+			index++
+		}
+		w.reopenWithCommit(slot, slot.replica.State(), index)
+		return nil
+	})
+}
+
+// ReplaceSurvivor durably creates the shards of replacement from the replica of survivor, which is nil for one empty shard.
+func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.RebuildResult) (err error) {
+	var created []mvcc.StoredShard
+	var states []*wire.ShardState
+	for _, shard := range replacement.Shards {
+		state := consensus.NewState(shard.Shard)
+		state.Stamp, state.Watermark = replacement.Floor, replacement.Floor
+		for _, fence := range shard.Fences {
+			fence.Timestamp = replacement.Floor
+		}
+		created, states = append(created, mvcc.StoredShard{State: state, Fences: shard.Fences}), append(states, state)
+	}
+	switch {
+	case slices.ContainsFunc(states, func(state *wire.ShardState) bool { return state.Shard.FindByNode(s.config.Node) == nil }):
+		err = wire.InvalidArgumentf("a new shard has no replica on node %d", s.config.Node)
+	case survivor == nil:
+		_, err = s.claims.reserve(states[0], true)
+	default:
+		err = s.runForReplica(survivor, func(w *worker, slot *slot) error {
+			s.registry.recordDestroyed(slot.id)
+			w.closeReplica(slot)
+			slot.minReplica = mergedTombstone
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.writeRebuiltShards(survivor, created); !s.check(err) {
+		return err
+	}
+	s.claims.update(nil, states...)
+	for _, stored := range created {
+		w := s.findWorker(stored.State.Shard.ID())
+		w.post(input{action: func() {
+			w.ConfirmSpan(stored.State.Shard.Span(), 0)
+			s.check(w.openReplica(w.getSlot(stored.State.Shard.ID()), stored))
+		}})
+	}
+	return nil
+}
+
+// writeRebuiltShards takes created in key order. After a crash between its two batches, loadReplicas destroys the survivor.
+func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.StoredShard) error {
+	engine := s.config.Engine
+	batch := engine.NewBatch()
+	for _, stored := range created {
+		batch.PutState(stored.State)
+		for _, fence := range stored.Fences {
+			if batch.PutFence(stored.State.Shard.ID(), fence); fence.DeletedAt != 0 && fence.DeletedAt <= stored.State.Watermark {
+				batch.PurgeTenant(stored.State.Shard.Span(), keyspace.TenantID(fence.TenantId))
+			}
+		}
+		batch.SplitShard(keyspace.ShardID(survivor.GetShardId()), stored.State.Shard, hlc.Timestamp(stored.State.Stamp))
+	}
+	if survivor == nil {
+		return errors.Join(batch.Commit(), engine.Flush())
+	}
+	// Newer shards on other nodes hold the rest of the survivor's span.
+	rest := survivor.Span()
+	for _, stored := range created {
+		batch.PurgeSpan(keyspace.Span{Start: rest.Start, End: stored.State.Shard.StartKey})
+		rest.Start = stored.State.Shard.EndKey
+	}
+	if len(rest.Start) > 0 {
+		batch.PurgeSpan(rest)
+	}
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	if err := engine.DestroyShard(survivor.ID(), keyspace.Span{}, mergedTombstone); err != nil {
+		return err
+	}
+	s.tombstones.recordDestroyed(raftlog.GroupID{Shard: survivor.ID(), Replica: survivor.FindByNode(s.config.Node).ID()}, mergedTombstone)
+	return nil
+}
