@@ -78,6 +78,9 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 		backup.Since = base.Timestamp
 	}
 	if err := copyCluster(ctx, job, output, base, &backup); err != nil {
+		if backup.Since != 0 && errors.Is(err, client.ErrBelowWatermark) {
+			err = fmt.Errorf("%w\nThe shard has been rebuilt since backup %d; use --full", err, base.Number)
+		}
 		return Summary{}, fmt.Errorf("%w\nNo backup was added to %s", err, directory)
 	}
 	if err := commitBackup(ctx, job, output, &backup, options.KeepBase); err != nil {
