@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -9,8 +10,11 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// usageConcurrency bounds the shards of one tenant that are measured at once.
-const usageConcurrency = 16
+const (
+	// usageConcurrency bounds the shards of one tenant that are measured at once.
+	usageConcurrency = 16
+	usageRetryDelay  = 50 * time.Millisecond
+)
 
 // Usage describes one tenant.
 type Usage struct {
@@ -65,15 +69,27 @@ func (db *DB) measureTenant(ctx context.Context, view readView) *wire.Response {
 
 func (db *DB) measureRange(ctx context.Context, view readView, keys keyRange) *wire.Response {
 	for totals := (&wire.Response{}); ; {
-		request := view.newRequest(wire.Operation_OPERATION_SCAN, keys.start)
-		request.EndKey, request.UsageOnly = keys.end, true
-		page := db.sendRequest(ctx, request)
+		page := db.measurePage(ctx, view, keys)
 		if page.Code != wire.Code_CODE_OK {
 			return page
 		}
 		addUsage(totals, page)
 		if keys.start = page.ResumeKey; len(keys.start) == 0 {
 			return totals
+		}
+	}
+}
+
+// measurePage repeats a request that gets CODE_OVERLOADED. The caller could only start again from the
+// first page, so it would never complete a tenant with more pages than its rate limit admits at once.
+func (db *DB) measurePage(ctx context.Context, view readView, keys keyRange) *wire.Response {
+	ctx, cancel := db.router.WithDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		request := view.newRequest(wire.Operation_OPERATION_SCAN, keys.start)
+		request.EndKey, request.UsageOnly = keys.end, true
+		if page := db.sendRequest(ctx, request); page.Code != wire.Code_CODE_OVERLOADED || db.runtime.Sleep(ctx, usageRetryDelay) != nil {
+			return page
 		}
 	}
 }

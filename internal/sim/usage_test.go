@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func sumScanPages(c *Cluster, handle *kv.Tenant, options kv.ReadOptions) (totals [3]uint64) {
+	for query := (kv.ScanQuery{}); ; {
+		page, err := handle.ScanPage(context.Background(), query, options)
+		require.NoError(c, err)
+		for _, item := range page.Items {
+			totals = [3]uint64{totals[0] + 1, totals[1] + uint64(len(item.Key)), totals[2] + uint64(len(item.Value))}
+		}
+		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			return totals
+		}
+	}
+}
+
+func TestUsageIsExactDuringSplitsMergesAndFailover(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		snapshot := client.CreateSnapshot(tenant, time.Hour, 0)
+		handle, isDone := c.NewClient().session.PinTenant(tenant), false
+		var results []kv.Usage
+		c.Go(func() {
+			for ; !isDone; c.Sleep(5 * time.Millisecond) {
+				if usage, err := handle.GetUsage(context.Background(), kv.ReadOptions{}); err == nil {
+					results = append(results, usage)
+				}
+			}
+		})
+		for index, key := range []string{"m", "p", "s"} {
+			client.MustSplit(tenant.ID, key)
+			client.MustPut(tenant, key)
+			c.WaitUntil("a result includes the write", func() bool { return len(results) > 0 && results[len(results)-1].KeyCount >= uint64(index+2) })
+			_, leader := c.Locate(tenant.ID, key)
+			leader.Kill()
+			c.Heal()
+			c.WaitUntilSettled()
+			client.MustMerge(tenant.ID, "key", key)
+		}
+		isDone = true
+		c.Sleep(time.Second)
+		for _, usage := range results {
+			require.Equal(c, sumScanPages(c, handle, kv.ReadOptions{At: kv.Explicit(usage.Timestamp)}), [3]uint64{usage.KeyCount, usage.KeyBytes, usage.ValueBytes})
+		}
+		require.Equal(c, wire.Code_CODE_OK, client.DeleteSnapshot(tenant, snapshot.SnapshotID).Code)
+	})
+}
+
+func TestUsageCompletesWithMorePagesThanTheRateLimitAdmits(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		for _, key := range []string{"m", "p", "s"} {
+			client.MustSplit(tenant.ID, key)
+		}
+		setLimit := func(rate float64) {
+			require.NoError(c, client.session.ChangeSettings(context.Background(), &wire.ChangeSettingsRequest{
+				Change: &wire.ChangeSettingsRequest_Limit{Limit: &wire.TenantRate{TenantId: uint64(tenant.ID), Rate: rate}},
+			}))
+			c.Sleep(2 * time.Second)
+		}
+		setLimit(1)
+		usage, err := client.session.PinTenant(tenant).GetUsage(context.Background(), kv.ReadOptions{})
+		require.NoError(c, err)
+		require.EqualValues(c, 1, usage.KeyCount)
+		setLimit(0)
+	})
+}

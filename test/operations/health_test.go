@@ -1,0 +1,42 @@
+package operations
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+func TestRefusalsAndSlowWritesDegradeTheHealth(t *testing.T) {
+	t.Parallel()
+	for expected, test := range map[string]struct {
+		limit string
+		stall time.Duration
+	}{
+		"requests are refused":            {limit: "1"},
+		"p99 latency of puts and deletes": {limit: "unlimited", stall: 600 * time.Millisecond},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+			db := connectClient(t, cluster)
+			tenant, err := db.CreateTenant(t.Context(), "acme")
+			require.NoError(t, err)
+			requireCLI(t, cluster, "tenant set-limit acme "+test.limit)
+			harness.WaitUntil(t, "the status has the warning", func() bool {
+				for range 3 {
+					harness.SetDiskStall(t, test.stall, cluster.Nodes...)
+					_, _ = tenant.Put(t.Context(), []byte("k"), nil) // A refusal is expected.
+				}
+				status, _ := db.Status(t.Context())
+				return status.Health.State == "degraded" && strings.Contains(strings.Join(status.Health.Warnings, "\n"), expected)
+			})
+			waitForStatusText(t, cluster, " healthy\n")
+		})
+	}
+}
