@@ -19,6 +19,9 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	s.counters.requests.Add(uint64(len(requests)))
 	now, startedAt := s.config.Clock.Read().Monotonic, s.config.Runtime.Now()
 	finish := func(call *shard.Call, response *wire.Response) {
+		if response.Code == wire.Code_CODE_OVERLOADED {
+			s.counters.overloadedRequests.Add(1)
+		}
 		s.recordResponse(call.Request, response, startedAt)
 		s.admission.release(call.Request)
 		respond(response)
@@ -37,7 +40,6 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		case err != nil:
 			call.Finish(wire.ErrorResponse(err))
 		case refusal != nil:
-			s.counters.overloadedRequests.Add(1)
 			call.Finish(refusal)
 		case s.fairQueue.isLimiting() && request.IsSheddable() && !s.admission.isLightTenant(request):
 			queued = append(queued, call)
