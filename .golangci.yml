@@ -24,7 +24,7 @@ linters:
         foundation:
           list-mode: lax
           files: ["!$test", "**/internal/hlc/*.go", "**/internal/health/*.go", "**/internal/exitnotice/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
-            "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go"]
+            "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go", "**/internal/valuefile/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
@@ -48,6 +48,7 @@ linters:
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/valuefile
             - github.com/driftproof/driftproof/internal/wire
         network:
           list-mode: lax
@@ -78,6 +79,7 @@ linters:
             - github.com/driftproof/driftproof/internal/raftlog
             - github.com/driftproof/driftproof/internal/shard
             - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/valuefile
             - github.com/driftproof/driftproof/internal/wire
         coordination:
           list-mode: lax

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -38,10 +39,11 @@ type Batch struct {
 	garbage garbageBuilder
 	purged  []keyspace.Span
 	puts    prefixList
-	// dataBytes counts the keys and values of versions.
-	dataBytes uint64
-	key       []byte
-	err       error
+	holds   valuefile.Holds
+	// dataBytes counts what Pebble stores of versions, and separatedBytes the values that it does not.
+	dataBytes, separatedBytes uint64
+	key, scratch              []byte
+	err                       error
 }
 
 var batchPool = sync.Pool{New: func() any { return new(Batch) }}
@@ -76,6 +78,11 @@ func (b *Batch) deleteRanges(ranges ...keyRange) {
 
 // PutVersion adds a version of key. Its timestamp must be above those of the key's other versions.
 func (b *Batch) PutVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key []byte, version Version, request keyspace.RequestID) {
+	b.PutLoggedVersion(shard, tenant, key, version, request, valuefile.Location{})
+}
+
+// PutLoggedVersion is PutVersion for a value that the Raft log may hold at location. A large one is then not copied.
+func (b *Batch) PutLoggedVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key []byte, version Version, request keyspace.RequestID, location valuefile.Location) {
 	prefix := appendPrefix(b.key[:0], tagVersion, tenant, key)
 	entry := suffix{timestamp: version.Timestamp, kind: kindValue, request: request}
 	if version.Deleted {
@@ -86,11 +93,13 @@ func (b *Batch) PutVersion(shard keyspace.ShardID, tenant keyspace.TenantID, key
 		return
 	}
 	b.puts.add(prefix)
-	previous := b.engine.predecessors.exchange(prefix, predecessor{version.Timestamp, request, uint32(len(version.Value))})
+	var stored []byte
+	stored, entry.separatedBytes = b.separateValue(version, location)
+	previous := b.engine.predecessors.exchange(prefix, makePredecessor(entry, len(version.Value)))
 	if previous.timestamp >= version.Timestamp {
 		previous = predecessor{} // decodeRecord would refuse it.
 	}
-	b.putEntry(shard, prefix, entry, version.Value, previous)
+	b.putEntry(shard, prefix, entry, stored, previous)
 }
 
 // PutRetryRecord stores the result of request on key, until a sweep at or above record.Timestamp.
@@ -166,12 +175,17 @@ func (b *Batch) Commit() error {
 	if b.err != nil {
 		return errors.Join(b.err, b.writes.Close())
 	}
-	if err := b.engine.commit(b.writes); err != nil {
+	commit := b.engine.commit
+	if len(b.purged) > 0 {
+		commit = b.engine.commitRemoval
+	}
+	if err := commit(b.writes); err != nil {
 		return err
 	}
 	b.engine.deleted.excludePuts(&b.puts)
 	b.engine.backlog.unsweptWriteCount.Add(b.garbage.publishRecords())
-	b.engine.space.writtenBytes.Add(b.dataBytes)
+	b.engine.space.writtenBytes.Add(b.dataBytes + b.separatedBytes)
+	b.engine.separated.unflushedBytes.Add(int64(b.separatedBytes))
 	return nil
 }
 
@@ -180,6 +194,7 @@ func (b *Batch) GetWriteDelay() time.Duration { return b.engine.getWriteDelay(b.
 
 func (b *Batch) release() {
 	b.garbage.reset()
-	*b = Batch{garbage: b.garbage, puts: prefixList{b.puts.buffer[:0], b.puts.ends[:0]}, key: b.key}
+	b.holds.Release()
+	*b = Batch{garbage: b.garbage, puts: prefixList{b.puts.buffer[:0], b.puts.ends[:0]}, holds: b.holds, key: b.key, scratch: b.scratch}
 	batchPool.Put(b)
 }

@@ -18,6 +18,15 @@ import (
 // a new checksumVersion in package backup.
 type ScanChecksums struct{ Since, At uint64 }
 
+// hashVersionKey hashes the key that the version has on a replica where its value is not separated.
+func hashVersionKey(key []byte) uint64 {
+	if entry := decodeSuffix(key); entry.separatedBytes > 0 {
+		entry.separatedBytes = 0
+		key = entry.appendTo(bytes.Clone(key)[:splitKey(key)])
+	}
+	return xxhash.Sum64(key)
+}
+
 func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*wire.Item, resumeUserKey []byte, err error) {
 	since, at, checksums := options.Since, options.At, options.Checksums
 	if r.err != nil || span.IsEmpty() {
@@ -27,7 +36,7 @@ func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*
 	if err != nil {
 		return nil, nil, r.engine.fail(err)
 	}
-	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
+	defer func() { err = r.engine.fail(errors.Join(err, r.completeReads(), cursor.iterator.Close())) }()
 	var prefix, target []byte
 	// findVersion returns the zero suffix if the key has no stored version at or below timestamp.
 	findVersion := func(timestamp hlc.Timestamp) suffix {
@@ -46,21 +55,23 @@ func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*
 		}
 		newest := findVersion(at)
 		if checksums != nil && newest.kind == kindValue {
-			checksums.At += xxhash.Sum64(cursor.key)
+			checksums.At += hashVersionKey(cursor.key)
 		}
 		switch {
 		case newest.timestamp <= since:
 		case newest.kind == kindValue:
-			value, err := r.fetchScannedValue(cursor, options.IsKeysOnly)
-			if err != nil {
-				return nil, nil, err
+			var value []byte
+			if value, err = r.fetchScannedValue(cursor, options.IsKeysOnly); err == nil {
+				err = r.addItem(&result, newItem(prefix, newest.timestamp, value), newest)
 			}
-			result.add(newItem(prefix, newest.timestamp, value))
 		case findVersion(since).kind == kindValue:
-			result.add(&wire.Item{Key: appendUserKey(nil, prefix), Deleted: true, Timestamp: uint64(newest.timestamp)})
+			err = r.addItem(&result, &wire.Item{Key: appendUserKey(nil, prefix), Deleted: true, Timestamp: uint64(newest.timestamp)}, newest)
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 		if checksums != nil && since != 0 && findVersion(since).kind == kindValue {
-			checksums.Since += xxhash.Sum64(cursor.key)
+			checksums.Since += hashVersionKey(cursor.key)
 		}
 		target = appendPrefixEnd(target[:0], prefix)
 		cursor.advanceTo(target)

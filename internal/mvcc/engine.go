@@ -19,10 +19,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
-// formatVersion identifies the layout of keys, values and snapshot chunks.
-const formatVersion byte = 2
+// formatVersion identifies the layout of keys, values and snapshot chunks. Version 3 only adds separated values.
+const formatVersion, oldestFormatVersion byte = 3, 2
 
 // Engine is a node's versioned storage.
 type Engine struct {
@@ -39,6 +40,13 @@ type Engine struct {
 	space        spaceTracker
 	backlog      backlog
 	deleted      deletedRuns
+
+	valueFiles *valuefile.Store
+	separated  valueCounters
+	// liveBytesByFile is the last measurement of the sealed files. It belongs to CleanValues.
+	liveBytesByFile map[valuefile.ID]int64
+	// removalMutex is shared by all that removes versions, and exclusive while the cleaner checks and replaces pointers.
+	removalMutex sync.RWMutex
 
 	// flushMutex is held during a forced flush. Each seals a memtable, and Pebble stalls all commits at four, however empty they are.
 	flushMutex sync.Mutex
@@ -73,7 +81,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	return nil, fmt.Errorf("open the storage engine in %s: %w", directory, err)
 }
 
-func (e *Engine) initialize() error {
+func (e *Engine) initialize() (err error) {
 	if err := e.checkFormat(); err != nil {
 		return err
 	}
@@ -83,28 +91,39 @@ func (e *Engine) initialize() error {
 	if err := e.options.FS.MkdirAll(e.stagingDirectory, 0o755); err != nil {
 		return err
 	}
-	return e.loadGarbageIndexes(makeTagRange(tagGarbage))
-}
-
-// checkFormat refuses an unknown format, and records the format in a new database.
-func (e *Engine) checkFormat() error {
-	key := makeMetadataKey(tagFormat)
-	value, closer, err := e.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		// No later write can become durable without this one.
-		return e.db.Set(key, []byte{formatVersion}, pebble.NoSync)
-	}
+	e.valueFiles, err = valuefile.Open(valuefile.Config{
+		FS: e.pebbleOptions.FS, Directory: e.directory, StagingDirectory: e.stagingDirectory, MaxOpenFiles: e.options.getOpenValueFileCount(),
+	})
 	if err != nil {
 		return err
 	}
-	if len(value) != 1 || value[0] != formatVersion {
-		err = fmt.Errorf("storage format version is %d, and this build supports only [%d]", value, formatVersion)
+	return e.loadGarbageIndexes(makeTagRange(tagGarbage))
+}
+
+// checkFormat refuses an unknown format, and records the current one.
+func (e *Engine) checkFormat() error {
+	key := makeMetadataKey(tagFormat)
+	value, closer, err := e.db.Get(key)
+	if err == nil {
+		value, err = slices.Clone(value), closer.Close()
 	}
-	return errors.Join(err, closer.Close())
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+	case err != nil:
+		return err
+	case len(value) != 1 || value[0] < oldestFormatVersion || value[0] > formatVersion:
+		return fmt.Errorf("storage format version is %d, and this build supports only %d to %d", value, oldestFormatVersion, formatVersion)
+	case value[0] == formatVersion:
+		return nil
+	}
+	// No later write can become durable without this one.
+	return e.db.Set(key, []byte{formatVersion}, pebble.NoSync)
 }
 
 // Close flushes and closes the engine. All Readers and Exports must be closed, and no call may be in progress.
-func (e *Engine) Close() error { return errors.Join(e.Flush(), e.closeDatabase()) }
+func (e *Engine) Close() error {
+	return errors.Join(e.Flush(), e.closeDatabase(), e.valueFiles.Close())
+}
 
 // closeDatabase leaves the directory locked until the process exits if background work is suspended, since Pebble waits for that.
 func (e *Engine) closeDatabase() error {
@@ -160,10 +179,10 @@ func (e *Engine) EstimateSize(span keyspace.Span) (uint64, error) {
 		for _, table := range slices.Concat(levels...) {
 			// RawValueSize includes the values in blob files.
 			rawBytes := table.Properties.RawKeySize + table.Properties.RawValueSize
-			totalBytes += float64(rawBytes) * float64(table.ApproximateSpanBytes) / float64(table.Size)
+			totalBytes += float64(rawBytes)*float64(table.ApproximateSpanBytes)/float64(table.Size) + float64(sumSeparatedBytes(table, keys))
 		}
 	}
-	return uint64(totalBytes), nil
+	return uint64(max(totalBytes, 0)), nil
 }
 
 // Metrics returns Pebble's metrics.

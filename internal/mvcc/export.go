@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +21,8 @@ type Export struct {
 	ranges     []keyRange
 	isStarted  bool
 	chunkCount uint32
+	// chunk is set during Next.
+	chunk []byte
 }
 
 // NewExport pins the current view of shard. The caller must close the Export.
@@ -46,23 +49,27 @@ func (x *Export) Next() ([]byte, error) {
 	if len(x.ranges) == 0 {
 		return nil, io.EOF
 	}
-	chunk := make([]byte, chunkHeaderBytes)
+	x.chunk = make([]byte, chunkHeaderBytes)
 	if x.chunkCount > 0 {
-		chunk = make([]byte, chunkHeaderBytes, targetChunkBytes+targetChunkBytes/16)
+		x.chunk = make([]byte, chunkHeaderBytes, targetChunkBytes+targetChunkBytes/16)
 	}
-	for len(x.ranges) > 0 && len(chunk) < targetChunkBytes {
+	for len(x.ranges) > 0 && len(x.chunk) < targetChunkBytes {
 		x.reader.engine.options.Pace(0)
-		var err error
-		if chunk, err = x.appendEntry(x.reader.iterator, chunk); err != nil {
+		if err := x.appendEntry(x.reader.iterator); err != nil {
 			return nil, x.reader.engine.fail(err)
 		}
 	}
+	if err := x.reader.completeReads(); err != nil {
+		return nil, x.reader.engine.fail(err)
+	}
+	chunk := x.chunk
+	x.chunk = nil
 	x.chunkCount++
 	return sealChunk(chunk, chunkHeader{index: x.chunkCount - 1, isLast: len(x.ranges) == 0}), nil
 }
 
-// appendEntry appends the next entry of the current range to chunk, or finishes that range.
-func (x *Export) appendEntry(iterator *pebble.Iterator, chunk []byte) ([]byte, error) {
+// appendEntry appends the next entry of the current range, with its value in place of a pointer, or finishes that range.
+func (x *Export) appendEntry(iterator *pebble.Iterator) error {
 	if !x.isStarted {
 		x.isStarted = true
 		iterator.SetBounds(x.ranges[0].start, x.ranges[0].end)
@@ -70,15 +77,22 @@ func (x *Export) appendEntry(iterator *pebble.Iterator, chunk []byte) ([]byte, e
 	}
 	if !iterator.Valid() {
 		x.ranges, x.isStarted = x.ranges[1:], false
-		return chunk, iterator.Error()
+		return iterator.Error()
 	}
 	value, err := iterator.ValueAndErr()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	chunk = appendField(appendField(chunk, iterator.Key()), value)
-	iterator.Next()
-	return chunk, nil
+	defer iterator.Next()
+	x.chunk = appendField(x.chunk, iterator.Key())
+	length := int(getSeparatedBytes(iterator.Key()))
+	if length == 0 {
+		x.chunk = appendField(x.chunk, value)
+		return nil
+	}
+	x.chunk = append(binary.AppendUvarint(x.chunk, uint64(length)), make([]byte, length)...)
+	offset := len(x.chunk) - length
+	return x.reader.deferRead(value, func(separated []byte) { copy(x.chunk[offset:], separated) })
 }
 
 // Close releases the view.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type fixture struct {
 	t      testingT
 	fs     *vfs.MemFS
 	config Options
+	// log is opened by the first logValue.
+	log *raftlog.Log
 }
 
 func newFixture(t testingT, options Options) *fixture {
@@ -44,7 +47,7 @@ func newFixture(t testingT, options Options) *fixture {
 }
 
 func (f *fixture) open() {
-	f.config.FS = f.fs
+	f.config.FS, f.log = f.fs, nil
 	var err error
 	f.Engine, err = Open(testDirectory, f.config)
 	require.NoError(f.t, err)
@@ -58,6 +61,9 @@ func (f *fixture) crash() {
 }
 
 func (f *fixture) restart() {
+	if f.log != nil {
+		require.NoError(f.t, f.log.Close())
+	}
 	require.NoError(f.t, f.Close())
 	f.open()
 }

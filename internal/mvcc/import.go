@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type Import struct {
 	engine *Engine
 	shard  *wire.Descriptor
 	tables tableStager
+	values *valuefile.Writer
 	// ranges[0] is being staged, and lastKey is the last key staged.
 	ranges     []keyRange
 	lastKey    []byte
@@ -42,7 +44,7 @@ func (e *Engine) NewImport(shard StoredShard) (*Import, error) {
 	if descriptor == nil {
 		return nil, errors.New("import: the shard state has no descriptor")
 	}
-	i := &Import{engine: e, shard: descriptor, tables: tableStager{engine: e}, phase: phaseReceiving}
+	i := &Import{engine: e, shard: descriptor, tables: tableStager{engine: e}, values: e.valueFiles.NewWriter(), phase: phaseReceiving}
 	err := i.runStep(phaseReceiving, func() error {
 		if err := validateSpan(descriptor.Span()); err != nil {
 			return err
@@ -141,10 +143,21 @@ func (i *Import) stageEntry(key, value []byte) error {
 	if err := i.skipRanges(rangeIndex); err != nil {
 		return err
 	}
+	if getSeparatedBytes(key) > 0 {
+		i.engine.options.Pace(0)
+		pointer, err := i.values.Append(value)
+		if err != nil {
+			return err
+		}
+		value = pointer.AppendTo(nil)
+	}
 	return i.tables.add(key, value)
 }
 
 func (i *Import) validateEntry(key, value []byte) error {
+	if expected := int(getSeparatedBytes(key)); expected > 0 && len(value) != expected {
+		return fmt.Errorf("the value of key %.64q has %d bytes, expected %d", key, len(value), expected)
+	}
 	if key[0] != tagGarbage {
 		return validateEntryKey(key)
 	}
@@ -173,7 +186,7 @@ func (i *Import) Finish() error {
 			return err
 		}
 		i.phase = phaseStaged
-		return i.tables.finishRange()
+		return errors.Join(i.tables.finishRange(), i.values.Finish())
 	})
 }
 
@@ -196,7 +209,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		}
 		e.garbage.remove(i.shard.ID())
 		e.predecessors.epoch.Add(1)
-		if err := e.db.Ingest(context.Background(), i.tables.paths); err != nil {
+		if err := i.ingestTables(); err != nil {
 			return e.fail(err)
 		}
 		e.options.SimulateLatency()
@@ -204,6 +217,14 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
 		return e.loadGarbageIndexes(makeShardRange(tagGarbage, i.shard.ID()))
 	})
+}
+
+func (i *Import) ingestTables() error {
+	// Even an ingestion that fails may be durable, so Abort must not delete the values.
+	defer i.values.Release()
+	i.engine.removalMutex.RLock()
+	defer i.engine.removalMutex.RUnlock()
+	return i.engine.db.Ingest(context.Background(), i.tables.paths)
 }
 
 // stageExcess stages the deletion of replaced's data beyond the shard's end.
@@ -252,5 +273,8 @@ func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
 // Abort removes the staged files. It does nothing after Install or another Abort.
 func (i *Import) Abort() {
 	i.phase = phaseClosed
-	i.tables.removeFiles()
+	// The next Open clears the staging directory, and the cleaner finds a value file.
+	if err := errors.Join(i.tables.removeFiles(), i.values.Abort()); err != nil {
+		i.engine.options.Logger.Warn("cannot discard the staged files of an import", "error", err)
+	}
 }

@@ -190,7 +190,7 @@ func TestImportRefusesInvalidInputAndChangesNothing(t *testing.T) {
 		"is waiting for Finish":      {chunks[0], chunks[1], chunks[1]},
 		"chunk index is 0":           {chunks[0], chunks[0]},
 		"chunk has 0 bytes":          {nil},
-		"chunk format version is 3":  changeByte(0),
+		"chunk format version is 4":  changeByte(0),
 		"chunk checksum":             changeByte(1000),
 		"incomplete entry":           {makeChunk(chunkHeader{}, []byte{200})},
 		"outside the shard":          encodeKeys(makeKey(testTenant+1, kindValue)),

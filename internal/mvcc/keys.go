@@ -14,7 +14,7 @@ import (
 
 // Stored keys order bytewise. Each is a prefix, which bloom filters index, and an optional suffix:
 //
-//	version       'v' tenant escaped(key) 00 00              | ^timestamp kind [request] length
+//	version       'v' tenant escaped(key) 00 00              | ^timestamp kind [request] [value length] length
 //	retry record  'r' tenant escaped(key) 00 00 request 00   | ^timestamp kind length
 //	garbage index 'g' shard sequence 00
 //	fence         'f' shard tenant 00
@@ -24,7 +24,7 @@ import (
 //
 // The last byte of every key is the length of its suffix. Escaping turns 00 into 00 01, so that no
 // prefix of a version or retry record extends another one. Versions and retry records are written
-// once and never overwritten, so a planned deletion cannot remove a later write.
+// once, and only a pointer to the same value replaces one, so a planned deletion cannot remove a later write.
 const (
 	tagFormat    byte = 'a'
 	tagFence     byte = 'f'
@@ -44,6 +44,8 @@ const (
 	kindRetryApplied  entryKind = 'a'
 	kindRetryRejected entryKind = 'r'
 	kindValue         entryKind = 'v'
+	// kindSeparated is the stored form of kindValue with a separated value.
+	kindSeparated entryKind = 'p'
 )
 
 const (
@@ -51,6 +53,8 @@ const (
 	seekSuffixBytes  = 8 + 1
 	shortSuffixBytes = 8 + 1 + 1
 	longSuffixBytes  = shortSuffixBytes + requestBytes
+	// valueLengthBytes is what a separated value adds to either suffix.
+	valueLengthBytes = 4
 	// contentHashBytes is the length of a retry record's value, unless that is empty.
 	contentHashBytes = 8
 	// userKeyOffset is where the escaped user key starts in a version or retry record.
@@ -140,21 +144,40 @@ type suffix struct {
 	timestamp hlc.Timestamp
 	kind      entryKind
 	request   keyspace.RequestID
+	// separatedBytes is the length of a separated value, and otherwise 0.
+	separatedBytes uint32
 }
 
 func (s suffix) appendTo(prefix []byte) []byte {
 	key := append(binary.BigEndian.AppendUint64(prefix, ^uint64(s.timestamp)), byte(s.kind))
-	if s.request == (keyspace.RequestID{}) {
-		return append(key, shortSuffixBytes)
+	if s.request != (keyspace.RequestID{}) {
+		key = append(key, s.request[:]...)
 	}
-	return append(append(key, s.request[:]...), byte(longSuffixBytes))
+	if s.separatedBytes > 0 {
+		key[len(prefix)+8] = byte(kindSeparated)
+		key = binary.BigEndian.AppendUint32(key, s.separatedBytes)
+	}
+	return append(key, byte(len(key)+1-len(prefix)))
+}
+
+// getSeparatedBytes returns suffix.separatedBytes of any stored key.
+func getSeparatedBytes(key []byte) uint32 {
+	if encoded := key[splitKey(key):]; len(encoded) < shortSuffixBytes+valueLengthBytes || entryKind(encoded[8]) != kindSeparated {
+		return 0
+	}
+	return binary.BigEndian.Uint32(key[len(key)-1-valueLengthBytes:])
 }
 
 // decodeSuffix requires a key that passes validateEntryKey.
 func decodeSuffix(key []byte) suffix {
 	encoded := key[splitKey(key):]
 	decoded := suffix{timestamp: hlc.Timestamp(^binary.BigEndian.Uint64(encoded)), kind: entryKind(encoded[8])}
-	copy(decoded.request[:], encoded[9:len(encoded)-1])
+	if decoded.kind == kindSeparated {
+		decoded.kind, decoded.separatedBytes = kindValue, getSeparatedBytes(key)
+	}
+	if len(encoded) >= longSuffixBytes {
+		copy(decoded.request[:], encoded[9:])
+	}
 	return decoded
 }
 
@@ -177,9 +200,13 @@ func isValidPrefix(prefix []byte) bool {
 func validateEntryKey(key []byte) error {
 	prefix := getPrefix(key)
 	suffixBytes := len(key) - len(prefix)
+	isSeparated := getSeparatedBytes(key) > 0
+	if isSeparated {
+		suffixBytes -= valueLengthBytes
+	}
 	if isValidPrefix(prefix) && (suffixBytes == shortSuffixBytes || suffixBytes == longSuffixBytes) {
-		switch kind := decodeSuffix(key).kind; {
-		case key[0] == tagVersion && (kind == kindValue || kind == kindDeleted),
+		switch kind := entryKind(key[len(prefix)+8]); {
+		case key[0] == tagVersion && (kind == kindValue || kind == kindDeleted || isSeparated),
 			key[0] == tagRetry && (kind == kindRetryApplied || kind == kindRetryRejected):
 			return nil
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -108,18 +109,22 @@ func (m *modelMachine) addWrites(t *rapid.T, node *modelNode, batch *Batch) {
 		write.Timestamp = m.clock
 		shard := slices.IndexFunc(node.listShards(), func(state modelShard) bool { return write.isIn(state.span) })
 		request := makeRequestID(uint64(m.clock))
-		switch kind := rapid.SampledFrom([]string{"small", "delete", "separated", "empty", "rejected"}).Draw(t, "kind"); kind {
+		var location valuefile.Location
+		switch kind := rapid.SampledFrom([]string{"small", "delete", "separated", "logged", "empty", "rejected"}).Draw(t, "kind"); kind {
 		case "small":
 			write.Value = fmt.Append(nil, m.clock)
 		case "separated":
 			write.Value = bytes.Repeat(fmt.Append(nil, m.clock, " "), 2000)
+		case "logged":
+			write.Value = makeNoise(m.clock, 3000)
+			location = node.logValue(write.Value)
 		default:
 			write.Deleted, write.isRejected = kind == "delete", kind == "rejected"
 		}
 		if write.isRejected {
 			batch.PutRetryRecord(keyspace.ShardID(shard), write.tenant, []byte(write.key), request, RetryRecord{Timestamp: m.clock, ConditionFailed: true})
 		} else {
-			batch.PutVersion(keyspace.ShardID(shard), write.tenant, []byte(write.key), write.Version, request)
+			batch.PutLoggedVersion(keyspace.ShardID(shard), write.tenant, []byte(write.key), write.Version, request, location)
 		}
 		node.current[shard].writes = append(slices.Clip(node.current[shard].writes), write)
 		node.putState(batch, shard)
@@ -301,7 +306,7 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := new(modelMachine)
 		for i := range m.nodes {
-			node := &modelNode{fixture: newFixture(t, Options{ManualFlush: true}), plannedSweeps: map[int]*Sweep{}}
+			node := &modelNode{fixture: newFixture(t, Options{ManualFlush: true, SeparatesEagerly: true}), plannedSweeps: map[int]*Sweep{}}
 			node.current[0].span = keyspace.FullSpan()
 			node.write(func(batch *Batch) { node.putState(batch, 0); node.split(batch, modelBoundaries[0], 0) })
 			node.flush()
@@ -312,6 +317,7 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			"addBatch":     m.writeBatch,
 			"addBatches":   func(t *rapid.T) { m.writeBatch(t); m.writeBatch(t); m.writeBatch(t) },
 			"beginSweep":   m.planSweep,
+			"cleanValues":  func(t *rapid.T) { node, _ := m.drawShard(t); node.cleanValues(); node.flush() },
 			"commitSweeps": m.commitSweeps,
 			"compact":      m.compact,
 			"crash":        func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },

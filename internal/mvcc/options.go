@@ -39,7 +39,10 @@ type Options struct {
 	// on the calls made, as long as less than 128 MiB is written between flushes. It is for the
 	// simulator: without compactions, reads slow down with every flush (journal/storage-tuning.md).
 	ManualFlush bool
-	// SimulateLatency, if set, is called before and after each Flush and after each ingestion, on the
+	// SeparatesEagerly separates values from 64 bytes on, however small their share of the log. The cleaner then
+	// copies nearly all of them, so it is for tests, which reach the cleaner with little data (journal/value-files.md).
+	SeparatesEagerly bool
+	// SimulateLatency, if set, is called before and after each Flush, after each ingestion and before the cleaner commits, on the
 	// caller's goroutine and without a lock. The simulator lets virtual time pass in it.
 	SimulateLatency func()
 }
@@ -59,15 +62,20 @@ func (o Options) withDefaults() Options {
 	}
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	o.MaxOpenFiles = min(cmp.Or(o.MaxOpenFiles, math.MaxInt), 10_000)
 	return o
 }
+
+func (o Options) getOpenValueFileCount() int { return o.MaxOpenFiles / 3 }
+
+func (o Options) getRelocationBytes() int64 { return o.MemoryBytes / 16 }
 
 func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 32 }
 
 // getMemtableBytes returns an eighth of the memory, since up to five memtables exist while flushes are behind.
 // A small budget gets up to a quarter, because flushes of less than 32 MiB cost much more CPU.
 func (o Options) getMemtableBytes() int64 {
-	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
+	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), int64(experimentMemtable)<<20)
 }
 
 // makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
@@ -84,12 +92,14 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       4,
 		LBaseMaxBytes:               8 * memtableBytes,
 		L0StopWritesThreshold:       100,
-		MaxOpenFiles:                min(cmp.Or(e.options.MaxOpenFiles, math.MaxInt), 10_000),
+		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),
+		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector},
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{
 			FlushBegin: func(pebble.FlushInfo) {
 				e.space.unflushedBytes.Store(0)
+				e.separated.unflushedBytes.Store(0)
 				e.backlog.flushing.Store(e.backlog.committed.Load())
 			},
 			FlushEnd:             func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
@@ -106,6 +116,8 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = memtableBytes / 4
 	// An ingestion that is queued as a memtable returns before it is durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// An excise would hide a table's sizeProperty.
+	options.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
 	// Reads of hot keys must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = e.getValueSeparationPolicy
@@ -128,7 +140,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 // getValueSeparationPolicy keeps large values in blob files, which compactions of keys do not rewrite.
 // At a limited depth they would rewrite live values, only to put them in key order.
 func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio}
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: experimentDepth, TargetGarbageRatio: busyGarbageRatio}
 	if e.space.isIdle.Load() {
 		policy.TargetGarbageRatio = idleGarbageRatio
 	}

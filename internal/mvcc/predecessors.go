@@ -10,14 +10,36 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
 // predecessor describes the value that a write has overwritten, so that a sweep can delete it without a seek.
 type predecessor struct {
 	// timestamp is 0 if the previous version is unknown or a tombstone.
-	timestamp  hlc.Timestamp
-	request    keyspace.RequestID
+	timestamp hlc.Timestamp
+	request   keyspace.RequestID
+	// valueBytes is the value's length, plus separatedFlag if it is separated.
 	valueBytes uint32
+}
+
+const separatedFlag = 1 << 31
+
+func makePredecessor(entry suffix, valueBytes int) predecessor {
+	p := predecessor{entry.timestamp, entry.request, uint32(valueBytes)}
+	if entry.separatedBytes > 0 {
+		p.valueBytes += separatedFlag
+	}
+	return p
+}
+
+// describeEntry returns the suffix of p's key, and the length of Pebble's value.
+func (p predecessor) describeEntry() (entry suffix, storedBytes int) {
+	entry = suffix{timestamp: p.timestamp, kind: kindValue, request: p.request}
+	if p.valueBytes < separatedFlag {
+		return entry, int(p.valueBytes)
+	}
+	entry.separatedBytes = p.valueBytes - separatedFlag
+	return entry, valuefile.PointerBytes
 }
 
 const encodedPredecessorBytes = 8 + requestBytes + 4

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type Reader struct {
 	err      error
 	// proposalCount is that of Engine.deleted before the iterator was opened.
 	proposalCount uint64
+	epoch         valuefile.Epoch
+	deferred      []deferredRead
 	key           []byte
 	// keyStorage backs key while keys are short.
 	keyStorage [96]byte
@@ -42,8 +45,9 @@ type Reader struct {
 // NewReader returns a view of the current state. The caller must close it.
 func (e *Engine) NewReader() *Reader {
 	proposalCount := e.deleted.proposalCount.Load()
+	epoch := e.valueFiles.Pin()
 	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount}
+	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, epoch: epoch}
 	r.key = r.keyStorage[:0]
 	return r
 }
@@ -55,6 +59,7 @@ func (r *Reader) Close() error {
 	}
 	iterator := r.iterator
 	r.iterator, r.err = nil, pebble.ErrClosed
+	r.engine.valueFiles.Unpin(r.epoch)
 	return r.engine.fail(iterator.Close())
 }
 
@@ -76,23 +81,30 @@ func (r *Reader) getError() error {
 	return r.engine.fail(r.iterator.Error())
 }
 
-// fetchValue returns the current value of iterator, which stays valid until that moves.
-func (r *Reader) fetchValue(iterator *pebble.Iterator) ([]byte, error) {
-	if release := r.admitValue(iterator.LazyValue()); release != nil {
-		defer release()
+// admitValue precedes the fetch of a value.
+func (r *Reader) admitValue(length int) (release func()) {
+	if admit := r.engine.options.AdmitLargeValue; length > largeValueBytes && admit != nil {
+		return admit(int64(length))
 	}
+	return func() {}
+}
+
+// fetchValue returns the current value or pointer of iterator, which stays valid until that moves.
+func (r *Reader) fetchValue(iterator *pebble.Iterator) ([]byte, error) {
+	value := iterator.LazyValue()
+	defer r.admitValue(value.Len())()
 	return iterator.ValueAndErr()
 }
 
-// admitValue precedes the fetch of value. It returns nil if that needs no admission.
-func (r *Reader) admitValue(value pebble.LazyValue) (release func()) {
-	if admit := r.engine.options.AdmitLargeValue; value.Len() > largeValueBytes && admit != nil {
-		return admit(int64(value.Len()))
-	}
-	return nil
-}
-
 func (r *Reader) copyValue() ([]byte, error) {
+	if getSeparatedBytes(r.iterator.Key()) > 0 {
+		pointer, err := readPointer(r.iterator)
+		if err != nil {
+			return nil, r.engine.fail(err)
+		}
+		value, err := r.readSeparated(pointer)
+		return value, r.engine.fail(err)
+	}
 	value, err := r.fetchValue(r.iterator)
 	return bytes.Clone(value), r.engine.fail(err)
 }
@@ -113,8 +125,8 @@ func (r *Reader) GetBounded(tenant keyspace.TenantID, key []byte, at hlc.Timesta
 		return Version{}, 0, false, nil
 	}
 	if maxValueBytes > 0 {
-		if value := r.iterator.LazyValue(); value.Len() > maxValueBytes {
-			return Version{Timestamp: entry.timestamp}, value.Len(), true, nil
+		if length := getValueLength(r.iterator); length > maxValueBytes {
+			return Version{Timestamp: entry.timestamp}, length, true, nil
 		}
 	}
 	value, err := r.copyValue()
@@ -177,23 +189,25 @@ func (r *Reader) History(tenant keyspace.TenantID, key []byte, at, watermark hlc
 			break
 		}
 		if result.isFull() {
-			return result.items, true, nil
+			hasMore = true
+			break
 		}
 		item := &wire.Item{Timestamp: uint64(entry.timestamp), Deleted: isDeleted}
+		stored, err := r.fetchValue(r.iterator)
 		if !isDeleted {
-			if item.Value, err = r.copyValue(); err != nil {
-				return nil, false, err
-			}
+			item.Value = bytes.Clone(stored)
 		}
-		result.add(item)
+		if err = cmp.Or(err, r.addItem(&result, item, entry)); err != nil {
+			return nil, false, r.engine.fail(err)
+		}
 		if isOldest {
 			break
 		}
 	}
-	if err := r.getError(); err != nil {
+	if err := cmp.Or(r.getError(), r.engine.fail(r.completeReads())); err != nil {
 		return nil, false, err
 	}
-	return result.items, false, nil
+	return result.items, hasMore, nil
 }
 
 // page collects items up to a count and a size.
@@ -208,7 +222,13 @@ func newPage(limit int) page {
 
 func (p *page) isFull() bool { return len(p.items) >= p.limit || p.byteCount >= maxPageBytes }
 
-func (p *page) add(item *wire.Item) {
+// addItem takes an item with what Pebble stores for entry, or without a value. The page is complete after completeReads.
+func (r *Reader) addItem(p *page, item *wire.Item, entry suffix) error {
 	p.items = append(p.items, item)
-	p.byteCount += len(item.Key) + len(item.Value)
+	if entry.separatedBytes == 0 || len(item.Value) == 0 {
+		p.byteCount += len(item.Key) + len(item.Value)
+		return nil
+	}
+	p.byteCount += len(item.Key) + int(entry.separatedBytes)
+	return r.deferRead(item.Value, func(value []byte) { item.Value = value })
 }

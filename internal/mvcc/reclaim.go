@@ -77,6 +77,7 @@ func (e *Engine) recordRemovedSpan(span keyspace.Span) error {
 	size, err := e.EstimateSize(span)
 	if size > 0 {
 		e.space.addGarbage(span, size)
+		e.separated.removedBytes.Add(int64(size))
 	}
 	return err
 }
@@ -90,7 +91,7 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	e.space.isIdle.Store(isIdle)
 	metrics := e.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
-	if e.space.needsFlush.Swap(false) || isReclaimable(e.space.unflushedBytes.Load(), diskBytes) {
+	if e.space.needsFlush.Swap(false) || isReclaimable(e.space.unflushedBytes.Load(), diskBytes+uint64(e.valueFiles.Size())) {
 		if err := e.Flush(); err != nil {
 			return err
 		}

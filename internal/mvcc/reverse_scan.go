@@ -36,7 +36,7 @@ func (r *Reader) scanReverse(span keyspace.Span, options ScanOptions) (items []*
 	if s.versionCursor, err = openVersionCursor(r.iterator, keys, math.MaxUint8); err != nil {
 		return nil, nil, r.engine.fail(err)
 	}
-	defer func() { err = r.engine.fail(errors.Join(err, s.iterator.Close())) }()
+	defer func() { err = r.engine.fail(errors.Join(err, r.completeReads(), s.iterator.Close())) }()
 	result := newPage(options.Limit)
 	s.isShort = IsShortScan(result.limit)
 	var prefix []byte
@@ -61,15 +61,15 @@ func (r *Reader) scanReverse(span keyspace.Span, options ScanOptions) (items []*
 		}
 		item := newItem(prefix, s.newest.timestamp, value)
 		item.Deleted = isDeleted
-		result.add(item)
+		if err := r.addItem(&result, item, s.newest); err != nil {
+			return nil, nil, err
+		}
 	}
 	return result.items, nil, s.iterator.Error()
 }
 
 func (s *reverseScan) fetchValue() ([]byte, error) {
-	if release := s.reader.admitValue(s.value); release != nil {
-		defer release()
-	}
+	defer s.reader.admitValue(s.value.Len())()
 	value, _, err := s.value.Value(nil)
 	return value, err
 }

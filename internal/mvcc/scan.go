@@ -63,8 +63,8 @@ func newItem(prefix []byte, timestamp hlc.Timestamp, value []byte) *wire.Item {
 
 func (r *Reader) scanValues(span keyspace.Span, options ScanOptions) (items []*wire.Item, resumeUserKey []byte, err error) {
 	result := newPage(options.Limit)
-	resumePrefix, err := r.visitValues(span, options.At, &result, options.IsKeysOnly, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
-		result.add(newItem(prefix, timestamp, value))
+	resumePrefix, err := r.visitValues(span, options.At, &result, options.IsKeysOnly, func(prefix []byte, entry suffix, stored []byte) error {
+		return r.addItem(&result, newItem(prefix, entry.timestamp, stored), entry)
 	})
 	if err != nil {
 		return nil, nil, err
@@ -80,21 +80,29 @@ func (r *Reader) scanValues(span keyspace.Span, options ScanOptions) (items []*w
 func (r *Reader) Checksum(span keyspace.Span, at hlc.Timestamp) (checksum, itemCount uint64, err error) {
 	digest := xxhash.New()
 	var header []byte
-	_, err = r.visitValues(span, at, nil, false, func(prefix []byte, timestamp hlc.Timestamp, value []byte) {
-		header = binary.BigEndian.AppendUint64(append(header[:0], prefix...), uint64(timestamp))
+	addValue := func(header, value []byte) {
 		digest.Reset()
 		_, _ = digest.Write(header) // A Digest never fails.
 		_, _ = digest.Write(value)
 		checksum += digest.Sum64()
 		itemCount++
+	}
+	_, err = r.visitValues(span, at, nil, false, func(prefix []byte, entry suffix, stored []byte) error {
+		header = binary.BigEndian.AppendUint64(append(header[:0], prefix...), uint64(entry.timestamp))
+		if entry.separatedBytes > 0 {
+			header := bytes.Clone(header)
+			return r.deferRead(stored, func(value []byte) { addValue(header, value) })
+		}
+		addValue(header, stored)
+		return nil
 	})
 	return checksum, itemCount, err
 }
 
-// visitValues calls visit for each value that span shows at timestamp at, until bounded is full or
+// visitValues calls visit with each value or pointer that span shows at timestamp at, until bounded is full or
 // maxScanSteps stops it. If bounded is nil, it reads every key. It returns the prefix of the key at which it stopped, or nil at the end of span.
 func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page, isKeysOnly bool,
-	visit func(prefix []byte, timestamp hlc.Timestamp, value []byte),
+	visit func(prefix []byte, entry suffix, stored []byte) error,
 ) (resumePrefix []byte, err error) {
 	if r.err != nil || span.IsEmpty() {
 		return nil, r.err
@@ -104,7 +112,7 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 	if err != nil {
 		return nil, r.engine.fail(err)
 	}
-	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
+	defer func() { err = r.engine.fail(errors.Join(err, r.completeReads(), cursor.iterator.Close())) }()
 	if bounded != nil {
 		cursor.isShort = IsShortScan(bounded.limit)
 		r.skipDeletedKeys(cursor, keys, at)
@@ -130,10 +138,12 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 					return prefix, nil
 				}
 				value, err := r.fetchScannedValue(cursor, isKeysOnly)
+				if err == nil {
+					err = visit(prefix, entry, value)
+				}
 				if err != nil {
 					return nil, err
 				}
-				visit(prefix, entry.timestamp, value)
 				absentCount = 0
 			}
 		}

@@ -12,7 +12,7 @@ import (
 const tenantBoundaryShare = 0.15
 
 // FindSplitKey returns a key near the middle of span by size, with stored keys on both sides of it,
-// or nil if span has fewer than two keys. It reads span's keys twice, and none of its separated values.
+// or nil if span has fewer than two keys. It reads span's keys twice, and none of its large values.
 func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err error) {
 	if span.IsEmpty() {
 		return nil, nil
@@ -47,14 +47,14 @@ func (e *Engine) visitBoundaries(iterator *pebble.Iterator, visit func(previous,
 	var previous []byte
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		e.options.Pace(0)
-		key, value := iterator.Key(), iterator.LazyValue()
+		key := iterator.Key()
 		if prefix := getPrefix(key); !bytes.Equal(prefix, previous) {
 			if previous != nil {
 				visit(previous, prefix, totalBytes)
 			}
 			previous = append(previous[:0], prefix...)
 		}
-		totalBytes += len(key) + value.Len()
+		totalBytes += len(key) + getValueLength(iterator)
 	}
 	return totalBytes
 }

@@ -68,14 +68,11 @@ func (s *tableStager) finishRange() error {
 	return errors.Join(writer.DeleteRange(s.keys.start, s.keys.end), writer.Close())
 }
 
-// removeFiles only logs errors, since the next Open clears the staging directory.
-func (s *tableStager) removeFiles() {
+func (s *tableStager) removeFiles() error {
 	err := s.finishRange()
 	for _, path := range s.paths {
 		err = errors.Join(err, s.engine.options.FS.Remove(path))
 	}
 	s.paths = nil
-	if err != nil {
-		s.engine.options.Logger.Warn("cannot discard the staged tables of an import", "error", err)
-	}
+	return err
 }

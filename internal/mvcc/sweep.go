@@ -38,7 +38,8 @@ type Sweep struct {
 	index         *garbageIndex
 	head, newHead uint64
 	versionCount  int
-	removedBytes  uint64
+	// removedBytes includes separatedBytes.
+	removedBytes, separatedBytes uint64
 	// needsFlush is set if deletions has a range deletion.
 	needsFlush bool
 	key        []byte
@@ -127,9 +128,9 @@ func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) error
 
 func (s *Sweep) deletePredecessors(writes []indexedWrite) error {
 	for _, write := range writes {
-		entry := suffix{timestamp: write.previous.timestamp, kind: kindValue, request: write.previous.request}
+		entry, storedBytes := write.previous.describeEntry()
 		s.key = entry.appendTo(append(s.key[:0], getPrefix(write.seekKey)...))
-		if err := s.deleteKey(s.key, int(write.previous.valueBytes)); err != nil {
+		if err := s.deleteKey(s.key, storedBytes); err != nil {
 			return err
 		}
 	}
@@ -191,7 +192,9 @@ func (s *Sweep) deleteKey(key []byte, valueBytes int) error {
 	if key[0] == tagVersion {
 		s.versionCount++
 	}
-	s.removedBytes += uint64(len(key) + valueBytes)
+	separatedBytes := uint64(getSeparatedBytes(key))
+	s.removedBytes += uint64(len(key)+valueBytes) + separatedBytes
+	s.separatedBytes += separatedBytes
 	return s.deletions.DeleteSized(key, uint32(valueBytes), nil)
 }
 
@@ -207,11 +210,12 @@ func (s *Sweep) Commit() (versionsRemoved int, err error) {
 	}
 	deletions := s.deletions
 	s.deletions = nil
-	if err := s.engine.commit(deletions); err != nil {
+	if err := s.engine.commitRemoval(deletions); err != nil {
 		return 0, err
 	}
 	s.engine.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
 	s.engine.space.addGarbage(s.span, s.removedBytes)
+	s.engine.separated.removedBytes.Add(int64(s.separatedBytes))
 	if s.needsFlush {
 		s.engine.space.needsFlush.Store(true)
 	}

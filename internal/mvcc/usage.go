@@ -10,12 +10,6 @@ import (
 // Usage holds the totals of the items of a scan.
 type Usage struct{ KeyCount, KeyBytes, ValueBytes uint64 }
 
-// getValueLength returns the length of the user's value at iterator, without fetching it.
-func getValueLength(iterator *pebble.Iterator) int {
-	value := iterator.LazyValue()
-	return value.Len()
-}
-
 // MeasurePage returns the totals of one page of Scan, and reads no value.
 func (r *Reader) MeasurePage(span keyspace.Span, at hlc.Timestamp) (usage Usage, resumeUserKey []byte, err error) {
 	r.omittedValueBytes = 0

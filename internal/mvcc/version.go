@@ -1,4 +1,4 @@
 package mvcc
 
-// FormatVersion is the only version of the engine's data that this build reads.
+// FormatVersion is the version of the engine's data that this build writes. It also reads the previous one.
 const FormatVersion = formatVersion

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+
+	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
 // A frame is what one Sync writes: a whole number of blocks, so that no write
@@ -18,9 +20,9 @@ import (
 // recycled file) or zero. Anything else is damage. A header at every sector
 // boundary also means that no value stored by a user is ever parsed as one.
 const (
-	sectorBytes        = 512
-	sectorHeaderBytes  = 16
-	sectorPayloadBytes = sectorBytes - sectorHeaderBytes
+	sectorBytes        = valuefile.SectorBytes
+	sectorHeaderBytes  = valuefile.SectorHeaderBytes
+	sectorPayloadBytes = valuefile.SectorPayloadBytes
 	blockBytes         = 4096
 )
 

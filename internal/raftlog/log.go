@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
 // DefaultSegmentBytes is the default of Options.SegmentBytes.
@@ -69,6 +70,8 @@ type Options struct {
 	SegmentBytes int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// ValueFiles, if set, may link segments, and returns their files once it no longer needs them.
+	ValueFiles *valuefile.Store
 }
 
 // Log is safe for concurrent use, except that calls of Sync, Truncate and Close
@@ -78,6 +81,7 @@ type Log struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64
+	valueFiles   *valuefile.Store
 
 	syncedSequence atomic.Uint64 // syncedSequence < pending.sequence
 	syncedPosition atomic.Int64  // everything below can be read from the segments
@@ -110,6 +114,7 @@ func Open(directory string, options Options) (*Log, error) {
 		fs:           cmp.Or(options.FS, vfs.Default),
 		directory:    directory,
 		segmentBytes: roundUp(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), blockBytes),
+		valueFiles:   options.ValueFiles,
 		groups:       map[GroupID]*Group{},
 	}
 	if err := l.load(cmp.Or(options.Logger, slog.Default())); err != nil {

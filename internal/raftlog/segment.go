@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	// maxPrewritingFrameBytes is the largest frame that zeros follow. After a larger
 	// one they would serve too few syncs to repay writing the blocks twice.
 	maxPrewritingFrameBytes = prewriteBytes / 4
+	// maxLinkedPrewritingFrameBytes replaces it in a segment that the engine keeps. While the data grows, every
+	// segment is new, and only up to this size are the zeros fewer bytes than the metadata that they save.
+	maxLinkedPrewritingFrameBytes = 2 * blockBytes
 	// maxSpareCount bounds the files that wait to be recycled: over 2 s of writes at 100 MB/s by default.
 	maxSpareCount = 16
 	// idleTruncateCount calls of Truncate with no segment switch reduce the spares to one.
@@ -32,8 +37,9 @@ type segment struct {
 	number        uint64
 	file          vfs.File
 	fileBytes     int64
-	start         position // of the file's first payload byte
-	firstSequence Sequence // every sector with a lower sequence is stale
+	start         position           // of the file's first payload byte
+	firstSequence Sequence           // every sector with a lower sequence is stale
+	values        *valuefile.Segment // nil without Options.ValueFiles, and in a segment of an earlier process
 
 	// Only the caller of Sync and Truncate uses these.
 	usedBytes      int64 // the end of the last frame; usedBytes <= allocatedBytes
@@ -66,7 +72,11 @@ func (s *segment) releaseReference() error {
 func (s *segment) writeFrame(padded *frame) error {
 	padded.seal(s.usedBytes)
 	frameEnd := s.usedBytes + int64(len(padded.data))
-	if frameEnd > s.allocatedBytes && len(padded.data) <= maxPrewritingFrameBytes {
+	maxFrameBytes := maxPrewritingFrameBytes
+	if s.values.IsLinked() {
+		maxFrameBytes = maxLinkedPrewritingFrameBytes
+	}
+	if frameEnd > s.allocatedBytes && len(padded.data) <= maxFrameBytes {
 		s.allocatedBytes = min(frameEnd+prewriteBytes, s.fileBytes)
 		padded.data = append(padded.data, make([]byte, s.allocatedBytes-frameEnd)...)
 	}
@@ -99,7 +109,7 @@ func (l *Log) getSegmentPath(number uint64) string {
 }
 
 func (l *Log) openSegment(number uint64) (*segment, error) {
-	file, err := l.fs.OpenReadWrite(l.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.getSegmentPath(number), l.getWriteCategory())
 	if err != nil {
 		return nil, err
 	}
@@ -127,11 +137,14 @@ func (l *Log) resizeSegment(target *segment, fileBytes int64) error {
 // spare at hand, that costs one sync of the manifest and no directory change.
 func (l *Log) switchSegment(first *frame) error {
 	if len(l.spares) == 0 {
-		created, err := l.openSegment(l.getNextSegmentNumber())
-		if err != nil {
+		if err := l.recycleValueFiles(); err != nil {
 			return err
 		}
-		l.spares = append(l.spares, created)
+	}
+	if len(l.spares) == 0 {
+		if err := l.openSpare(0, 0); err != nil {
+			return err
+		}
 	}
 	next := l.spares[0]
 	if fileBytes := max(l.segmentBytes, int64(len(first.data))); next.fileBytes < fileBytes {
@@ -143,6 +156,7 @@ func (l *Log) switchSegment(first *frame) error {
 		}
 	}
 	next.start, next.firstSequence = first.start, first.sequence
+	l.offerValues(next)
 	l.spares, l.truncateCount = l.spares[1:], 0
 	l.mutex.Lock()
 	l.segments = append(l.segments, next)
@@ -161,8 +175,9 @@ func (l *Log) dropSegments(count int) error {
 		l.segments = l.segments[1:]
 		l.mutex.Unlock()
 		dispose := l.recycleSegment
-		if dropped.referenceCount.Load() > 1 || dropped.fileBytes != l.segmentBytes || len(l.spares) == maxSpareCount {
-			dispose = l.deleteSegment // A read in progress keeps the unlinked file.
+		isRecyclable := dropped.referenceCount.Load() == 1 && dropped.fileBytes == l.segmentBytes
+		if l.closeValues(dropped, isRecyclable) || !isRecyclable || len(l.spares) == maxSpareCount {
+			dispose = l.deleteSegment // The engine or a read in progress keeps the unlinked file.
 		}
 		if err := dispose(dropped); err != nil {
 			return err
@@ -176,11 +191,16 @@ func (l *Log) recycleSegment(dropped *segment) error {
 	if err := errors.Join(dropped.releaseReference(), l.fs.Rename(l.getSegmentPath(dropped.number), l.getSegmentPath(number))); err != nil {
 		return err
 	}
-	spare, err := l.openSegment(number)
+	return l.openSpare(dropped.fileBytes, dropped.allocatedBytes)
+}
+
+// openSpare opens or creates the file with the next number.
+func (l *Log) openSpare(fileBytes, allocatedBytes int64) error {
+	spare, err := l.openSegment(l.getNextSegmentNumber())
 	if err != nil {
 		return err
 	}
-	spare.fileBytes, spare.allocatedBytes = dropped.fileBytes, dropped.allocatedBytes
+	spare.fileBytes, spare.allocatedBytes = fileBytes, allocatedBytes
 	l.spares = append(l.spares, spare)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/valuefile"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -58,8 +59,9 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 	}
+	location := r.log.LocateData(entry)
 	for _, mutation := range command.Mutations {
-		if err := r.applyMutation(mutation, command.Ceiling); err != nil {
+		if err := r.applyMutation(mutation, command.Ceiling, location.LocatePart(entry.Data, mutation.Value)); err != nil {
 			return err
 		}
 	}
@@ -83,7 +85,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	return nil
 }
 
-func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
+func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64, location valuefile.Location) error {
 	if err := r.checkMutation(mutation, ceiling); err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64) error {
 		batch.PutRetryRecord(shard, tenant, mutation.Key, request, makeRetryRecord(mutation))
 	}
 	if mutation.Kind != wire.MutationKind_MUTATION_KIND_REJECTED {
-		batch.PutVersion(shard, tenant, mutation.Key, makeVersion(mutation), request)
+		batch.PutLoggedVersion(shard, tenant, mutation.Key, makeVersion(mutation), request, location)
 	}
 	return nil
 }

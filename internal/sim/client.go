@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -142,7 +141,7 @@ func (c *Client) Write(tenant kv.TenantInfo, key string, write Write) *history.R
 		request.IdempotencyKey = strconv.FormatUint(write.IdempotencyID, 10)
 	}
 	if !write.IsDelete {
-		request.Value = binary.BigEndian.AppendUint64(make([]byte, write.PaddingBytes), cmp.Or(write.IdempotencyID, c.cluster.NewIdempotencyID()))
+		request.Value = makeValue(cmp.Or(write.IdempotencyID, c.cluster.NewIdempotencyID()), write.PaddingBytes)
 		r.Kind, r.Digest = history.KindPut, xxhash.Sum64(request.Value)
 	}
 	c.execute(r, func(ctx context.Context) (err error) {

@@ -73,7 +73,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 			i.network = &peerNetwork{instance: i, config: config}
 			return i.network
 		},
-		OnStoreOpen: i.observeStore, SimulateEngineLatency: i.delayEngineCall,
+		OnStoreOpen: i.observeStore, SimulateEngineLatency: i.delayEngineCall, SeparatesEagerly: c.config.SeparatesEagerly,
 		Logger: slog.New(logHandler{instance: i}),
 	})
 	if err == nil {
@@ -139,6 +139,7 @@ func (i *instance) collectStats() {
 		counts["handoff"] += stats.Handoffs
 		counts["Raft snapshot installed"] += stats.SnapshotsInstalled
 		counts["version swept"] += stats.VersionsRemoved
+		counts["value file cleaned"] += stats.ValueFilesCleaned
 	}
 }
 

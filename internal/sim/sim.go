@@ -47,6 +47,8 @@ type Config struct {
 	MinLease time.Duration
 	// SegmentBytes is the size of a log segment, and of the flushed log that a node keeps.
 	SegmentBytes int64
+	// SeparatesEagerly is that of mvcc.Options.
+	SeparatesEagerly bool
 	// CacheBytes is the size of the leaders' caches of newest versions. Zero is no cache.
 	CacheBytes int64
 	// FlushInterval is the mean time between two flushes of an engine.

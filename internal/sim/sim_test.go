@@ -112,7 +112,7 @@ func TestSeeds(t *testing.T) {
 	slices.Sort(seeds)
 	totals := runSeeds(t, RunSeed, slices.Compact(seeds))
 	expected := []string{
-		"election", "handoff", "Raft snapshot installed", "replica added", "split", "merge", "version swept",
+		"election", "handoff", "Raft snapshot installed", "replica added", "split", "merge", "version swept", "value file cleaned",
 		"rollback detected", "rollback without a witness", "rejoin with an empty disk", "stop after a failed sync", "power loss right after a flush", "crash during an engine call",
 		"tenant deleted", "snapshot created", "read answered by a follower", "timestamp checked against durable grants",
 		"outcome outcome_unknown", "outcome below_watermark", "outcome condition_failed", "outcome tenant_not_found",

@@ -79,7 +79,7 @@ func drawConfig(random *rand.Rand) Config {
 		ShardCount: drawElement(random, 1, 1, 2, 4), WorkerCount: drawElement(random, 1, 2, 3),
 		Retention: drawDuration(time.Millisecond, 500, 500, 1000, 2000), GCInterval: drawDuration(time.Millisecond, 200, 500, 1000),
 		RepairDelay: drawDuration(time.Second, 1, 4, 60), CacheBytes: drawElement[int64](random, 0, 2<<10, 1<<20),
-		SegmentBytes: drawElement[int64](random, 16, 32, 128) << 10, FlushInterval: drawDuration(time.Second, 1, 2, 6),
+		SegmentBytes: drawElement[int64](random, 16, 32, 128) << 10, SeparatesEagerly: true, FlushInterval: drawDuration(time.Second, 1, 2, 6),
 		NetworkLatency:    drawDuration(time.Microsecond, 200, 2000, 2000, 20_000),
 		SyncLatency:       drawDuration(time.Microsecond, 200, 2000, 10_000, 30_000),
 		SchedulingLatency: drawDuration(time.Microsecond, 20, 200, 2000), LongLatencyRate: drawElement(random, 0, 0.001, 0.01),

@@ -164,6 +164,9 @@ func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
 // maintainLog schedules a truncation. A busy engine flushes often enough by itself; an idle one is flushed here.
 func (s *Store) maintainLog() {
 	s.config.Engine.SampleBacklog()
+	if s.config.Engine.GetValueFiles().Size() > 0 {
+		s.cleaner.Fire()
+	}
 	// Older indexes are safe, and enough until they hold a truncation back.
 	durableIndexes := s.syncer.lastDurableIndexes
 	if s.syncer.blockedCount.Load() > 0 {

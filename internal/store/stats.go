@@ -13,6 +13,7 @@ type counters struct {
 	readLatency, writeLatency         histogram
 	requests, overloadedRequests      atomic.Uint64
 	versionsRemoved                   atomic.Uint64
+	valueFilesCleaned                 atomic.Uint64
 	heartbeats                        atomic.Uint64
 	logSyncs                          atomic.Uint64
 	messagesSent                      atomic.Uint64
@@ -31,6 +32,7 @@ type Stats struct {
 	// Requests counts shard operations, and OverloadedRequests those refused for lack of capacity.
 	Requests, OverloadedRequests uint64
 	VersionsRemoved              uint64
+	ValueFilesCleaned            uint64
 	LogSyncs                     uint64
 	// MessagesSent counts Raft messages, many of which share a frame.
 	MessagesSent                      uint64
@@ -55,7 +57,7 @@ func (s *Store) Stats() Stats {
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
 		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
-		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(),
+		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(), ValueFilesCleaned: c.valueFilesCleaned.Load(),
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),
 	}
 	for _, replica := range s.registry.list() {

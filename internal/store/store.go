@@ -120,6 +120,7 @@ type Store struct {
 	pause         pauseDetector
 	tickedVersion uint64
 	tickedAllAt   time.Duration
+	cleaner       *task.Trigger
 	// sweptWatermarks belongs to sweepReplicas.
 	sweptWatermarks map[*shard.View]hlc.Timestamp
 }
@@ -170,6 +171,7 @@ func Open(config Config) (*Store, error) {
 	s.scanPool = task.NewPool(s.tasks, config.WorkerCount)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
+	s.cleaner = task.NewTrigger(s.tasks, s.cleanValues)
 	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))

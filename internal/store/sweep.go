@@ -55,3 +55,11 @@ func (s *Store) reclaimSpace() {
 		s.check(err)
 	}
 }
+
+func (s *Store) cleanValues() {
+	retiredCount, err := s.config.Engine.CleanValues(s.ctx, s.config.IsDiskFull)
+	s.counters.valueFilesCleaned.Add(uint64(retiredCount))
+	if s.ctx.Err() == nil {
+		s.check(err)
+	}
+}

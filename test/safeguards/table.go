@@ -20,7 +20,7 @@ const lostRightHalf = `expected within .* the right half serves a read`
 // staleLease is a message of the simulator, which sees the leaders of all terms.
 const staleLease = `served a current read of shard \d+ in term \d+, after term \d+ had a leader`
 
-var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, restartSafeguards, proofSafeguards, clockSafeguards, applySafeguards,
+var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, restartSafeguards, proofSafeguards, clockSafeguards, applySafeguards, valueSafeguards,
 	versionSafeguards, backupSafeguards, rebuildSafeguards, regressionSafeguards, securitySafeguards)
 
 // These edits are part of several safeguards.

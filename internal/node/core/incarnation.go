@@ -97,7 +97,8 @@ func (c *incarnation) open() (err error) {
 	if c.engine, err = c.openEngine(directory.EnginePath()); err != nil {
 		return err
 	}
-	if c.log, err = raftlog.Open(directory.LogPath(), raftlog.Options{FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger}); err != nil {
+	logOptions := raftlog.Options{FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles()}
+	if c.log, err = raftlog.Open(directory.LogPath(), logOptions); err != nil {
 		return err
 	}
 	c.network = config.OpenNetwork(NetworkConfig{
@@ -147,7 +148,7 @@ func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
 	config := &c.node.config
 	return mvcc.Open(path, mvcc.Options{
 		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, MaxOpenFiles: config.EngineFileLimit, ManualFlush: config.ManualFlush, Pace: config.Pace,
-		AdmitLargeValue: config.AdmitLargeValue, SimulateLatency: config.SimulateEngineLatency, Logger: c.logger, OnFatal: c.tasks.fail,
+		AdmitLargeValue: config.AdmitLargeValue, SeparatesEagerly: config.SeparatesEagerly, SimulateLatency: config.SimulateEngineLatency, Logger: c.logger, OnFatal: c.tasks.fail,
 	})
 }
 

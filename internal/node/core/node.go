@@ -71,6 +71,7 @@ type Config struct {
 	Batcher                                       store.Batcher
 	EngineFileLimit                               int
 	ManualFlush                                   bool
+	SeparatesEagerly                              bool
 	SegmentBytes, LogKeepBytes                    int64
 	RepairDelay                                   time.Duration
 	Placement                                     controller.Policy

@@ -60,7 +60,7 @@ func (c *incarnation) fillStats(stats *Stats) {
 		}
 	}
 	engine := c.engine.Metrics()
-	stats.EngineBytes, stats.CompactionDebtBytes = engine.DiskSpaceUsage(), engine.Compact.EstimatedDebt
+	stats.EngineBytes, stats.CompactionDebtBytes = engine.DiskSpaceUsage()+uint64(c.engine.GetValueFiles().Size()), engine.Compact.EstimatedDebt
 	stats.ReadAmplification = engine.ReadAmp()
 	stats.CacheHits, stats.CacheMisses = engine.BlockCache.Hits, engine.BlockCache.Misses
 	stats.EngineMemoryBytes = engine.BlockCache.Size + int64(engine.MemTable.Size+engine.MemTable.ZombieSize)
