@@ -34,7 +34,7 @@ type cleaning struct {
 // Each is above the share of the log's headers and keys, or every file would be copied.
 type cleaningRatios struct{ start, end float64 }
 
-var busyCleaning, idleCleaning = cleaningRatios{float64(readSwitch("X_HIGH", 33)) / 100, float64(readSwitch("X_LOW", 23)) / 100}, cleaningRatios{0.2, 0.15}
+var busyCleaning, idleCleaning = cleaningRatios{0.33, 0.23}, cleaningRatios{0.2, 0.15}
 
 // maxUnflushedSeparatedBytes bounds the log that a restart replays. Pointers alone would fill a memtable only after gigabytes.
 const maxUnflushedSeparatedBytes = 512 << 20
@@ -79,7 +79,7 @@ func (c *cleaning) prefersSpace() bool { return c.engine.space.isIdle.Load() || 
 // freeRetired reports false while open views keep retired files on a full disk, where more copies would use up the reserve.
 func (c *cleaning) freeRetired() (mayCopy bool, err error) {
 	files, keepBytes := c.engine.valueFiles, int64(0)
-	if !c.prefersSpace() && readSwitch("X_RECYCLE", 1) > 0 {
+	if !c.prefersSpace() {
 		// The log takes about this much before the next cycle, so keeping it does not raise the peak.
 		keepBytes = int64(float64(files.Size()) * busyCleaning.start)
 	}

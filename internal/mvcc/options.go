@@ -75,7 +75,7 @@ func (o Options) getPredecessorBytes() int64 { return o.MemoryBytes / 32 }
 // getMemtableBytes returns an eighth of the memory, since up to five memtables exist while flushes are behind.
 // A small budget gets up to a quarter, because flushes of less than 32 MiB cost much more CPU.
 func (o Options) getMemtableBytes() int64 {
-	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), int64(experimentMemtable)<<20)
+	return min(max(o.MemoryBytes/8, min(o.MemoryBytes/4, 32<<20), 256<<10), 128<<20)
 }
 
 // makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
@@ -140,7 +140,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 // getValueSeparationPolicy keeps large values in blob files, which compactions of keys do not rewrite.
 // At a limited depth they would rewrite live values, only to put them in key order.
 func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: experimentDepth, TargetGarbageRatio: busyGarbageRatio}
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio}
 	if e.space.isIdle.Load() {
 		policy.TargetGarbageRatio = idleGarbageRatio
 	}

@@ -50,7 +50,7 @@ func (b *Batch) isWorthSeparating(value []byte) bool {
 		return len(value) >= minEagerlySeparatedBytes && !b.isCompressible(value)
 	}
 	// A segment with a smaller share of such values would be due for cleaning as soon as it is sealed.
-	return len(value) >= experimentMin && !b.isCompressible(value) && b.engine.valueFiles.CountCandidate(len(value)) >= 1-busyCleaning.start
+	return len(value) >= minSeparatedBytes && !b.isCompressible(value) && b.engine.valueFiles.CountCandidate(len(value)) >= 1-busyCleaning.start
 }
 
 // isCompressible reports whether the start of value shrinks by a third, which outweighs the larger share of garbage in Pebble's files.
