@@ -81,7 +81,7 @@ func (c *cleaning) freeRetired() (mayCopy bool, err error) {
 	files, keepBytes := c.engine.valueFiles, int64(0)
 	if !c.prefersSpace() {
 		// The log takes about this much before the next cycle, so keeping it does not raise the peak.
-		keepBytes = int64(float64(files.Size()) * busyCleaning.start)
+		keepBytes = int64(float64(files.Size()) * (busyCleaning.start - busyCleaning.end) / (1 - busyCleaning.end))
 	}
 	hasPinnedFiles, err := files.FreeRetired(keepBytes)
 	return !hasPinnedFiles || !c.isDiskFull(), c.engine.fail(err)
