@@ -56,7 +56,7 @@ type WriteResult struct {
 	Err       error
 }
 
-// WriteBatch applies writes in parallel and returns one result for each, in order. It is not atomic.
+// WriteBatch applies writes in parallel and returns one result for each, in order. It is not atomic: see [Tenant.WriteAtomic].
 // Writes to the same key are applied in the given order, and those after an unknown outcome
 // are not sent. If WriteBatch itself returns an error, no write was applied.
 func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {

@@ -35,9 +35,10 @@ func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
 
 // WriteOption modifies a put or a delete. The zero value has no effect.
 type WriteOption struct {
-	ifMatch        kv.OptionalTimestamp
-	ifAbsent       bool
-	idempotencyKey string
+	ifMatch           kv.OptionalTimestamp
+	ifAbsent          bool
+	idempotencyKey    string
+	ignoresGroupLimit bool
 }
 
 // IfMatch applies the write only if the key has a value whose [Result.Version] is version.
@@ -61,6 +62,7 @@ func applyWriteOptions(write kv.Write, options []WriteOption) kv.Write {
 			write.IdempotencyKey = option.idempotencyKey
 		}
 		write.IfAbsent = write.IfAbsent || option.ifAbsent
+		write.IgnoresGroupLimit = write.IgnoresGroupLimit || option.ignoresGroupLimit
 	}
 	return write
 }

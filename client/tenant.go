@@ -28,11 +28,7 @@ func (t *Tenant) Info() TenantInfo { return t.info }
 
 // CreateTenant creates a tenant, or fails with [ErrTenantExists]. A name has 1 to 128 characters of A-Za-z0-9._-.
 func (c *Client) CreateTenant(ctx context.Context, name string) (*Tenant, error) {
-	info, err := c.session.CreateTenant(ctx, name)
-	if err != nil {
-		return nil, wrapError(ctx, err)
-	}
-	return c.newTenant(info), nil
+	return c.CreateGroupedTenant(ctx, name, "", 0)
 }
 
 // Tenant returns a handle on the tenant that has name now. It reads the catalog, so keep the handle.

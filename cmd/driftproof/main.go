@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newPutCommand(),
 		newGetCommand(),
 		newDeleteCommand(),
+		newWriteAtomicCommand(),
 		newScanCommand(),
 		newHistoryCommand(),
 		newTenantCommand(),

@@ -18,13 +18,17 @@ func newTenantCommand() *cobra.Command {
 }
 
 func formatTenants(tenants ...kv.TenantInfo) table {
-	rows := table{{"NAME", "ID", "CREATED_AT", "CREATED", "STATE"}}
+	rows := table{{"NAME", "ID", "CREATED_AT", "CREATED", "STATE", "KEY_GROUPS"}}
 	for _, tenant := range tenants {
 		state := "active"
 		if tenant.IsDeleting {
 			state = "deleting"
 		}
-		rows.addRow(formatText(tenant.Name), tenant.ID, tenant.CreatedAt, formatTime(tenant.CreatedAt), state)
+		groups := "-"
+		if tenant.ID.HasGroups() {
+			groups = tenant.ID.GroupRule().String()
+		}
+		rows.addRow(formatText(tenant.Name), tenant.ID, tenant.CreatedAt, formatTime(tenant.CreatedAt), state, groups)
 	}
 	return rows
 }
@@ -32,9 +36,11 @@ func formatTenants(tenants ...kv.TenantInfo) table {
 func newTenantCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Create a tenant with a new ID", Args: requireArguments}
 	flags := addClientFlags(command, defaultTimeout)
+	delimiter := command.Flags().String("group-delimiter", "", "ASCII character that ends the prefix of a key group, for write-atomic")
+	depth := command.Flags().Int("group-depth", 0, "number of delimiters in the prefix of a key group: 2 for parcel/17/")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
-			tenant, err := cluster.CreateTenant(ctx, arguments[0])
+			tenant, err := cluster.CreateGroupedTenant(ctx, arguments[0], *delimiter, *depth)
 			if err != nil {
 				return err
 			}

@@ -36,17 +36,29 @@ type Error struct {
 	Message string `json:"message"`
 }
 
+// ConditionFailure is the error of an atomic batch whose condition failed.
+type ConditionFailure struct {
+	Error
+	FailedIndex int `json:"failed_index"`
+	// CurrentVersion is 0 if the item's key is absent.
+	CurrentVersion hlc.Timestamp `json:"current_version"`
+}
+
 // Tenant is one incarnation of a tenant.
 type Tenant struct {
 	Name       string            `json:"name"`
 	ID         keyspace.TenantID `json:"id,string"`
 	CreatedAt  hlc.Timestamp     `json:"created_at"`
 	IsDeleting bool              `json:"deleting,omitempty"`
+	// Both are omitted for a tenant without key groups.
+	GroupDelimiter string `json:"group_delimiter,omitempty"`
+	GroupDepth     int    `json:"group_depth,omitempty"`
 }
 
 // NewTenant converts info.
 func NewTenant(info kv.TenantInfo) Tenant {
-	return Tenant{Name: info.Name, ID: info.ID, CreatedAt: info.CreatedAt, IsDeleting: info.IsDeleting}
+	delimiter, depth := wire.FormatGroupRule(info.ID.GroupRule())
+	return Tenant{Name: info.Name, ID: info.ID, CreatedAt: info.CreatedAt, IsDeleting: info.IsDeleting, GroupDelimiter: delimiter, GroupDepth: depth}
 }
 
 // TenantList is the result of listing tenants.

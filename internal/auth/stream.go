@@ -86,9 +86,11 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 		}
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
 		access = AccessRead
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
 		if access = AccessWrite; request.TenantId == uint64(keyspace.CatalogTenant) {
 			access = AccessNode
+		} else if request.IgnoresGroupLimit {
+			access = AccessAdmin
 		}
 	case wire.Operation_OPERATION_TRANSACTION, wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_TOKEN_SYNC, wire.Operation_OPERATION_INSPECT_NODE,
 		wire.Operation_OPERATION_REBUILD_STEP:
@@ -100,7 +102,7 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 	case wire.Operation_OPERATION_CONTROL:
 		return g.authorizeControl(request.Value)
 	}
-	if len(request.Steps) > 0 {
+	if len(request.Steps) > 0 && request.Operation != wire.Operation_OPERATION_ATOMIC_BATCH {
 		access = AccessNode
 	}
 	if !g.principal.permits(access, isOwnTenant) {

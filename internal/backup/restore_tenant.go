@@ -66,7 +66,7 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 	if err := s.prepareTenant(ctx, job, name); err != nil {
 		return client.TenantInfo{}, fmt.Errorf("%w\nNothing was written", err)
 	}
-	reserved, err := changeReservation(ctx, job, &wire.TenantReservationRequest{TtlMs: reservationTTL.Milliseconds()})
+	reserved, err := changeReservation(ctx, job, &wire.TenantReservationRequest{TtlMs: reservationTTL.Milliseconds(), SourceTenantId: uint64(s.TenantID)})
 	if err != nil {
 		return client.TenantInfo{}, fmt.Errorf("%w\nNothing was written", err)
 	}

@@ -76,8 +76,8 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 }
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	if budget := p.config.LocalBudget; len(request.Value) > maxBatchBytes && budget != nil {
-		heldBytes, err := budget.AdmitRequest(ctx, int64(len(request.Value)), membudget.LimitWait(time.Duration(request.TimeoutMs)*time.Millisecond))
+	if budget := p.config.LocalBudget; request.MeasurePayload() > maxBatchBytes && budget != nil {
+		heldBytes, err := budget.AdmitRequest(ctx, int64(request.MeasurePayload()), membudget.LimitWait(time.Duration(request.TimeoutMs)*time.Millisecond))
 		if err != nil {
 			return wire.ErrorResponse(err), nil
 		}

@@ -160,7 +160,7 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 		default:
 			s.activeCount++
 			admitted = append(admitted, request)
-			if request.IsSheddable() && request.Operation >= wire.Operation_OPERATION_GET {
+			if request.IsSheddable() && !request.IsWrite() {
 				batch.reads = append(slices.Grow(batch.reads, len(requests)-index), request)
 			}
 		}

@@ -24,6 +24,7 @@ type Write struct {
 	Tenant     *client.Tenant
 	Key, Value []byte
 	IsDelete   bool
+	PutOption  client.WriteOption
 	// Line is the write's position in the input. It identifies the write in a WriteError.
 	Line int64
 }
@@ -103,7 +104,7 @@ func (w *Writer) send(ctx context.Context, write *Write) {
 		if write.IsDelete {
 			_, err = write.Tenant.Delete(ctx, write.Key)
 		} else {
-			_, err = write.Tenant.Put(ctx, write.Key, write.Value)
+			_, err = write.Tenant.Put(ctx, write.Key, write.Value, write.PutOption)
 		}
 		return err
 	})

@@ -50,7 +50,8 @@ func (c *Catalog) ChangeReservation(ctx context.Context, origin Origin, request 
 }
 
 func (t *transaction) changeReservation(origin Origin, request *wire.TenantReservationRequest) (*wire.Tenant, error) {
-	reservation := &wire.DeletionRecord{TenantId: t.root.LastTenantId + 1, RequestId: origin.Request[:]}
+	newID := keyspace.MakeTenantID(t.root.LastTenantId+1, keyspace.TenantID(request.SourceTenantId).GroupRule())
+	reservation := &wire.DeletionRecord{TenantId: uint64(newID), RequestId: origin.Request[:]}
 	if request.TenantId != 0 {
 		reservation, _ = getRecord[wire.DeletionRecord](t, makeIDKey(deletionPrefix, request.TenantId))
 		if reservation.GetDueRunningNs() == 0 {
@@ -72,7 +73,7 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 		t.delete(key)
 		t.putTenant(tenant)
 	}
-	t.root.LastTenantId = max(t.root.LastTenantId, tenant.Id)
+	t.root.LastTenantId = max(t.root.LastTenantId, keyspace.TenantID(tenant.Id).Sequence())
 	return tenant, nil
 }
 

@@ -65,7 +65,7 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 		return wire.InvalidArgumentf("restore step %d is out of order after %d steps", request.Step, state.GetNextStep())
 	}
 	for _, entry := range request.Names {
-		if entry.TenantId == 0 || entry.TenantId > t.root.LastTenantId {
+		if sequence := keyspace.TenantID(entry.TenantId).Sequence(); sequence == 0 || sequence > t.root.LastTenantId {
 			return wire.InvalidArgumentf("tenant ID %d is outside the reserved range 1 to %d", entry.TenantId, t.root.LastTenantId)
 		}
 	}

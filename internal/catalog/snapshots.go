@@ -90,7 +90,7 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *w
 		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
 	}
 	// A higher ID is a successor, created since the first read.
-	if owner.Id > request.TenantId || (origin.IsTenantToken && owner.Id != request.TenantId) {
+	if keyspace.TenantID(owner.Id).Sequence() > keyspace.TenantID(request.TenantId).Sequence() || (origin.IsTenantToken && owner.Id != request.TenantId) {
 		return 0, 0, describeAbsenceAtSnapshot(request)
 	}
 	return max(readAt, at), owner.Id, nil

@@ -10,9 +10,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// CreateTenant gives name a new tenant ID. created_at is the timestamp of the transaction.
+// CreateTenant is CreateGroupedTenant without a rule.
 func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) (*wire.Tenant, error) {
-	if err := wire.ValidateTenantName(name); err != nil {
+	return c.CreateGroupedTenant(ctx, origin, name, "", 0)
+}
+
+// CreateGroupedTenant gives name a new tenant ID with a key group rule. created_at is the timestamp of the transaction.
+func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, delimiter string, depth int64) (*wire.Tenant, error) {
+	rule, err := wire.ParseGroupRule(delimiter, depth)
+	if err := cmp.Or(wire.ValidateTenantName(name), err); err != nil {
 		return nil, err
 	}
 	nameKey, resultKey := namePrefix+name, makeResultKey(resultCreateTenant, origin.Request)
@@ -29,7 +35,7 @@ func (c *Catalog) CreateTenant(ctx context.Context, origin Origin, name string) 
 		result = &wire.ResultRecord{}
 		if t.isNameFree(name) {
 			t.root.LastTenantId++
-			result.Tenant = &wire.Tenant{Id: t.root.LastTenantId, Name: name}
+			result.Tenant = &wire.Tenant{Id: uint64(keyspace.MakeTenantID(t.root.LastTenantId, rule)), Name: name}
 			t.putTenant(result.Tenant)
 		}
 		t.put(resultKey, result)

@@ -105,6 +105,9 @@ func computeStartKeys(shardCount int, splitKeys []keyspace.Key) ([]keyspace.Key,
 		if key.Tenant() == keyspace.CatalogTenant {
 			return nil, fmt.Errorf("split key %.32x is inside the catalog, which cannot be split", []byte(key))
 		}
+		if err := key.CheckBoundary(); err != nil {
+			return nil, err
+		}
 		starts = append(starts, key)
 	}
 	slices.SortFunc(starts, func(a, b keyspace.Key) int { return bytes.Compare(a, b) })

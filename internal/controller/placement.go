@@ -82,6 +82,9 @@ func (s *session) splitShard(ctx context.Context, request *wire.SplitShardReques
 	}
 	tenant := keyspace.TenantID(request.TenantId)
 	key := keyspace.MakeKey(tenant, request.Key)
+	if err := key.CheckBoundary(); err != nil {
+		return nil, wire.InvalidArgumentf("%v", err)
+	}
 	for {
 		// The leader's own descriptor decides: the directory may lack a recent split or merge.
 		response := s.config.Router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, TenantId: request.TenantId, Key: request.Key})

@@ -91,7 +91,8 @@ func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest
 	origin.Request = keyspace.RequestID(request.RequestId)
 	switch operation := request.Operation.(type) {
 	case *wire.ControlRequest_CreateTenant:
-		tenant, err := s.catalog.CreateTenant(ctx, origin, operation.CreateTenant.Name)
+		creation := operation.CreateTenant
+		tenant, err := s.catalog.CreateGroupedTenant(ctx, origin, creation.Name, creation.GroupDelimiter, creation.GroupDepth)
 		return &wire.ControlResponse{Tenant: tenant, Timestamp: tenant.GetCreatedAt()}, err
 	case *wire.ControlRequest_TenantReservation:
 		tenant, err := s.catalog.ChangeReservation(ctx, origin, operation.TenantReservation)

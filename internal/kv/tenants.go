@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -55,11 +56,17 @@ func (s *Session) PinTenant(info TenantInfo) *Tenant {
 
 // CreateTenant creates a tenant with a new ID, or fails with CODE_TENANT_EXISTS.
 func (s *Session) CreateTenant(ctx context.Context, name string) (TenantInfo, error) {
-	if err := wire.ValidateTenantName(name); err != nil {
+	return s.CreateGroupedTenant(ctx, name, "", 0)
+}
+
+// CreateGroupedTenant is CreateTenant with a key group rule, as wire.ParseGroupRule takes it.
+func (s *Session) CreateGroupedTenant(ctx context.Context, name, delimiter string, depth int64) (TenantInfo, error) {
+	_, err := wire.ParseGroupRule(delimiter, depth)
+	if err := cmp.Or(wire.ValidateTenantName(name), err); err != nil {
 		return TenantInfo{}, err
 	}
 	response, err := s.callController(ctx, &wire.ControlRequest{
-		Operation: &wire.ControlRequest_CreateTenant{CreateTenant: &wire.CreateTenantRequest{Name: name}},
+		Operation: &wire.ControlRequest_CreateTenant{CreateTenant: &wire.CreateTenantRequest{Name: name, GroupDelimiter: delimiter, GroupDepth: depth}},
 	})
 	if err != nil {
 		return TenantInfo{}, err

@@ -19,6 +19,8 @@ type Write struct {
 	IfAbsent bool
 	// IdempotencyKey, if not empty, makes a repeat for the same tenant ID and key return the first result.
 	IdempotencyKey string
+	// IgnoresGroupLimit exempts a put from keyspace.MaxGroupBytes.
+	IgnoresGroupLimit bool
 }
 
 func (w *Write) validate() error {
@@ -31,23 +33,30 @@ func (w *Write) validate() error {
 	return wire.ValidateKeyValue(w.Key, w.Value)
 }
 
-func (w *Write) newRequest(tenant TenantInfo, after hlc.Timestamp) *wire.Request {
-	request := requestPool.Get().(*wire.Request)
-	request.Operation, request.TenantId = wire.Operation_OPERATION_PUT, uint64(tenant.ID)
-	request.Key, request.Value, request.After = w.Key, w.Value, uint64(max(after, tenant.CreatedAt))
+func (w *Write) encodeOperation() wire.Operation {
 	if w.IsDelete {
-		request.Operation = wire.Operation_OPERATION_DELETE
+		return wire.Operation_OPERATION_DELETE
 	}
-	if w.IfAbsent {
-		request.Condition = wire.Condition_CONDITION_ABSENT
-	} else if w.IfMatch.IsSet {
-		request.Condition, request.ExpectedTimestamp = wire.Condition_CONDITION_MATCH, uint64(w.IfMatch.Encode())
+	return wire.Operation_OPERATION_PUT
+}
+
+func (w *Write) encodeCondition() (condition wire.Condition, expectedTimestamp uint64) {
+	switch {
+	case w.IfAbsent:
+		return wire.Condition_CONDITION_ABSENT, 0
+	case w.IfMatch.IsSet:
+		return wire.Condition_CONDITION_MATCH, uint64(w.IfMatch.Encode())
 	}
+	return wire.Condition_CONDITION_NONE, 0
+}
+
+func (w *Write) fillRequest(request *wire.Request) {
+	request.Operation, request.Key, request.Value, request.IgnoresGroupLimit = w.encodeOperation(), w.Key, w.Value, w.IgnoresGroupLimit
+	request.Condition, request.ExpectedTimestamp = w.encodeCondition()
 	if w.IdempotencyKey != "" {
 		digest := sha256.Sum256([]byte(w.IdempotencyKey))
 		request.RequestId = digest[:len(keyspace.RequestID{})]
 	}
-	return request
 }
 
 // Write applies write and returns its timestamp. With CODE_CONDITION_FAILED it returns the timestamp
@@ -56,16 +65,28 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 	if err := write.validate(); err != nil {
 		return 0, err
 	}
+	return t.finishWrite(write.IfMatch.correctMessage(t.sendWrite(ctx, write.fillRequest)))
+}
+
+// sendWrite sends the write that fillRequest describes to the pinned tenant, or to the one that has the name (N3).
+func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request)) *wire.Response {
 	db, after := t.session.db, t.session.Timestamp()
+	newRequest := func(tenant TenantInfo) *wire.Request {
+		request := requestPool.Get().(*wire.Request)
+		request.TenantId, request.After = uint64(tenant.ID), uint64(max(after, tenant.CreatedAt))
+		fillRequest(request)
+		return request
+	}
 	info := t.awaitKnown(ctx)
 	if info.ID != 0 {
+		request := newRequest(info)
 		// An earlier call's result in a fenced tenant says nothing about the tenant that has the name now.
-		request, checksFenceFirst := write.newRequest(info, after), t.pinnedID == 0 && write.IdempotencyKey != ""
+		checksFenceFirst := t.pinnedID == 0 && request.RequestId != nil
 		request.ChecksFenceFirst = checksFenceFirst
 		response := db.sendRequest(ctx, request)
 		if !isFenced(response) || t.pinnedID != 0 {
 			t.revalidateName(response)
-			return t.finishWrite(write.IfMatch.correctMessage(response))
+			return response
 		}
 		if checksFenceFirst {
 			info = TenantInfo{} // If the tenant still has the name, it may hold that result.
@@ -77,14 +98,14 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 	for {
 		current, _, err := t.resolveName(ctx, 0, after)
 		if err != nil {
-			return 0, err
+			return wire.ErrorResponse(err)
 		}
 		if current.ID == info.ID {
-			return 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q with ID %d is being deleted", t.name, info.ID)
+			return wire.Refusef(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q with ID %d is being deleted", t.name, info.ID)
 		}
 		info = current
-		if response := db.sendRequest(ctx, write.newRequest(info, after)); !isFenced(response) || t.pinnedID != 0 {
-			return t.finishWrite(write.IfMatch.correctMessage(response))
+		if response := db.sendRequest(ctx, newRequest(info)); !isFenced(response) || t.pinnedID != 0 {
+			return response
 		}
 	}
 }

@@ -23,6 +23,8 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 			return err
 		}
 		lowestCost := 1.0
+		var candidate keyspace.Key
+		var previousKey []byte
 		e.visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
 			share := float64(precedingBytes) / float64(totalBytes)
 			cost := max(share-0.5, 0.5-share)
@@ -30,12 +32,17 @@ func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err er
 			if !isTenantBoundary {
 				cost += tenantBoundaryShare
 			}
-			if cost < lowestCost {
-				lowestCost, splitKey = cost, append(splitKey[:0], prefix[1:userKeyOffset]...)
-				if !isTenantBoundary {
-					splitKey = appendUserKey(splitKey, prefix)
+			if cost >= lowestCost {
+				return
+			}
+			candidate = append(candidate[:0], prefix[1:userKeyOffset]...)
+			if !isTenantBoundary {
+				candidate = keyspace.Key(appendUserKey(candidate, prefix)).AlignToGroup()
+				if previousKey = appendUserKey(previousKey[:0], previous); bytes.HasPrefix(previousKey, candidate.UserKey()) {
+					return // Both keys are in one group (A2).
 				}
 			}
+			lowestCost, splitKey = cost, append(splitKey[:0], candidate...)
 		})
 		return iterator.Error()
 	})

@@ -31,7 +31,7 @@ type retryClass uint8
 const (
 	// classReadOnly changes no state, so an unresolved attempt does not matter.
 	classReadOnly retryClass = iota
-	// classDeduplicated is a put or delete, which the shard recognizes by its request ID.
+	// classDeduplicated is a write, which the shard recognizes by its request ID.
 	classDeduplicated
 	// classIdempotent changes state, and a repeat is harmless.
 	classIdempotent
@@ -45,7 +45,7 @@ func classifyOperation(operation wire.Operation) retryClass {
 		wire.Operation_OPERATION_READ_TIMESTAMP, wire.Operation_OPERATION_CHECKSUM, wire.Operation_OPERATION_SURVEY_STATUS,
 		wire.Operation_OPERATION_DIRECTORY, wire.Operation_OPERATION_PING, wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
 		return classReadOnly
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
 		return classDeduplicated
 	case wire.Operation_OPERATION_FENCE, wire.Operation_OPERATION_CHANGE_REPLICAS,
 		wire.Operation_OPERATION_TRANSFER_LEADER, wire.Operation_OPERATION_CONTROL, wire.Operation_OPERATION_DECLARE_LOST,

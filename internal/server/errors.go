@@ -3,12 +3,14 @@ package server
 import (
 	"errors"
 	"net/http"
+	"strconv"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -68,6 +70,11 @@ func convertToGRPCError(err error) error {
 	info := &errdetails.ErrorInfo{Reason: code.Name(), Domain: errorDomain}
 	if absent, ok := errors.AsType[absentKeyError](err); ok {
 		info.Metadata = map[string]string{"timestamp": absent.timestamp.String()}
+	}
+	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
+		info.Metadata = map[string]string{
+			"failed_index": strconv.Itoa(failure.Index), "current_version": failure.Version.String(), "timestamp": failure.Timestamp.String(),
+		}
 	}
 	detailed, err := status.New(protocolStatuses[code].grpc, code.Name()+": "+message).WithDetails(info)
 	if err != nil {

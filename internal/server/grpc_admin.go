@@ -7,15 +7,19 @@ import (
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func encodeTenant(info kv.TenantInfo) *pb.Tenant {
-	return &pb.Tenant{Name: info.Name, Id: uint64(info.ID), CreatedAt: uint64(info.CreatedAt), Deleting: info.IsDeleting}
+	delimiter, depth := wire.FormatGroupRule(info.ID.GroupRule())
+	return &pb.Tenant{
+		Name: info.Name, Id: uint64(info.ID), CreatedAt: uint64(info.CreatedAt), Deleting: info.IsDeleting, GroupDelimiter: delimiter, GroupDepth: uint32(depth),
+	}
 }
 
 func (s *grpcService) CreateTenant(ctx context.Context, request *pb.CreateTenantRequest) (*pb.Tenant, error) {
 	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.Tenant, error) {
-		info, err := session.CreateTenant(ctx, request.Name)
+		info, err := session.CreateGroupedTenant(ctx, request.Name, request.GroupDelimiter, int64(request.GroupDepth))
 		return encodeTenant(info), err
 	})
 }

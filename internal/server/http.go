@@ -171,6 +171,10 @@ func convertToHTTPError(err error) response {
 	if absent, ok := errors.AsType[absentKeyError](err); ok {
 		result.timestamp = absent.timestamp
 	}
+	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
+		result.timestamp = failure.Timestamp
+		result.document = apijson.ConditionFailure{Error: apijson.Error{Code: code.Name(), Message: message}, FailedIndex: failure.Index, CurrentVersion: failure.Version}
+	}
 	return result
 }
 

@@ -12,11 +12,13 @@ import (
 
 func decodeCreateTenant(in *input) operation {
 	var body struct {
-		Name string `json:"name"`
+		Name           string                `json:"name"`
+		GroupDelimiter optionalField[string] `json:"group_delimiter"`
+		GroupDepth     optionalField[int64]  `json:"group_depth"`
 	}
 	in.decodeBody(&body)
 	return func(ctx context.Context, session *kv.Session) (response, error) {
-		info, err := session.CreateTenant(ctx, body.Name)
+		info, err := session.CreateGroupedTenant(ctx, body.Name, body.GroupDelimiter.Value, body.GroupDepth.Value)
 		return response{status: http.StatusCreated, timestamp: info.CreatedAt, document: apijson.NewTenant(info)}, err
 	}
 }

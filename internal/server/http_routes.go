@@ -58,6 +58,7 @@ func listAPIRoutes(config *Config) []route {
 		{method: "GET", pattern: tenant + "/history/{key}", access: auth.AccessRead, decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},
 		{method: "POST", pattern: tenant + "/multi-get", access: auth.AccessRead, decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
 		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, maxBodyBytes: maxBatchBodyBytes},
+		{method: "POST", pattern: tenant + "/write-atomic", access: auth.AccessWrite, decode: decodeWriteAtomic, parameters: pinned, maxBodyBytes: maxAtomicBodyBytes},
 		{method: "POST", pattern: "/v1/tenants", decode: decodeCreateTenant, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: "/v1/tenants", access: auth.AccessReadAll, decode: decodeListTenants, parameters: []string{"at"}},
 		{method: "GET", pattern: tenant, access: auth.AccessRead, decode: decodeGetTenant, parameters: pinned},

@@ -97,7 +97,7 @@ func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64, locatio
 	if mutation.RecordRetry {
 		batch.PutRetryRecord(shard, tenant, mutation.Key, request, makeRetryRecord(mutation))
 	}
-	if mutation.Kind != wire.MutationKind_MUTATION_KIND_REJECTED {
+	if mutation.StoresVersion() {
 		batch.PutLoggedVersion(shard, tenant, mutation.Key, makeVersion(mutation), request, location)
 	}
 	return nil

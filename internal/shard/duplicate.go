@@ -19,6 +19,9 @@ func (r *Replica) answerDuplicate(call *Call) (*wire.Response, error) {
 	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(r.state.Watermark) {
 		return nil, err
 	}
+	if call.Request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
+		return r.repeatBatchResult(call, record)
+	}
 	response := &wire.Response{}
 	switch isRepeat, err := r.hasSameContent(call, record); {
 	case err != nil:

@@ -21,6 +21,8 @@ type Read struct {
 	// cacheEntry, if set, takes the result of a get.
 	cache      *Cache
 	cacheEntry *cacheEntry
+	// measurement, if set, replaces a scan.
+	measurement *groupMeasurement
 }
 
 // Execute answers the read from reader, which was opened after the read was
@@ -55,6 +57,9 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	response = &wire.Response{}
 	switch request.Operation {
 	case wire.Operation_OPERATION_SCAN:
+		if read.measurement != nil {
+			return response, read.measurement.measureSizes(reader)
+		}
 		return read.fetchScanPage(reader)
 	case wire.Operation_OPERATION_HISTORY:
 		// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.

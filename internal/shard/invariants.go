@@ -38,6 +38,8 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 		return fmt.Errorf("the command replaces generation %d by generation %d of shard %d", generation, next.Generation, next.ShardId)
 	case state.Merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED:
 		return errors.New("the command changes a sealed shard (S2)")
+	case command.Reshape.GetCreated() != nil:
+		return command.Reshape.Created.Span().Start.CheckBoundary()
 	}
 	return nil
 }
@@ -46,7 +48,7 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 func (r *Replica) checkMutation(mutation *wire.Mutation, ceiling uint64) error {
 	tenant, stamp := keyspace.TenantID(mutation.TenantId), r.state.Stamp
 	switch isOrdered := mutation.Timestamp > stamp || (mutation.ContinuesTransaction && mutation.Timestamp == stamp); {
-	case mutation.Kind < wire.MutationKind_MUTATION_KIND_PUT || mutation.Kind > wire.MutationKind_MUTATION_KIND_REJECTED || hasUnknownFields(mutation):
+	case mutation.Kind < wire.MutationKind_MUTATION_KIND_PUT || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT || hasUnknownFields(mutation):
 		return fmt.Errorf("a mutation of kind %d has a kind or a field that this build does not know", mutation.Kind)
 	case !isOrdered || mutation.Timestamp > ceiling:
 		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, stamp, ceiling)

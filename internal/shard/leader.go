@@ -17,6 +17,7 @@ type leadership struct {
 	retryHighWater hlc.Timestamp
 
 	cacheOwner cacheOwner
+	groups     groupLimiter
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
@@ -30,7 +31,7 @@ type leadership struct {
 func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
-	return len(l.writes)+len(l.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0
+	return len(l.writes)+len(l.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
@@ -77,6 +78,7 @@ func (r *Replica) tickLeader() {
 		r.proposeWatermark()
 		r.continueMembershipChange()
 		r.decideMerge()
+		r.measureGroups()
 		r.handOverIfNeighbourIsMissing()
 	default:
 		r.proposeFloor()

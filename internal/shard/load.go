@@ -28,7 +28,7 @@ func (l *load) record(call *Call) {
 	if l.requestCount.Add(1)%SampleInterval != 0 {
 		return
 	}
-	key := keyspace.MakeKey(call.tenant(), call.Request.Key)
+	key := keyspace.MakeKey(call.tenant(), call.Request.Key).AlignToGroup() // A sample may become a split key (A2).
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.samples) < maxSampleCount {

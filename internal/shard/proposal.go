@@ -135,7 +135,7 @@ func (r *Replica) finishProposals() {
 		p.isApplied = true
 		for _, write := range p.writes {
 			write.previous = nil
-			if mutation := &write.mutation; mutation.Kind != wire.MutationKind_MUTATION_KIND_REJECTED {
+			if mutation := &write.mutation; mutation.StoresVersion() {
 				r.host.Cache().put(l.cacheOwner, write.keyHash, keyspace.TenantID(mutation.TenantId), mutation.Key, makeVersion(mutation))
 			}
 			if l.newestWrites[write.keyHash] == write {

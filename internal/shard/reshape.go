@@ -36,6 +36,10 @@ func (r *Replica) refuseChange(call *Call, problem string) {
 // evaluateReshape starts a split or a merge.
 func (r *Replica) evaluateReshape(call *Call, p *proposal) {
 	request, current := call.Request, r.state.Shard
+	if err := keyspace.MakeKey(call.tenant(), request.Key).CheckBoundary(); err != nil && request.Operation == wire.Operation_OPERATION_SPLIT {
+		call.Finish(wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
+		return
+	}
 	problem := r.findChangeProblem(request.Generation)
 	reshape := &wire.Reshape{Shard: r.cloneForChange()}
 	switch {
@@ -107,6 +111,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	if l := r.leader; l != nil {
 		l.ScheduleSync()
 		l.cacheOwner = r.host.Cache().newOwner()
+		l.groups.restrictTo(r.view.Span)
 		l.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
 }

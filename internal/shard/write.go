@@ -110,10 +110,14 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 	case fence != nil:
 		p.addResult(call, describeFence(fence))
 		return nil
-	case isDiskFull && request.Operation == wire.Operation_OPERATION_PUT && call.tenant() != keyspace.CatalogTenant:
+	case isDiskFull && measurePuts(request) > 0 && call.tenant() != keyspace.CatalogTenant:
 		call.Finish(wire.Refusef(wire.Code_CODE_DISK_FULL,
 			"the disk of a replica of shard %d is nearly full; reads and deletes still work", r.state.Shard.ShardId))
 		return nil
+	case call.tenant().HasGroups() && !r.admitToGroup(call, timestamp):
+		return nil
+	case request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH:
+		return r.evaluateAtomicBatch(call, p, timestamp)
 	}
 	refusal, err := r.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)
 	if err != nil {
@@ -154,17 +158,26 @@ func (r *Replica) checkCondition(tenant keyspace.TenantID, key []byte, condition
 		return nil, nil
 	}
 	current, err := r.findCurrentVersion(tenant, key)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case condition == wire.Condition_CONDITION_ABSENT && current != 0:
-		return wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected the key to be absent, but it has version %s", current), nil
-	case condition == wire.Condition_CONDITION_MATCH && current == 0:
-		return wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key is absent", expected), nil
-	case condition == wire.Condition_CONDITION_MATCH && uint64(current) != expected:
-		return wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key has version %s", expected, current), nil
 	}
-	return nil, nil
+	return evaluateCondition(condition, expected, current), nil
+}
+
+// evaluateCondition returns a refusal if current, which is 0 for an absent key, fails the condition.
+func evaluateCondition(condition wire.Condition, expected uint64, current hlc.Timestamp) (refusal *wire.Response) {
+	switch {
+	case condition == wire.Condition_CONDITION_ABSENT && current != 0:
+		refusal = wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected the key to be absent, but it has version %s", current)
+	case condition == wire.Condition_CONDITION_MATCH && current == 0:
+		refusal = wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key is absent", expected)
+	case condition == wire.Condition_CONDITION_MATCH && uint64(current) != expected:
+		refusal = wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key has version %s", expected, current)
+	default:
+		return nil
+	}
+	refusal.VersionTimestamp = uint64(current)
+	return refusal
 }
 
 // findCurrentVersion returns the timestamp of key's value, or 0 if it has none.
@@ -175,7 +188,7 @@ func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.
 			return hlc.Timestamp(write.mutation.Timestamp), nil
 		case wire.MutationKind_MUTATION_KIND_DELETE:
 			return 0, nil
-		case wire.MutationKind_MUTATION_KIND_REJECTED:
+		case wire.MutationKind_MUTATION_KIND_REJECTED, wire.MutationKind_MUTATION_KIND_BATCH_RESULT:
 		}
 	}
 	switch version := r.host.Cache().get(r.leader.cacheOwner, tenant, key, hlc.Max); {
@@ -186,30 +199,6 @@ func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.
 	default:
 		return version.Timestamp, nil
 	}
-}
-
-func (r *Replica) evaluateTransaction(call *Call, p *proposal, timestamp hlc.Timestamp) error {
-	for _, step := range call.Request.Steps {
-		refusal, err := r.checkCondition(call.tenant(), step.Key, step.Condition, step.ExpectedTimestamp)
-		if err != nil {
-			return err
-		}
-		if refusal != nil {
-			refusal.Timestamp = uint64(timestamp)
-			p.addResult(call, refusal)
-			return nil
-		}
-	}
-	isContinuation := false
-	for _, step := range call.Request.Steps {
-		if step.Operation != wire.Operation_OPERATION_GET {
-			write := newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp)
-			write.mutation.ContinuesTransaction, isContinuation = isContinuation, true
-			r.leader.addWrite(p, write)
-		}
-	}
-	p.addResult(call, &wire.Response{Timestamp: uint64(timestamp)})
-	return nil
 }
 
 // evaluateFence keeps the timestamp of an existing fence, so repeating the request changes nothing (N2).

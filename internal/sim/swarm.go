@@ -179,7 +179,7 @@ func (s *swarm) drawTenant() kv.TenantInfo {
 	tenant := drawElement(s.random, s.tenants...)
 	if s.drawBool(0.9) {
 		for _, other := range s.tenants {
-			if other.Name == tenant.Name && other.ID > tenant.ID {
+			if other.Name == tenant.Name && other.ID.Sequence() > tenant.ID.Sequence() {
 				tenant = other
 			}
 		}

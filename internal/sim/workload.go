@@ -202,7 +202,7 @@ func (w *worker) recreateTenant() {
 		if tenant.ID != 0 && !slices.ContainsFunc(w.tenants, func(other kv.TenantInfo) bool { return other.ID == tenant.ID }) {
 			w.tenants = append(w.tenants, tenant)
 		}
-		if tenant.ID > old.ID {
+		if tenant.ID.Sequence() > old.ID.Sequence() {
 			return
 		}
 		w.sleepUpTo(time.Second)

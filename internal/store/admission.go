@@ -48,7 +48,7 @@ type admission struct {
 }
 
 func measureRequest(request *wire.Request) int64 {
-	return int64(requestOverheadBytes + len(request.Key) + len(request.Value))
+	return int64(requestOverheadBytes + len(request.Key) + request.MeasurePayload())
 }
 
 // release undoes the accounting of admit, which counts refused requests too.

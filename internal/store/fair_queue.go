@@ -75,7 +75,7 @@ func (f *fairQueue) isLimiting() bool { return f.windowBytes.Load() > 0 }
 // recordSuccess takes each request that was answered with CODE_OK.
 func (f *fairQueue) recordSuccess(request *wire.Request, response *wire.Response, isLight bool, latency time.Duration) {
 	fastest, delay := time.Duration(f.fastestWrite.Load()), slowReadDelay
-	if isWrite(request) {
+	if request.IsWrite() {
 		if delay = slowWriteDelay; fastest == 0 || latency < fastest {
 			f.fastestWrite.Store(int64(latency))
 			fastest = latency
@@ -94,7 +94,7 @@ func (f *fairQueue) recordSuccess(request *wire.Request, response *wire.Response
 		return
 	}
 	f.heavyExcessBytes.Add(-byteCount)
-	if isWrite(request) || request.Operation == wire.Operation_OPERATION_GET {
+	if request.IsWrite() || request.Operation == wire.Operation_OPERATION_GET {
 		f.lightCount.Add(1)
 		if latency > jitterFactor*fastest+delay {
 			f.slowCount.Add(1)

@@ -53,10 +53,6 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	}
 }
 
-func isWrite(request *wire.Request) bool {
-	return request.Operation == wire.Operation_OPERATION_PUT || request.Operation == wire.Operation_OPERATION_DELETE
-}
-
 func (s *Store) recordResponse(request *wire.Request, response *wire.Response, startedAt time.Time) {
 	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED {
 		return
@@ -64,7 +60,7 @@ func (s *Store) recordResponse(request *wire.Request, response *wire.Response, s
 	latency := s.config.Runtime.Now().Sub(startedAt)
 	if request.Operation == wire.Operation_OPERATION_GET {
 		s.counters.readLatency.record(latency)
-	} else if isWrite(request) {
+	} else if request.IsWrite() {
 		s.counters.writeLatency.record(latency)
 	}
 	if response.Code == wire.Code_CODE_OK {
@@ -111,14 +107,17 @@ func refuseArgument(format string, arguments ...any) error {
 func validateRequest(request *wire.Request) error {
 	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
 	switch request.Operation {
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE:
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
 		if len(request.RequestId) != len(keyspace.RequestID{}) {
 			return refuseArgument("request_id has %d bytes, expected %d", len(request.RequestId), len(keyspace.RequestID{}))
 		}
 		if request.At != 0 {
 			return refuseArgument("a write cannot set at")
 		}
-		return validateWrite(request.Key, request.Value, request.Condition)
+		if request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
+			return wire.ValidateAtomicBatch(request)
+		}
+		return wire.ValidateWrite(request.Key, request.Value, request.Condition)
 	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_HISTORY:
 		return wire.ValidateKeyValue(request.Key, nil)
 	case wire.Operation_OPERATION_TRANSACTION:
@@ -146,29 +145,9 @@ func validateRequest(request *wire.Request) error {
 	return nil
 }
 
-func validateWrite(key, value []byte, condition wire.Condition) error {
-	if condition < wire.Condition_CONDITION_NONE || condition > wire.Condition_CONDITION_MATCH {
-		return refuseArgument("condition %d is unknown", condition)
-	}
-	return wire.ValidateKeyValue(key, value)
-}
-
 func validateTransaction(request *wire.Request) error {
 	if size := request.SizeVT(); size > maxTransactionBytes {
 		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the transaction has %d bytes, and the limit is %d", size, maxTransactionBytes)
 	}
-	keys := make(map[string]bool, len(request.Steps))
-	for _, step := range request.Steps {
-		if step.Operation < wire.Operation_OPERATION_PUT || step.Operation > wire.Operation_OPERATION_GET {
-			return refuseArgument("operation %s is not a transaction step", step.Operation)
-		}
-		if keys[string(step.Key)] {
-			return refuseArgument("key %.64q is in two steps of one transaction", step.Key)
-		}
-		keys[string(step.Key)] = true
-		if err := validateWrite(step.Key, step.Value, step.Condition); err != nil {
-			return err
-		}
-	}
-	return nil
+	return wire.ValidateSteps(request.Steps)
 }

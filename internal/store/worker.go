@@ -180,7 +180,7 @@ func (w *worker) dispatch(item input) {
 	}
 	for _, call := range item.calls {
 		if slot := w.slots[keyspace.ShardID(call.Request.ShardId)]; slot != nil && slot.replica != nil {
-			if isWrite(call.Request) {
+			if call.Request.IsWrite() {
 				writeCount++
 			}
 			slot.replica.Submit(call)

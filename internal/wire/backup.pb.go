@@ -358,9 +358,11 @@ type TenantReservationRequest struct {
 	// The running time after which the ID's data is deleted. 0 begins the deletion now.
 	TtlMs int64 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// If not empty, the ID becomes a tenant of this name instead.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// A new ID gets the key group rule of this one.
+	SourceTenantId uint64 `protobuf:"varint,4,opt,name=source_tenant_id,json=sourceTenantId,proto3" json:"source_tenant_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TenantReservationRequest) Reset() {
@@ -412,6 +414,13 @@ func (x *TenantReservationRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *TenantReservationRequest) GetSourceTenantId() uint64 {
+	if x != nil {
+		return x.SourceTenantId
+	}
+	return 0
 }
 
 type RestoreRequest_Name struct {
@@ -498,11 +507,12 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12\x1b\n" +
 	"\tnext_step\x18\x02 \x01(\x04R\bnextStep\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"b\n" +
+	"isComplete\"\x8c\x01\n" +
 	"\x18TenantReservationRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04nameB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x04name\x18\x03 \x01(\tR\x04name\x12(\n" +
+	"\x10source_tenant_id\x18\x04 \x01(\x04R\x0esourceTenantIdB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_backup_proto_rawDescOnce sync.Once

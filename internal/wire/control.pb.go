@@ -896,10 +896,13 @@ func (x *Tenant) GetDeleting() bool {
 }
 
 type CreateTenantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The keyspace.GroupRule, or empty and 0.
+	GroupDelimiter string `protobuf:"bytes,2,opt,name=group_delimiter,json=groupDelimiter,proto3" json:"group_delimiter,omitempty"`
+	GroupDepth     int64  `protobuf:"varint,3,opt,name=group_depth,json=groupDepth,proto3" json:"group_depth,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateTenantRequest) Reset() {
@@ -937,6 +940,20 @@ func (x *CreateTenantRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *CreateTenantRequest) GetGroupDelimiter() string {
+	if x != nil {
+		return x.GroupDelimiter
+	}
+	return ""
+}
+
+func (x *CreateTenantRequest) GetGroupDepth() int64 {
+	if x != nil {
+		return x.GroupDepth
+	}
+	return 0
 }
 
 type DeleteTenantRequest struct {
@@ -3622,9 +3639,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x03 \x01(\x06R\tcreatedAt\x12\x1a\n" +
-	"\bdeleting\x18\x04 \x01(\bR\bdeleting\")\n" +
+	"\bdeleting\x18\x04 \x01(\bR\bdeleting\"s\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fgroup_delimiter\x18\x02 \x01(\tR\x0egroupDelimiter\x12\x1f\n" +
+	"\vgroup_depth\x18\x03 \x01(\x03R\n" +
+	"groupDepth\"9\n" +
 	"\x13DeleteTenantRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\":\n" +

@@ -5,7 +5,7 @@ import "github.com/driftproof/driftproof/internal/keyspace"
 // IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
 // administrative requests are exempt, because cleanup and rebalancing must continue under overload.
 func (r *Request) IsSheddable() bool {
-	return r.TenantId != uint64(keyspace.CatalogTenant) && r.Operation <= Operation_OPERATION_READ_TIMESTAMP
+	return r.TenantId != uint64(keyspace.CatalogTenant) && (r.Operation <= Operation_OPERATION_READ_TIMESTAMP || r.IsWrite())
 }
 
 // IsRateLimited reports whether the request counts toward its tenant's rate limit. A timestamp read
@@ -13,3 +13,11 @@ func (r *Request) IsSheddable() bool {
 func (r *Request) IsRateLimited() bool {
 	return r.IsSheddable() && r.Operation != Operation_OPERATION_READ_TIMESTAMP
 }
+
+// IsWrite reports whether the request is a put, a delete or an atomic batch.
+func (r *Request) IsWrite() bool {
+	return r.Operation == Operation_OPERATION_PUT || r.Operation == Operation_OPERATION_DELETE || r.Operation == Operation_OPERATION_ATOMIC_BATCH
+}
+
+// MeasurePayload returns the bytes of the value, and of the keys and values of the steps.
+func (r *Request) MeasurePayload() int { return len(r.Value) + measureSteps(r.Steps) }

@@ -70,6 +70,9 @@ const (
 	// Starts to merge right neighbour other_shard_id, whose replicas are on the same nodes, into this shard.
 	// The shards then complete or abort it by themselves. generation, other_shard_id -> route; or CODE_CONDITION_FAILED.
 	Operation_OPERATION_MERGE Operation = 16
+	// Checks every step's condition, then writes all steps at one timestamp. key is the prefix of the key group that holds them all.
+	// steps, after, request_id, first_attempt, is_first_attempt -> timestamp; or CODE_CONDITION_FAILED with timestamp, failed_step, version_timestamp.
+	Operation_OPERATION_ATOMIC_BATCH Operation = 24
 	// To any node of a secured cluster. value: TokenRequest -> value: TokenResponse.
 	Operation_OPERATION_TOKEN Operation = 32
 	// key, end_key -> items, resume_key: the catalog as the node's own replica has applied it. It needs no leader, and may be stale.
@@ -109,6 +112,7 @@ var (
 		14: "OPERATION_PING",
 		15: "OPERATION_SPLIT",
 		16: "OPERATION_MERGE",
+		24: "OPERATION_ATOMIC_BATCH",
 		32: "OPERATION_TOKEN",
 		33: "OPERATION_SCAN_APPLIED_CATALOG",
 		48: "OPERATION_TOKEN_SYNC",
@@ -136,6 +140,7 @@ var (
 		"OPERATION_PING":                 14,
 		"OPERATION_SPLIT":                15,
 		"OPERATION_MERGE":                16,
+		"OPERATION_ATOMIC_BATCH":         24,
 		"OPERATION_TOKEN":                32,
 		"OPERATION_SCAN_APPLIED_CATALOG": 33,
 		"OPERATION_TOKEN_SYNC":           48,
@@ -384,6 +389,8 @@ type Request struct {
 	MaxValueBytes uint32 `protobuf:"varint,50,opt,name=max_value_bytes,json=maxValueBytes,proto3" json:"max_value_bytes,omitempty"`
 	// A scan descends from end_key, and its resume_key is the next end_key. The response has a route, and nothing else if the shard ends below end_key.
 	Reverse bool `protobuf:"varint,51,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// A put is exempt from the size limit of its key group. A restore needs that.
+	IgnoresGroupLimit bool `protobuf:"varint,70,opt,name=ignores_group_limit,json=ignoresGroupLimit,proto3" json:"ignores_group_limit,omitempty"`
 	// A scan omits the values.
 	KeysOnly bool `protobuf:"varint,52,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// A scan returns item_count, key_bytes and value_bytes in place of items. It ignores since, reverse, limit and with_checksums.
@@ -627,6 +634,13 @@ func (x *Request) GetMaxValueBytes() uint32 {
 func (x *Request) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *Request) GetIgnoresGroupLimit() bool {
+	if x != nil {
+		return x.IgnoresGroupLimit
 	}
 	return false
 }
@@ -897,8 +911,10 @@ type Response struct {
 	// The length of a value that max_value_bytes has excluded.
 	OmittedValueBytes uint32 `protobuf:"varint,50,opt,name=omitted_value_bytes,json=omittedValueBytes,proto3" json:"omitted_value_bytes,omitempty"`
 	SinceChecksum     uint64 `protobuf:"fixed64,40,opt,name=since_checksum,json=sinceChecksum,proto3" json:"since_checksum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The index of the first step whose condition failed. version_timestamp is its key's version, or 0 for none.
+	FailedStep    uint32 `protobuf:"varint,70,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1046,6 +1062,13 @@ func (x *Response) GetOmittedValueBytes() uint32 {
 func (x *Response) GetSinceChecksum() uint64 {
 	if x != nil {
 		return x.SinceChecksum
+	}
+	return 0
+}
+
+func (x *Response) GetFailedStep() uint32 {
+	if x != nil {
+		return x.FailedStep
 	}
 	return 0
 }
@@ -1311,7 +1334,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x9f\t\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xcf\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1347,7 +1370,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0ehistory_before\x18\x1e \x01(\x06R\rhistoryBefore\x12\x14\n" +
 	"\x05since\x18\x1a \x01(\x06R\x05since\x12&\n" +
 	"\x0fmax_value_bytes\x182 \x01(\rR\rmaxValueBytes\x12\x18\n" +
-	"\areverse\x183 \x01(\bR\areverse\x12\x1b\n" +
+	"\areverse\x183 \x01(\bR\areverse\x12.\n" +
+	"\x13ignores_group_limit\x18F \x01(\bR\x11ignoresGroupLimit\x12\x1b\n" +
 	"\tkeys_only\x184 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
@@ -1368,7 +1392,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd8\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf9\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1390,7 +1414,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vvalue_bytes\x18> \x01(\x04R\n" +
 	"valueBytes\x12.\n" +
 	"\x13omitted_value_bytes\x182 \x01(\rR\x11omittedValueBytes\x12%\n" +
-	"\x0esince_checksum\x18( \x01(\x06R\rsinceChecksum\"K\n" +
+	"\x0esince_checksum\x18( \x01(\x06R\rsinceChecksum\x12\x1f\n" +
+	"\vfailed_step\x18F \x01(\rR\n" +
+	"failedStep\"K\n" +
 	"\fRequestBatch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.RequestR\brequests\"O\n" +
 	"\rResponseBatch\x12>\n" +
@@ -1410,7 +1436,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
 	"\x06routes\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.RouteR\x06routes\x122\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x05nodes\x12(\n" +
-	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\xfa\x04\n" +
+	"\x10removed_node_ids\x18\x04 \x03(\x04R\x0eremovedNodeIds*\x96\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATION_PUT\x10\x01\x12\x14\n" +
@@ -1429,7 +1455,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x13OPERATION_DIRECTORY\x10\r\x12\x12\n" +
 	"\x0eOPERATION_PING\x10\x0e\x12\x13\n" +
 	"\x0fOPERATION_SPLIT\x10\x0f\x12\x13\n" +
-	"\x0fOPERATION_MERGE\x10\x10\x12\x13\n" +
+	"\x0fOPERATION_MERGE\x10\x10\x12\x1a\n" +
+	"\x16OPERATION_ATOMIC_BATCH\x10\x18\x12\x13\n" +
 	"\x0fOPERATION_TOKEN\x10 \x12\"\n" +
 	"\x1eOPERATION_SCAN_APPLIED_CATALOG\x10!\x12\x18\n" +
 	"\x14OPERATION_TOKEN_SYNC\x100\x12\x1a\n" +

@@ -50,6 +50,7 @@ func (m *Request) CloneVT() *Request {
 	r.Since = m.Since
 	r.MaxValueBytes = m.MaxValueBytes
 	r.Reverse = m.Reverse
+	r.IgnoresGroupLimit = m.IgnoresGroupLimit
 	r.KeysOnly = m.KeysOnly
 	r.UsageOnly = m.UsageOnly
 	r.WithChecksums = m.WithChecksums
@@ -188,6 +189,7 @@ func (m *Response) CloneVT() *Response {
 	r.ValueBytes = m.ValueBytes
 	r.OmittedValueBytes = m.OmittedValueBytes
 	r.SinceChecksum = m.SinceChecksum
+	r.FailedStep = m.FailedStep
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -350,6 +352,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresGroupLimit {
+		i--
+		if m.IgnoresGroupLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.UsageOnly {
 		i--
@@ -837,6 +851,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedStep))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ValueBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueBytes))
@@ -1332,6 +1353,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.UsageOnly {
 		n += 3
 	}
+	if m.IgnoresGroupLimit {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1470,6 +1494,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.ValueBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueBytes))
+	}
+	if m.FailedStep != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedStep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2272,6 +2299,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsageOnly = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresGroupLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresGroupLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3114,6 +3161,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValueBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedStep", wireType)
+			}
+			m.FailedStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedStep |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4474,6 +4540,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsageOnly = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresGroupLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresGroupLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5302,6 +5388,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValueBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedStep", wireType)
+			}
+			m.FailedStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedStep |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

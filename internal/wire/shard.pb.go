@@ -142,6 +142,8 @@ const (
 	MutationKind_MUTATION_KIND_DELETE MutationKind = 1
 	// The condition failed. Only the retry record is stored.
 	MutationKind_MUTATION_KIND_REJECTED MutationKind = 2
+	// An atomic batch was applied. Only the retry record is stored, under the prefix of its key group.
+	MutationKind_MUTATION_KIND_BATCH_RESULT MutationKind = 3
 )
 
 // Enum value maps for MutationKind.
@@ -150,11 +152,13 @@ var (
 		0: "MUTATION_KIND_PUT",
 		1: "MUTATION_KIND_DELETE",
 		2: "MUTATION_KIND_REJECTED",
+		3: "MUTATION_KIND_BATCH_RESULT",
 	}
 	MutationKind_value = map[string]int32{
-		"MUTATION_KIND_PUT":      0,
-		"MUTATION_KIND_DELETE":   1,
-		"MUTATION_KIND_REJECTED": 2,
+		"MUTATION_KIND_PUT":          0,
+		"MUTATION_KIND_DELETE":       1,
+		"MUTATION_KIND_REJECTED":     2,
+		"MUTATION_KIND_BATCH_RESULT": 3,
 	}
 )
 
@@ -727,7 +731,7 @@ type Mutation struct {
 	RecordRetry bool `protobuf:"varint,7,opt,name=record_retry,json=recordRetry,proto3" json:"record_retry,omitempty"`
 	// Shares its timestamp with the previous mutation: they are one transaction.
 	ContinuesTransaction bool `protobuf:"varint,8,opt,name=continues_transaction,json=continuesTransaction,proto3" json:"continues_transaction,omitempty"`
-	// With MUTATION_KIND_REJECTED: a hash of the write's operation, condition and value, or 0 if unknown.
+	// With a kind that stores no version: a hash of the write's operation, condition and value, or 0 if unknown.
 	ContentHash   uint64 `protobuf:"fixed64,9,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1049,11 +1053,12 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"MergePhase\x12\x16\n" +
 	"\x12MERGE_PHASE_LOCKED\x10\x00\x12\x16\n" +
 	"\x12MERGE_PHASE_FROZEN\x10\x01\x12\x16\n" +
-	"\x12MERGE_PHASE_SEALED\x10\x02*[\n" +
+	"\x12MERGE_PHASE_SEALED\x10\x02*{\n" +
 	"\fMutationKind\x12\x15\n" +
 	"\x11MUTATION_KIND_PUT\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_DELETE\x10\x01\x12\x1a\n" +
-	"\x16MUTATION_KIND_REJECTED\x10\x02B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x16MUTATION_KIND_REJECTED\x10\x02\x12\x1e\n" +
+	"\x1aMUTATION_KIND_BATCH_RESULT\x10\x03B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_shard_proto_rawDescOnce sync.Once

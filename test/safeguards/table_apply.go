@@ -9,7 +9,7 @@ const (
 var applySafeguards = []safeguard{
 	{
 		name: "apply-unknown-kind", guard: test{"internal/shard", "TestInvalidCommandStopsTheNode/unknown_kind"}, expected: missingError,
-		edits: []edit{{invariantsFile, " || mutation.Kind > wire.MutationKind_MUTATION_KIND_REJECTED", ""}},
+		edits: []edit{{invariantsFile, " || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT", ""}},
 	},
 	{
 		name: "apply-unknown-field", guard: test{"internal/shard", "TestInvalidCommandStopsTheNode/unknown_command_field"}, expected: missingError,

@@ -98,9 +98,12 @@ type Tenant struct {
 	// The timestamp of its creation.
 	CreatedAt uint64 `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// A deletion has begun and has not finished.
-	Deleting      bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleting bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
+	// As in CreateTenantRequest.
+	GroupDelimiter string `protobuf:"bytes,10,opt,name=group_delimiter,json=groupDelimiter,proto3" json:"group_delimiter,omitempty"`
+	GroupDepth     uint32 `protobuf:"varint,11,opt,name=group_depth,json=groupDepth,proto3" json:"group_depth,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -161,13 +164,31 @@ func (x *Tenant) GetDeleting() bool {
 	return false
 }
 
+func (x *Tenant) GetGroupDelimiter() string {
+	if x != nil {
+		return x.GroupDelimiter
+	}
+	return ""
+}
+
+func (x *Tenant) GetGroupDepth() uint32 {
+	if x != nil {
+		return x.GroupDepth
+	}
+	return 0
+}
+
 type CreateTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The client's session timestamp, or 0.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// WriteAtomic needs both: a key group is the keys that share a prefix up to and including delimiter number
+	// group_depth. The delimiter is one ASCII character, and the depth 1 to 15. They cannot be changed.
+	GroupDelimiter string `protobuf:"bytes,10,opt,name=group_delimiter,json=groupDelimiter,proto3" json:"group_delimiter,omitempty"`
+	GroupDepth     uint32 `protobuf:"varint,11,opt,name=group_depth,json=groupDepth,proto3" json:"group_depth,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateTenantRequest) Reset() {
@@ -210,6 +231,20 @@ func (x *CreateTenantRequest) GetName() string {
 func (x *CreateTenantRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *CreateTenantRequest) GetGroupDelimiter() string {
+	if x != nil {
+		return x.GroupDelimiter
+	}
+	return ""
+}
+
+func (x *CreateTenantRequest) GetGroupDepth() uint32 {
+	if x != nil {
+		return x.GroupDepth
 	}
 	return 0
 }
@@ -1160,6 +1195,170 @@ func (x *WriteBatchResponse) GetResults() []*WriteResult {
 	return nil
 }
 
+// AtomicItem is a put, a delete or a check. The fields are those of Write.
+type AtomicItem struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value    []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete   bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	IfMatch  *uint64                `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
+	IfAbsent bool                   `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// Only evaluates if_match or if_absent. Excludes value and delete.
+	Check         bool `protobuf:"varint,7,opt,name=check,proto3" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AtomicItem) Reset() {
+	*x = AtomicItem{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AtomicItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AtomicItem) ProtoMessage() {}
+
+func (x *AtomicItem) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AtomicItem.ProtoReflect.Descriptor instead.
+func (*AtomicItem) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AtomicItem) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AtomicItem) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *AtomicItem) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+func (x *AtomicItem) GetIfMatch() uint64 {
+	if x != nil && x.IfMatch != nil {
+		return *x.IfMatch
+	}
+	return 0
+}
+
+func (x *AtomicItem) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
+func (x *AtomicItem) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
+}
+
+type WriteAtomicRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// 1 to 1,000 with distinct keys, and at most 5 MiB of keys and values. Conditions see the state before the batch.
+	Items []*AtomicItem `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	// As in PutRequest, but scoped to the tenant ID and the key group.
+	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WriteAtomicRequest) Reset() {
+	*x = WriteAtomicRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAtomicRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAtomicRequest) ProtoMessage() {}
+
+func (x *WriteAtomicRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAtomicRequest.ProtoReflect.Descriptor instead.
+func (*WriteAtomicRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WriteAtomicRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *WriteAtomicRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *WriteAtomicRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WriteAtomicRequest) GetItems() []*AtomicItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *WriteAtomicRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
 type GetRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1178,7 +1377,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1389,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1402,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1268,7 +1467,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1479,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1492,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetResponse) GetTimestamp() uint64 {
@@ -1334,7 +1533,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1545,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1558,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MultiGetRequest) GetTenant() string {
@@ -1425,7 +1624,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1636,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1649,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetResult) GetKey() []byte {
@@ -1493,7 +1692,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1704,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1717,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MultiGetResponse) GetTimestamp() uint64 {
@@ -1569,7 +1768,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1780,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1793,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRequest) GetTenant() string {
@@ -1709,7 +1908,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1920,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1933,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1778,7 +1977,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1989,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2002,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanResponse) GetTimestamp() uint64 {
@@ -1846,7 +2045,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2057,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2070,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -1949,7 +2148,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2160,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2173,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -2011,7 +2210,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2222,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2235,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryResponse) GetTimestamp() uint64 {
@@ -2075,7 +2274,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2286,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2299,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Snapshot) GetId() uint64 {
@@ -2148,7 +2347,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2359,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2372,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateSnapshotRequest) GetTenant() string {
@@ -2223,7 +2422,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2434,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2447,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteSnapshotRequest) GetTenant() string {
@@ -2280,7 +2479,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2491,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2504,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 type ListSnapshotsRequest struct {
@@ -2319,7 +2518,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2530,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2543,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListSnapshotsRequest) GetTenant() string {
@@ -2370,7 +2569,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2581,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2594,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2415,7 +2614,7 @@ type GetWatermarkRequest struct {
 
 func (x *GetWatermarkRequest) Reset() {
 	*x = GetWatermarkRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2626,7 @@ func (x *GetWatermarkRequest) String() string {
 func (*GetWatermarkRequest) ProtoMessage() {}
 
 func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2639,7 @@ func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*GetWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetWatermarkRequest) GetTenant() string {
@@ -2469,7 +2668,7 @@ type GetWatermarkResponse struct {
 
 func (x *GetWatermarkResponse) Reset() {
 	*x = GetWatermarkResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2680,7 @@ func (x *GetWatermarkResponse) String() string {
 func (*GetWatermarkResponse) ProtoMessage() {}
 
 func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2693,7 @@ func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkResponse.ProtoReflect.Descriptor instead.
 func (*GetWatermarkResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetWatermarkResponse) GetWatermark() uint64 {
@@ -2522,7 +2721,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2733,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2746,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LocateRequest) GetTenant() string {
@@ -2583,7 +2782,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2794,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2807,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LocateResponse) GetShardId() uint64 {
@@ -2642,7 +2841,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2853,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2866,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTokenRequest) GetId() uint64 {
@@ -2687,7 +2886,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2898,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2911,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []*RevokeTokenResponse_UnconfirmedNode {
@@ -2730,7 +2929,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2941,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2954,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 type Node struct {
@@ -2787,7 +2986,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2998,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3011,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Node) GetId() uint64 {
@@ -2942,7 +3141,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3153,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3166,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetStatusResponse) GetNodes() []*Node {
@@ -3077,7 +3276,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3288,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3301,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -3151,7 +3350,7 @@ type RevokeTokenResponse_UnconfirmedNode struct {
 
 func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
 	*x = RevokeTokenResponse_UnconfirmedNode{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3362,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
 func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
 
 func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3375,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use RevokeTokenResponse_UnconfirmedNode.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse_UnconfirmedNode) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38, 0}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *RevokeTokenResponse_UnconfirmedNode) GetId() uint64 {
@@ -3197,16 +3396,24 @@ var File_api_driftproof_v1_driftproof_proto protoreflect.FileDescriptor
 
 const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
-	"\"api/driftproof/v1/driftproof.proto\x12\rdriftproof.v1\"g\n" +
+	"\"api/driftproof/v1/driftproof.proto\x12\rdriftproof.v1\"\xb1\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x03 \x01(\x04R\tcreatedAt\x12\x1a\n" +
-	"\bdeleting\x18\x04 \x01(\bR\bdeleting\"?\n" +
+	"\bdeleting\x18\x04 \x01(\bR\bdeleting\x12'\n" +
+	"\x0fgroup_delimiter\x18\n" +
+	" \x01(\tR\x0egroupDelimiter\x12\x1f\n" +
+	"\vgroup_depth\x18\v \x01(\rR\n" +
+	"groupDepth\"\x89\x01\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"L\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
+	"\x0fgroup_delimiter\x18\n" +
+	" \x01(\tR\x0egroupDelimiter\x12\x1f\n" +
+	"\vgroup_depth\x18\v \x01(\rR\n" +
+	"groupDepth\"L\n" +
 	"\x10GetTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -3280,7 +3487,22 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"h\n" +
 	"\x12WriteBatchResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x124\n" +
-	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xea\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xac\x01\n" +
+	"\n" +
+	"AtomicItem\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x1e\n" +
+	"\bif_match\x18\x05 \x01(\x04H\x00R\aifMatch\x88\x01\x01\x12\x1b\n" +
+	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\x12\x14\n" +
+	"\x05check\x18\a \x01(\bR\x05checkB\v\n" +
+	"\t_if_match\"\xb9\x01\n" +
+	"\x12WriteAtomicRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12/\n" +
+	"\x05items\x18\x04 \x03(\v2\x19.driftproof.v1.AtomicItemR\x05items\x12'\n" +
+	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\"\xea\x01\n" +
 	"\n" +
 	"GetRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -3449,7 +3671,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x022\xd9\v\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x022\xa9\f\n" +
 	"\n" +
 	"Driftproof\x12I\n" +
 	"\fCreateTenant\x12\".driftproof.v1.CreateTenantRequest\x1a\x15.driftproof.v1.Tenant\x12C\n" +
@@ -3460,7 +3682,8 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x03Put\x12\x19.driftproof.v1.PutRequest\x1a\x1c.driftproof.v1.WriteResponse\x12D\n" +
 	"\x06Delete\x12\x1c.driftproof.v1.DeleteRequest\x1a\x1c.driftproof.v1.WriteResponse\x12Q\n" +
 	"\n" +
-	"WriteBatch\x12 .driftproof.v1.WriteBatchRequest\x1a!.driftproof.v1.WriteBatchResponse\x12<\n" +
+	"WriteBatch\x12 .driftproof.v1.WriteBatchRequest\x1a!.driftproof.v1.WriteBatchResponse\x12N\n" +
+	"\vWriteAtomic\x12!.driftproof.v1.WriteAtomicRequest\x1a\x1c.driftproof.v1.WriteResponse\x12<\n" +
 	"\x03Get\x12\x19.driftproof.v1.GetRequest\x1a\x1a.driftproof.v1.GetResponse\x12K\n" +
 	"\bMultiGet\x12\x1e.driftproof.v1.MultiGetRequest\x1a\x1f.driftproof.v1.MultiGetResponse\x12?\n" +
 	"\x04Scan\x12\x1a.driftproof.v1.ScanRequest\x1a\x1b.driftproof.v1.ScanResponse\x12H\n" +
@@ -3486,7 +3709,7 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Consistency)(0),                            // 0: driftproof.v1.Consistency
 	(*Tenant)(nil),                              // 1: driftproof.v1.Tenant
@@ -3505,94 +3728,99 @@ var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*WriteBatchRequest)(nil),                   // 14: driftproof.v1.WriteBatchRequest
 	(*WriteResult)(nil),                         // 15: driftproof.v1.WriteResult
 	(*WriteBatchResponse)(nil),                  // 16: driftproof.v1.WriteBatchResponse
-	(*GetRequest)(nil),                          // 17: driftproof.v1.GetRequest
-	(*GetResponse)(nil),                         // 18: driftproof.v1.GetResponse
-	(*MultiGetRequest)(nil),                     // 19: driftproof.v1.MultiGetRequest
-	(*GetResult)(nil),                           // 20: driftproof.v1.GetResult
-	(*MultiGetResponse)(nil),                    // 21: driftproof.v1.MultiGetResponse
-	(*ScanRequest)(nil),                         // 22: driftproof.v1.ScanRequest
-	(*Item)(nil),                                // 23: driftproof.v1.Item
-	(*ScanResponse)(nil),                        // 24: driftproof.v1.ScanResponse
-	(*HistoryRequest)(nil),                      // 25: driftproof.v1.HistoryRequest
-	(*Version)(nil),                             // 26: driftproof.v1.Version
-	(*HistoryResponse)(nil),                     // 27: driftproof.v1.HistoryResponse
-	(*Snapshot)(nil),                            // 28: driftproof.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),               // 29: driftproof.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),               // 30: driftproof.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),              // 31: driftproof.v1.DeleteSnapshotResponse
-	(*ListSnapshotsRequest)(nil),                // 32: driftproof.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),               // 33: driftproof.v1.ListSnapshotsResponse
-	(*GetWatermarkRequest)(nil),                 // 34: driftproof.v1.GetWatermarkRequest
-	(*GetWatermarkResponse)(nil),                // 35: driftproof.v1.GetWatermarkResponse
-	(*LocateRequest)(nil),                       // 36: driftproof.v1.LocateRequest
-	(*LocateResponse)(nil),                      // 37: driftproof.v1.LocateResponse
-	(*RevokeTokenRequest)(nil),                  // 38: driftproof.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),                 // 39: driftproof.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                    // 40: driftproof.v1.GetStatusRequest
-	(*Node)(nil),                                // 41: driftproof.v1.Node
-	(*GetStatusResponse)(nil),                   // 42: driftproof.v1.GetStatusResponse
-	(*RecoveryWait)(nil),                        // 43: driftproof.v1.RecoveryWait
-	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 44: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	(*AtomicItem)(nil),                          // 17: driftproof.v1.AtomicItem
+	(*WriteAtomicRequest)(nil),                  // 18: driftproof.v1.WriteAtomicRequest
+	(*GetRequest)(nil),                          // 19: driftproof.v1.GetRequest
+	(*GetResponse)(nil),                         // 20: driftproof.v1.GetResponse
+	(*MultiGetRequest)(nil),                     // 21: driftproof.v1.MultiGetRequest
+	(*GetResult)(nil),                           // 22: driftproof.v1.GetResult
+	(*MultiGetResponse)(nil),                    // 23: driftproof.v1.MultiGetResponse
+	(*ScanRequest)(nil),                         // 24: driftproof.v1.ScanRequest
+	(*Item)(nil),                                // 25: driftproof.v1.Item
+	(*ScanResponse)(nil),                        // 26: driftproof.v1.ScanResponse
+	(*HistoryRequest)(nil),                      // 27: driftproof.v1.HistoryRequest
+	(*Version)(nil),                             // 28: driftproof.v1.Version
+	(*HistoryResponse)(nil),                     // 29: driftproof.v1.HistoryResponse
+	(*Snapshot)(nil),                            // 30: driftproof.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),               // 31: driftproof.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),               // 32: driftproof.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),              // 33: driftproof.v1.DeleteSnapshotResponse
+	(*ListSnapshotsRequest)(nil),                // 34: driftproof.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),               // 35: driftproof.v1.ListSnapshotsResponse
+	(*GetWatermarkRequest)(nil),                 // 36: driftproof.v1.GetWatermarkRequest
+	(*GetWatermarkResponse)(nil),                // 37: driftproof.v1.GetWatermarkResponse
+	(*LocateRequest)(nil),                       // 38: driftproof.v1.LocateRequest
+	(*LocateResponse)(nil),                      // 39: driftproof.v1.LocateResponse
+	(*RevokeTokenRequest)(nil),                  // 40: driftproof.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),                 // 41: driftproof.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                    // 42: driftproof.v1.GetStatusRequest
+	(*Node)(nil),                                // 43: driftproof.v1.Node
+	(*GetStatusResponse)(nil),                   // 44: driftproof.v1.GetStatusResponse
+	(*RecoveryWait)(nil),                        // 45: driftproof.v1.RecoveryWait
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 46: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
 	0,  // 1: driftproof.v1.GetUsageRequest.consistency:type_name -> driftproof.v1.Consistency
 	13, // 2: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
 	15, // 3: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
-	0,  // 4: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
-	0,  // 5: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
-	20, // 6: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
-	0,  // 7: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
-	23, // 8: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
-	0,  // 9: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
-	26, // 10: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
-	28, // 11: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	44, // 12: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
-	41, // 13: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	43, // 14: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
-	2,  // 15: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 16: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 17: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 18: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
-	8,  // 19: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	10, // 20: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	11, // 21: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	14, // 22: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	17, // 23: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	19, // 24: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	22, // 25: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	25, // 26: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	29, // 27: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	30, // 28: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	32, // 29: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	34, // 30: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	36, // 31: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	40, // 32: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	38, // 33: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
-	1,  // 34: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 35: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 36: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 37: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
-	9,  // 38: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	12, // 39: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	12, // 40: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	16, // 41: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	18, // 42: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	21, // 43: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	24, // 44: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	27, // 45: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	28, // 46: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	31, // 47: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	33, // 48: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	35, // 49: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	37, // 50: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	42, // 51: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	39, // 52: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
-	34, // [34:53] is the sub-list for method output_type
-	15, // [15:34] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 4: driftproof.v1.WriteAtomicRequest.items:type_name -> driftproof.v1.AtomicItem
+	0,  // 5: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
+	0,  // 6: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
+	22, // 7: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
+	0,  // 8: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
+	25, // 9: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
+	0,  // 10: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
+	28, // 11: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
+	30, // 12: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
+	46, // 13: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	43, // 14: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	45, // 15: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
+	2,  // 16: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	3,  // 17: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	4,  // 18: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	6,  // 19: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
+	8,  // 20: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	10, // 21: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	11, // 22: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	14, // 23: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	18, // 24: driftproof.v1.Driftproof.WriteAtomic:input_type -> driftproof.v1.WriteAtomicRequest
+	19, // 25: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	21, // 26: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	24, // 27: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	27, // 28: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	31, // 29: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	32, // 30: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	34, // 31: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	36, // 32: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	38, // 33: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	42, // 34: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	40, // 35: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	1,  // 36: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	1,  // 37: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	5,  // 38: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	7,  // 39: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
+	9,  // 40: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	12, // 41: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	12, // 42: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	16, // 43: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	12, // 44: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
+	20, // 45: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	23, // 46: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	26, // 47: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	29, // 48: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	30, // 49: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	33, // 50: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	35, // 51: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	37, // 52: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	39, // 53: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	44, // 54: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	41, // 55: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	36, // [36:56] is the sub-list for method output_type
+	16, // [16:36] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }
@@ -3607,16 +3835,17 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	file_api_driftproof_v1_driftproof_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

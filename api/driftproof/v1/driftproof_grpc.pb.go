@@ -42,6 +42,7 @@ const (
 	Driftproof_Put_FullMethodName            = "/driftproof.v1.Driftproof/Put"
 	Driftproof_Delete_FullMethodName         = "/driftproof.v1.Driftproof/Delete"
 	Driftproof_WriteBatch_FullMethodName     = "/driftproof.v1.Driftproof/WriteBatch"
+	Driftproof_WriteAtomic_FullMethodName    = "/driftproof.v1.Driftproof/WriteAtomic"
 	Driftproof_Get_FullMethodName            = "/driftproof.v1.Driftproof/Get"
 	Driftproof_MultiGet_FullMethodName       = "/driftproof.v1.Driftproof/MultiGet"
 	Driftproof_Scan_FullMethodName           = "/driftproof.v1.Driftproof/Scan"
@@ -77,6 +78,9 @@ type DriftproofClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Applies independent writes concurrently, with a result for each. It is not a transaction.
 	WriteBatch(ctx context.Context, in *WriteBatchRequest, opts ...grpc.CallOption) (*WriteBatchResponse, error)
+	// Applies all items, which are in one key group, at one timestamp, or none. With condition_failed, ErrorInfo.metadata has
+	// "failed_index", "current_version" (of that item's key, or "0" if it is absent) and "timestamp" (of the evaluation).
+	WriteAtomic(ctx context.Context, in *WriteAtomicRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Reads several keys at one timestamp.
@@ -183,6 +187,16 @@ func (c *driftproofClient) WriteBatch(ctx context.Context, in *WriteBatchRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteBatchResponse)
 	err := c.cc.Invoke(ctx, Driftproof_WriteBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *driftproofClient) WriteAtomic(ctx context.Context, in *WriteAtomicRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Driftproof_WriteAtomic_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -321,6 +335,9 @@ type DriftproofServer interface {
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Applies independent writes concurrently, with a result for each. It is not a transaction.
 	WriteBatch(context.Context, *WriteBatchRequest) (*WriteBatchResponse, error)
+	// Applies all items, which are in one key group, at one timestamp, or none. With condition_failed, ErrorInfo.metadata has
+	// "failed_index", "current_version" (of that item's key, or "0" if it is absent) and "timestamp" (of the evaluation).
+	WriteAtomic(context.Context, *WriteAtomicRequest) (*WriteResponse, error)
 	// Reads a key. An absent key is key_not_found, with the read's timestamp in ErrorInfo.metadata["timestamp"].
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Reads several keys at one timestamp.
@@ -376,6 +393,9 @@ func (UnimplementedDriftproofServer) Delete(context.Context, *DeleteRequest) (*W
 }
 func (UnimplementedDriftproofServer) WriteBatch(context.Context, *WriteBatchRequest) (*WriteBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WriteBatch not implemented")
+}
+func (UnimplementedDriftproofServer) WriteAtomic(context.Context, *WriteAtomicRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteAtomic not implemented")
 }
 func (UnimplementedDriftproofServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -571,6 +591,24 @@ func _Driftproof_WriteBatch_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DriftproofServer).WriteBatch(ctx, req.(*WriteBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Driftproof_WriteAtomic_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteAtomicRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DriftproofServer).WriteAtomic(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Driftproof_WriteAtomic_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DriftproofServer).WriteAtomic(ctx, req.(*WriteAtomicRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -811,6 +849,10 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WriteBatch",
 			Handler:    _Driftproof_WriteBatch_Handler,
+		},
+		{
+			MethodName: "WriteAtomic",
+			Handler:    _Driftproof_WriteAtomic_Handler,
 		},
 		{
 			MethodName: "Get",

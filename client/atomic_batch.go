@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// MaxAtomicBatchBytes is 5 MiB: the most bytes of keys and values in one [Tenant.WriteAtomic].
+	MaxAtomicBatchBytes = wire.MaxAtomicBatchBytes
+	// MaxGroupBytes is 32 MiB. It counts a key group's current keys and values, and 256 bytes for each key.
+	// Shortly after a group exceeds it, its puts fail with [ErrLimitExceeded]. Reads and deletes still work.
+	MaxGroupBytes = keyspace.MaxGroupBytes
+)
+
+// CreateGroupedTenant is [Client.CreateTenant] for a tenant that takes [Tenant.WriteAtomic]. A key group is the keys that share
+// a prefix up to and including the depth-th delimiter, which is one ASCII character. depth is 1 to 15. The rule cannot be changed.
+func (c *Client) CreateGroupedTenant(ctx context.Context, name, delimiter string, depth int) (*Tenant, error) {
+	info, err := c.session.CreateGroupedTenant(ctx, name, delimiter, int64(depth))
+	if err != nil {
+		return nil, wrapError(ctx, err)
+	}
+	return c.newTenant(info), nil
+}
+
+// GetGroupRule returns the arguments of [Client.CreateGroupedTenant], or "" and 0 for a tenant without key groups.
+func (info TenantInfo) GetGroupRule() (delimiter string, depth int) {
+	return wire.FormatGroupRule(info.ID.GroupRule())
+}
+
+// AtomicItem is one element of [Tenant.WriteAtomic].
+type AtomicItem struct{ item kv.AtomicItem }
+
+// PutItem stores value under key. Its options are [IfMatch] and [IfAbsent].
+func PutItem(key, value []byte, options ...WriteOption) AtomicItem {
+	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: key, Value: value}, options)}}
+}
+
+// DeleteItem is [PutItem] for a tombstone.
+func DeleteItem(key []byte, options ...WriteOption) AtomicItem {
+	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: key, IsDelete: true}, options)}}
+}
+
+// CheckItem requires [IfMatch] or [IfAbsent] of key, and does not write it.
+func CheckItem(key []byte, condition WriteOption) AtomicItem {
+	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: key}, []WriteOption{condition}), IsCheck: true}}
+}
+
+// ConditionError is the [ErrConditionFailed] of [Tenant.WriteAtomic], for [errors.As]. Its field Index identifies the
+// first item whose condition failed, and Version is what that key had at Timestamp, or 0 if it was absent.
+type ConditionError = kv.ConditionError
+
+// WriteAtomic applies all of items at one timestamp, which it returns, or none of them. They are 1 to [MaxBatchLength]
+// distinct keys of one key group. Every condition is evaluated against the state before the batch.
+// The only option is [IdempotencyKey], whose scope is the key group.
+func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, options ...WriteOption) (Timestamp, error) {
+	merged := applyWriteOptions(kv.Write{}, options)
+	if merged.IfMatch.IsSet || merged.IfAbsent || merged.IgnoresGroupLimit {
+		return 0, wire.InvalidArgumentf("WriteAtomic takes only IdempotencyKey as an option; a condition belongs to an item")
+	}
+	timestamp, err := t.handle.WriteAtomic(ctx, convertSlice(items, func(item AtomicItem) kv.AtomicItem { return item.item }), merged.IdempotencyKey)
+	return timestamp, wrapError(ctx, err)
+}
+
+// IgnoreGroupLimit exempts a put from [MaxGroupBytes], so that a restore can load every group of a backup. It needs the admin role.
+func IgnoreGroupLimit() WriteOption { return WriteOption{ignoresGroupLimit: true} }
