@@ -45,6 +45,7 @@ func newParcelCommand() *cobra.Command {
 	flags.IntVar(&c.BillingConcurrency, "billing-concurrency", c.BillingConcurrency, "billing scans in flight")
 	flags.IntVar(&c.BillingPageItems, "billing-page-items", c.BillingPageItems, "items in a billing page")
 	flags.DurationVar(&c.BillingInterval, "billing-interval", c.BillingInterval, "how long a billing snapshot takes new scans")
+	flags.DurationVar(&c.AtomicInterval, "atomic-interval", c.AtomicInterval, "time between rounds of competing atomic batches; 0 turns them off")
 	flags.DurationVar(&c.ChurnInterval, "churn-interval", c.ChurnInterval, "time between tenant re-creations; 0 turns churn off")
 	flags.IntVar(&c.ChurnTenantCount, "churn-tenants", c.ChurnTenantCount, "extra tenants that are re-created in turn")
 	flags.Float64Var(&c.ChurnFraction, "churn-fraction", c.ChurnFraction, "fraction of operations on those tenants")

@@ -46,7 +46,7 @@ func checkWriteOrder(writes []*write, scope string, options *Options, found *res
 				found.violate(TimestampOrder, fmt.Sprintf("a write got timestamp %d after a write with timestamp %d had completed on the same %s",
 					w.appliedAt, earliest.appliedAt, scope), earliest.Record, w.Record)
 			}
-			if next := writes[i+1]; next.appliedAt == w.appliedAt {
+			if next := writes[i+1]; next.appliedAt == w.appliedAt && (w.BatchID == 0 || w.BatchID != next.BatchID) {
 				found.violate(TimestampOrder, fmt.Sprintf("two writes on the same %s share timestamp %d", scope, w.appliedAt), w.Record, next.Record)
 			}
 		}

@@ -58,6 +58,7 @@ func (t *tenant) checkAll(snapshots *snapshotIndex) {
 	if hasUnknownWrites := t.indexKeys(); hasUnknownWrites {
 		t.visitObservations((*key).resolveUnknown)
 	}
+	t.resolveBatches()
 	t.visitObservations(t.checkObservation)
 
 	var completions []event

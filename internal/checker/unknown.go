@@ -21,10 +21,10 @@ type demand struct {
 // matchUnknownDeletes checks that each demand can be given its own delete with an unknown outcome.
 // Deletes carry no value that would identify them, so this is a bipartite matching.
 func (t *tenant) matchUnknownDeletes(k *key) {
-	if len(k.unknownDeletes) == 0 {
+	demands := t.listDemands(k)
+	if len(demands) == 0 {
 		return
 	}
-	demands := t.listDemands(k)
 	owners := make([]*demand, len(k.unknownDeletes))
 	isVisited := make([]bool, len(owners))
 	var assign func(*demand) bool

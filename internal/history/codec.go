@@ -48,6 +48,9 @@ func (c *codec) codeRecord(r *Record) {
 		codeInteger(c, &r.Condition)
 		codeDelta(c, &r.Expected, c.base)
 		codeInteger(c, &r.IdempotencyID)
+		if r.Tenant.HasGroups() { // No file of version 1 has such a tenant.
+			codeInteger(c, &r.BatchID)
+		}
 	} else {
 		c.codeFlags(&r.IsFinal)
 		codeDelta(c, &r.At, c.base)

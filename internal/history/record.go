@@ -97,6 +97,9 @@ type Record struct {
 	Digest uint64
 	// IdempotencyID, if not zero, is shared by the calls on one key that sent the same idempotency key.
 	IdempotencyID uint64
+	// BatchID, if not zero, is shared by the writes of one atomic batch and of its repeats. After
+	// CODE_CONDITION_FAILED, only the write whose condition failed has a Condition.
+	BatchID uint64
 	// Expected is the version that CONDITION_MATCH names.
 	Expected hlc.Timestamp
 	// After is at most the session timestamp that was sent.
@@ -178,6 +181,7 @@ func (r *Record) String() string {
 	writeField(&text, "condition=%s", r.Condition)
 	writeField(&text, "expected=%d", r.Expected)
 	writeField(&text, "idempotency_id=%d", r.IdempotencyID)
+	writeField(&text, "batch=%d", r.BatchID)
 	writeField(&text, "after=%d", r.After)
 	writeField(&text, "at=%d", r.At)
 	writeField(&text, "since=%d", detail.Since)

@@ -75,6 +75,11 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 		"write_to_frozen_shard":      {func(in input) { in.replica.state.Merge = &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN} }, "frozen shard"},
 		"falling_generation":         {func(in input) { setReshape(in, 2, generation-1) }, "by generation 2"},
 		"other_shard":                {func(in input) { setReshape(in, 9, generation+1) }, "of shard 9"},
+		"split_inside_key_group": {func(in input) {
+			setReshape(in, 2, generation+1)
+			grouped := keyspace.MakeTenantID(tenant, keyspace.GroupRule{Delimiter: '/', Depth: 1})
+			in.command.Reshape.Created = &wire.Descriptor{StartKey: keyspace.MakeKey(grouped, []byte("g/b"))}
+		}, `would divide key group "g/"`},
 		"change_of_sealed_shard": {func(in input) {
 			setReshape(in, 2, generation+1)
 			in.replica.state.Merge = &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_SEALED}

@@ -55,6 +55,9 @@ func (a *administrator) replaceReplica(descriptor *wire.Descriptor, added, remov
 // splitShard splits at the start of a tenant or inside it.
 func (a *administrator) splitShard() {
 	tenant, key := a.drawTenant().ID, []byte(drawElement(a.random, "", a.drawKey(), a.drawKey()))
+	if a.groupedTenant.ID != 0 && a.drawBool(0.3) { // The shard must refuse a key inside a group.
+		tenant, key = a.groupedTenant.ID, []byte(a.drawGroup()+drawElement(a.random, "", "", "c"))
+	}
 	route := a.findRoute(func(descriptor *wire.Descriptor) bool { return descriptor.Span().Contains(tenant, key) })
 	if route != nil && len(a.ListRoutes()) < maxShardCount {
 		_ = a.client.Split(route.Shard, keyspace.MakeKey(tenant, key))

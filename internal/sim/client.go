@@ -57,7 +57,7 @@ type clientCaller struct{ client *Client }
 
 func (c clientCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
 	client := c.client
-	if request.Operation <= wire.Operation_OPERATION_HISTORY {
+	if request.Operation <= wire.Operation_OPERATION_HISTORY || request.IsWrite() {
 		client.lastTenant, client.lastShard = keyspace.TenantID(request.TenantId), 0
 		// After a split or merge, a retry may be answered by another shard than the one that applied it.
 		if request.IsFirstAttempt {
@@ -127,8 +127,7 @@ func (c *Cluster) NewIdempotencyID() uint64 {
 	return c.valueCount
 }
 
-// Write puts or deletes key.
-func (c *Client) Write(tenant kv.TenantInfo, key string, write Write) *history.Record {
+func (c *Client) prepareWrite(tenant kv.TenantInfo, key string, write Write) (*history.Record, kv.Write) {
 	r := &history.Record{
 		Kind: history.KindDelete, Tenant: tenant.ID, IsByName: tenant.ID == 0, Key: key,
 		Condition: write.Condition, Expected: write.Expected, IdempotencyID: write.IdempotencyID,
@@ -144,6 +143,12 @@ func (c *Client) Write(tenant kv.TenantInfo, key string, write Write) *history.R
 		request.Value = makeValue(cmp.Or(write.IdempotencyID, c.cluster.NewIdempotencyID()), write.PaddingBytes)
 		r.Kind, r.Digest = history.KindPut, xxhash.Sum64(request.Value)
 	}
+	return r, request
+}
+
+// Write puts or deletes key.
+func (c *Client) Write(tenant kv.TenantInfo, key string, write Write) *history.Record {
+	r, request := c.prepareWrite(tenant, key, write)
 	c.execute(r, func(ctx context.Context) (err error) {
 		r.Timestamp, err = c.openTenant(tenant).Write(ctx, request)
 		return err

@@ -22,7 +22,7 @@ func (c *Client) OpenTenant(name string) (tenant kv.TenantInfo) {
 		})
 		return c.addRecord(r).Code
 	}
-	if call(history.KindCreateTenant, c.session.CreateTenant) == wire.Code_CODE_TENANT_EXISTS {
+	if call(history.KindCreateTenant, c.createTenant) == wire.Code_CODE_TENANT_EXISTS {
 		call(history.KindResolveTenant, c.session.GetTenant)
 	}
 	return tenant

@@ -48,6 +48,9 @@ func drawActions[T any](random *rand.Rand, all []action[T], omitRate float64) (m
 // swarm is the state that the tasks of a random run share.
 type swarm struct {
 	*Cluster
+	// groupedTenant takes the atomic batches. It is zero until a worker needs it.
+	groupedTenant kv.TenantInfo
+
 	// end is when the tasks stop starting actions.
 	end      time.Duration
 	keyCount int

@@ -38,6 +38,7 @@ var allOperations = []action[*worker]{
 	{weight: 4, run: func(w *worker) { w.client.ReadHistory(w.drawHandle(), w.drawKey(), w.drawPagedRead()) }},
 	{weight: 3, run: func(w *worker) { w.client.ReadWatermark(w.drawTenant()) }},
 	{weight: 3, run: (*worker).contendForKey},
+	{weight: 5, run: (*worker).contendForGroup},
 	{weight: 1, run: (*worker).holdSnapshot},
 	{weight: 1, run: (*worker).recreateTenant},
 	{weight: 1, run: (*worker).useStaleName},

@@ -37,6 +37,8 @@ type parcelWorkload struct {
 	shippers []*shipper
 	// churned are private to this process. Each holds the incarnation that the foreground uses.
 	churned []atomic.Pointer[shipper]
+	// grouped is private to this process, and takes its atomic batches. It is nil if they are off.
+	grouped *tenant
 
 	billedBytes, recreationCount atomic.Uint64
 }
@@ -69,6 +71,9 @@ func (p *parcelWorkload) finish(ctx context.Context, shared []*tenant) error {
 		shared = nil
 	}
 	var private []*tenant
+	if p.grouped != nil {
+		private = append(private, p.grouped)
+	}
 	for i := range p.churned {
 		if s := p.churned[i].Load(); !s.isDeleting.Load() {
 			private = append(private, s.tenant)
@@ -118,6 +123,7 @@ func (p *parcelWorkload) measureWithBackground(ctx context.Context) (*Measuremen
 	var background sync.WaitGroup
 	var churnError error
 	background.Go(func() { churnError = p.runChurn(ctx, running) })
+	background.Go(func() { p.runAtomicBatches(ctx, running) })
 	background.Go(func() { p.runBilling(ctx, running) })
 	background.Go(func() { p.runAudits(ctx, running) })
 	background.Go(func() { p.runSnapshotAudits(ctx, running) })
@@ -156,6 +162,9 @@ func (p *parcelWorkload) load(ctx context.Context, tenants []*tenant) error {
 		return err
 	}
 	if err := p.createChurnedTenants(ctx); err != nil {
+		return err
+	}
+	if err := p.createGroupedTenant(ctx); err != nil {
 		return err
 	}
 	return p.WaitForProcesses(ctx, "loaded")

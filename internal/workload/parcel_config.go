@@ -44,6 +44,8 @@ type ParcelConfig struct {
 
 	// AuditInterval separates two audits of a tenant's watermark, history and fresh scan. Zero turns audits off.
 	AuditInterval time.Duration
+	// AtomicInterval separates two rounds of atomic batches, in one more tenant for each process. Zero turns them off.
+	AtomicInterval time.Duration
 }
 
 // DefaultParcelConfig returns the standard workload with a fresh seed.
@@ -57,7 +59,7 @@ func DefaultParcelConfig() ParcelConfig {
 		MeanValueBytes: 1024, MaxValueBytes: 1 << 20, ValueSigma: 1,
 		BillingBytes: 700, BillingConcurrency: 4, BillingPageItems: 256, BillingInterval: 5 * time.Second,
 		ChurnInterval: 5 * time.Second, ChurnTenantCount: 8, ChurnFraction: 0.02, ChurnOverlap: 500 * time.Millisecond,
-		AuditInterval: 100 * time.Millisecond,
+		AuditInterval: 100 * time.Millisecond, AtomicInterval: 100 * time.Millisecond,
 	}
 	config.Duration, config.Rate, config.Concurrency = time.Minute, 10_000, 4096
 	config.Limits = Limits{
@@ -97,6 +99,7 @@ func (c *ParcelConfig) validate() error {
 		checkRange("churn-tenants", c.ChurnTenantCount, 1, maxTenantCount),
 		checkFraction("churn-fraction", c.ChurnFraction),
 		checkRange("churn-overlap", c.ChurnOverlap, 0, time.Minute),
+		checkRange("atomic-interval", c.AtomicInterval, 0, maxDuration),
 		checkRange("audit-interval", c.AuditInterval, 0, maxDuration),
 	)
 }

@@ -262,10 +262,13 @@ func (s *session) listTenants(ctx context.Context, prefix string) (map[string]*c
 func (s *session) openTenant(ctx context.Context, kind history.Kind, name string) (handle *client.Tenant, err error) {
 	r := history.Record{Kind: kind, Detail: &history.Detail{Name: name}}
 	id := s.begin(&r, nil)
-	if kind == history.KindCreateTenant {
-		handle, err = s.client.CreateTenant(ctx, name)
-	} else {
+	switch {
+	case kind != history.KindCreateTenant:
 		handle, err = s.client.Tenant(ctx, name)
+	case strings.HasSuffix(name, groupedNameSuffix):
+		handle, err = s.client.CreateGroupedTenant(ctx, name, "/", 1)
+	default:
+		handle, err = s.client.CreateTenant(ctx, name)
 	}
 	if err == nil {
 		r.Tenant, r.Timestamp = handle.Info().ID, handle.Info().CreatedAt

@@ -1,0 +1,16 @@
+package history
+
+import "github.com/driftproof/driftproof/internal/wire"
+
+// CopyBatchResult completes r, which is one write of an atomic batch, from the record of the whole call.
+func (r *Record) CopyBatchResult(call *Record, hasFailedCondition bool) {
+	r.Code, r.Timestamp, r.Shard = call.Code, call.Timestamp, call.Shard
+	if r.Code == wire.Code_CODE_CONDITION_FAILED && !hasFailedCondition {
+		r.Condition, r.Expected = wire.Condition_CONDITION_NONE, 0
+	}
+}
+
+// IsRefusedByBatch reports whether r was refused because of another item's condition, and so says nothing about its key.
+func (r *Record) IsRefusedByBatch() bool {
+	return r.BatchID != 0 && r.Outcome() == wire.Code_CODE_CONDITION_FAILED && r.Condition == wire.Condition_CONDITION_NONE
+}
