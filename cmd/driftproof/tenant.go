@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,17 +19,20 @@ func newTenantCommand() *cobra.Command {
 }
 
 func formatTenants(tenants ...kv.TenantInfo) table {
-	rows := table{{"NAME", "ID", "CREATED_AT", "CREATED", "STATE", "KEY_GROUPS"}}
+	rows := table{{"NAME", "ID", "CREATED_AT", "CREATED", "STATE"}}
+	if slices.ContainsFunc(tenants, func(tenant kv.TenantInfo) bool { return tenant.ID.HasGroups() }) {
+		rows[0] = append(rows[0], "KEY_GROUPS")
+	}
 	for _, tenant := range tenants {
 		state := "active"
 		if tenant.IsDeleting {
 			state = "deleting"
 		}
-		groups := "-"
+		cells := []any{formatText(tenant.Name), tenant.ID, tenant.CreatedAt, formatTime(tenant.CreatedAt), state}
 		if tenant.ID.HasGroups() {
-			groups = tenant.ID.GroupRule().String()
+			cells = append(cells, tenant.ID.GroupRule())
 		}
-		rows.addRow(formatText(tenant.Name), tenant.ID, tenant.CreatedAt, formatTime(tenant.CreatedAt), state, groups)
+		rows.addRow(cells...)
 	}
 	return rows
 }

@@ -131,7 +131,7 @@ func TestFullDiskRefusesOnlyBatchesWithAPut(t *testing.T) {
 func TestOversizedGroupRefusesPutsUntilKeysAreDeleted(t *testing.T) {
 	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
 		client, ctx := c.NewClient(), context.Background()
-		info, err := client.createTenant(ctx, groupedNamePrefix) // The history omits this tenant.
+		info, err := client.createTenant(ctx, groupedNamePrefix) // The history omits this tenant, so it is deleted before the read-back.
 		require.NoError(c, err)
 		tenant, value := client.openTenant(info), make([]byte, 1<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
@@ -157,5 +157,7 @@ func TestOversizedGroupRefusesPutsUntilKeysAreDeleted(t *testing.T) {
 		_, err = tenant.Write(ctx, kv.Write{Key: []byte("g/0"), IsDelete: true})
 		require.NoError(c, err)
 		require.Equal(c, wire.Code_CODE_OK, put("g/new"), "the group stays closed after a delete")
+		_, err = client.session.DeleteTenant(ctx, info.Name, info.ID)
+		require.NoError(c, err)
 	})
 }
