@@ -138,11 +138,23 @@ func (g *groupLimiter) finishMeasurement(lastSequence uint64) {
 
 func (m *groupMeasurement) measureSizes(reader *mvcc.Reader) error {
 	for _, group := range m.groups {
-		isOversized, err := reader.IsGroupOversized(group.start)
+		isOversized, err := isGroupOversized(reader, group.start)
 		if err != nil {
 			return err
 		}
 		m.isOversized = append(m.isOversized, isOversized)
 	}
 	return nil
+}
+
+func isGroupOversized(reader *mvcc.Reader, start keyspace.Key) (bool, error) {
+	span := keyspace.GroupSpan(start)
+	for byteCount := uint64(0); ; {
+		usage, resumeKey, err := reader.MeasurePage(span, hlc.Max)
+		byteCount += keyspace.GroupKeyOverheadBytes*usage.KeyCount + usage.KeyBytes + usage.ValueBytes
+		if isOversized := byteCount > keyspace.MaxGroupBytes; isOversized || resumeKey == nil || err != nil {
+			return isOversized, err
+		}
+		span.Start = keyspace.MakeKey(start.Tenant(), resumeKey)
+	}
 }
