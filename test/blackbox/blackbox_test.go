@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,13 +29,19 @@ const retention = 4 * time.Second
 
 var (
 	durationFlag = flag.Duration("duration", 0, "repeat rounds of longer faults for at least this long; 0 runs one short round")
-	seedFlag     = flag.Uint64("seed", 1, "seed of the fault schedule and the clients")
+	seedFlag     = flag.Uint64("seed", 1, "seed of the fault schedule and the clients; 0 chooses a random one")
+	faultsFlag   = flag.String("faults", "", "regular expression that selects faults by name")
 	nodesFlag    = flag.Int("nodes", 3, "number of nodes")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestPromises(t *testing.T) {
+	if *seedFlag == 0 {
+		*seedFlag = rand.Uint64()
+		t.Cleanup(func() { *seedFlag = 0 }) // so that each run of -count has its own
+	}
+	t.Logf("seed %d", *seedFlag)
 	directory, err := os.MkdirTemp("", "driftproof-blackbox-")
 	require.NoError(t, err)
 	r := &recorder{record: record{Origin: time.Now(), Retention: retention}}
@@ -182,6 +189,8 @@ func (p *clientPool) startTraffic(c *cluster, backups *backupSeries) {
 		floodWriters[index].goClient = floodClient
 	}
 	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.floodTenant(ctx, floodWriters) })
+	p.startClients(2, protocolGRPC, (*client).runLeaseStep)
+	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.runExportAllStep(ctx, c) })
 }
 
 func recordRun(t *testing.T, c *cluster, r *recorder) {
@@ -193,7 +202,10 @@ func recordRun(t *testing.T, c *cluster, r *recorder) {
 	backups := &backupSeries{source: c, directory: filepath.Join(c.directory, "backups")}
 	pool.startTraffic(c, backups)
 
-	faults := &injector{cluster: c, recorder: r, random: rand.New(rand.NewPCG(*seedFlag, 0)), isLongRun: *durationFlag > 0}
+	faults := &injector{
+		cluster: c, recorder: r, random: rand.New(rand.NewPCG(*seedFlag, 0)), isLongRun: *durationFlag > 0,
+		writer: pool.makeClient(protocolGo), selection: regexp.MustCompile(*faultsFlag),
+	}
 	for faults.runRound(); r.readClock() < *durationFlag; {
 		faults.runRound()
 	}

@@ -44,6 +44,10 @@ const (
 	promiseChanges          promise = "changes"
 	promiseExport           promise = "export"
 	promiseRestore          promise = "restore"
+	promiseExportAll        promise = "export_all"
+	promiseRestoreTenant    promise = "restore_tenant"
+	promiseReverseScan      promise = "reverse_scan"
+	promiseKeysOnly         promise = "keys_only"
 )
 
 var allPromises = []promise{
@@ -52,7 +56,7 @@ var allPromises = []promise{
 	promiseWatermark, promiseSafePoint, promiseRetention, promiseSnapshotHold, promiseSnapshotFresh, promiseCleanup,
 	promiseSuccessorData, promiseUniqueTenantID, promiseTenantIsolation, promiseTenantExists, promiseSnapshotRelease,
 	promiseResponseEncoding, promiseAtMostOnce, promiseOverloaded, promiseQueueScan, promiseMultiGet, promiseBatchOrder,
-	promiseChanges, promiseExport, promiseRestore,
+	promiseChanges, promiseExport, promiseRestore, promiseExportAll, promiseRestoreTenant, promiseReverseScan, promiseKeysOnly,
 }
 
 // clockTolerance exceeds the sum of an injected offset within the bound (300 ms), the bound (750 ms) and a ceiling
@@ -120,6 +124,8 @@ func checkRecord(r *record) *model {
 		switch {
 		case o.Kind == kindRestore:
 			m.checkRestore(o)
+		case o.Kind == kindRestoreTenant && o.Code == "tenant_not_found":
+			m.verify(promiseRestoreTenant, false, "the tenant does not exist after a successful restore", o)
 		case o.Code != codeOK:
 		case o.Kind == kindScan:
 			m.checkScanPage(o)
@@ -129,6 +135,10 @@ func checkRecord(r *record) *model {
 			m.checkCopy(promiseChanges, o)
 		case o.Kind == kindExport:
 			m.checkCopy(promiseExport, o)
+		case o.Kind == kindExportAll:
+			m.checkCopy(promiseExportAll, o)
+		case o.Kind == kindRestoreTenant:
+			m.verify(promiseRestoreTenant, m.hasRestoredValues(o), "the restored tenant differs", o, m.listChanges(o.Tenant, 0, o.At))
 		}
 	}
 	return m
@@ -150,6 +160,9 @@ func (m *model) checkObservations(id keyID, k *keyState, collection *collectionI
 			continue
 		}
 		verifyFor(promiseExactRead)
+		if o.source.IsReverse {
+			verifyFor(promiseReverseScan)
+		}
 		if expected.Deleted || expected.write == nil {
 			continue
 		}
@@ -325,10 +338,19 @@ func (m *model) checkFailedConditions(k *keyState) {
 func (m *model) checkScanPage(o *operation) {
 	previous, holds := o.Previous.Key, len(o.Items) <= o.Limit
 	for _, entry := range o.Items {
-		holds = holds && entry.Key > previous && entry.Key >= o.Key && (o.EndKey == "" || entry.Key < o.EndKey)
+		holds = holds && o.isBefore(previous, entry.Key) && entry.Key >= o.Key && (o.EndKey == "" || entry.Key < o.EndKey)
 		previous = entry.Key
 	}
 	m.verify(promisePages, holds, "the page is out of order, out of range or above its limit", o)
+	if o.FullScan != nil {
+		expected := map[string]item{}
+		for _, entry := range o.FullScan.Items {
+			expected[entry.Key] = item{Key: entry.Key, Timestamp: entry.Timestamp}
+		}
+		m.observeScanPage(o, func(key string, seen item) {
+			m.verify(promiseKeysOnly, seen == expected[key], "the keys-only page differs from the scan with values", key, o)
+		})
+	}
 }
 
 func (m *model) checkHistoryPage(o *operation, collection *collectionIndex) {

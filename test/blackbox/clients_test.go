@@ -174,6 +174,9 @@ func (c *client) writeKey() {
 func (c *client) sendPages(o operation, pageLimit int, timeout time.Duration) bool {
 	for range pageLimit {
 		page := c.send(o, timeout)
+		if page.IsKeysOnly && page.isAnswered() {
+			c.repeatWithValues(page)
+		}
 		if !page.isAnswered() || page.NextPageToken == "" {
 			return page.isAnswered()
 		}
@@ -186,6 +189,15 @@ func (c *client) sendPages(o operation, pageLimit int, timeout time.Duration) bo
 		o.PageToken, c.node = page.NextPageToken, c.random.IntN(len(c.addresses))
 	}
 	return false
+}
+
+// repeatWithValues reads the range of a keys-only page at its timestamp. Without values, the page itself cannot
+// identify a write with an unknown outcome.
+func (c *client) repeatWithValues(page *operation) {
+	full := c.send(operation{Kind: kindScan, Tenant: page.Tenant, Key: page.Key, EndKey: page.EndKey, At: page.Timestamp, Limit: 10_000}, c.chooseTimeout())
+	if full.isAnswered() && full.NextPageToken == "" {
+		page.FullScan = full
+	}
 }
 
 // scanTenant reads all keys at the timestamp, or at the current one if it is 0. It reports whether it reached the last.
@@ -202,6 +214,7 @@ func (c *client) readTarget(o operation) {
 		if o.Key >= o.EndKey {
 			o.EndKey = ""
 		}
+		o.IsReverse, o.IsKeysOnly = c.random.IntN(3) == 0, c.random.IntN(4) == 0
 	case 1:
 		o.Kind, o.Limit = kindHistory, 3+c.random.IntN(30)
 	}

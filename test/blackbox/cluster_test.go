@@ -30,6 +30,7 @@ const recoveryTimeout = 2 * time.Minute
 
 // node is an entry of cluster.json.
 type node struct {
+	Zone          string   `json:"zone"`
 	Address       string   `json:"address"`
 	HTTPAddress   string   `json:"http_address"`
 	PID           int      `json:"pid"` // 0 while stopped
@@ -134,6 +135,12 @@ func (c *cluster) setFault(n *node, name string, value any) {
 		c.requireRunning(n)
 		return callEndpoint(http.MethodPut, "http://"+n.HTTPAddress+"/debug/faults", string(body), &struct{}{})
 	})
+}
+
+func (c *cluster) setFaults(nodes []*node, name string, value any) {
+	for _, n := range nodes {
+		c.setFault(n, name, value)
+	}
 }
 
 // waitForReplication waits until n is live under an ID other than formerID and no shard lacks a replica, as

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,12 +24,8 @@ import (
 // runCopyStep reads one tenant's changes over a random interval, or exports them, or exports the tenant.
 func (c *client) runCopyStep(ctx context.Context, source *cluster) {
 	o := operation{Kind: chooseElement(c.random, []operationKind{kindChanges, kindExport}), Tenant: chooseElement(c.random, []string{queueTenant, stableTenants[2]})}
-	for _, timestamp := range []*uint64{&o.Since, &o.At} {
-		sleepWithContext(ctx, time.Duration(c.random.IntN(500))*time.Millisecond)
-		*timestamp = c.send(operation{Kind: kindGet, Tenant: o.Tenant, Key: formatKey(0), After: c.session}, time.Second).Timestamp
-		if *timestamp == 0 || !c.scanTenant(o.Tenant, *timestamp) {
-			return
-		}
+	if !c.chooseInterval(ctx, &o) {
+		return
 	}
 	o.Start = c.recorder.readClock()
 	if o.Kind == kindChanges {
@@ -36,10 +33,74 @@ func (c *client) runCopyStep(ctx context.Context, source *cluster) {
 		storeError(&o, c.scanChanges(ctx, &o))
 	} else {
 		o.Since *= uint64(c.random.IntN(2))
-		exportTenant(source, &o)
+		output, err := source.captureCommand(appendInterval(&o, "export", "--tenant", o.Tenant)...)
+		storeExport(&o, output, err)
 	}
 	o.End = c.recorder.readClock()
 	c.recorder.appendOperation(&o)
+}
+
+// chooseInterval sets o.Since and o.At, and reports whether the tenant was scanned at both.
+func (c *client) chooseInterval(ctx context.Context, o *operation) bool {
+	for _, timestamp := range []*uint64{&o.Since, &o.At} {
+		sleepWithContext(ctx, time.Duration(c.random.IntN(500))*time.Millisecond)
+		*timestamp = c.send(operation{Kind: kindGet, Tenant: o.Tenant, Key: formatKey(0), After: c.session}, time.Second).Timestamp
+		if *timestamp == 0 || !c.scanTenant(o.Tenant, *timestamp) {
+			return false
+		}
+	}
+	return true
+}
+
+// runExportAllStep exports all tenants or their changes, and records the file of one.
+func (c *client) runExportAllStep(ctx context.Context, source *cluster) {
+	defer sleepWithContext(ctx, time.Second)
+	o := operation{Kind: kindExportAll, Tenant: chooseElement(c.random, append([]string{queueTenant}, stableTenants...))}
+	if !c.chooseInterval(ctx, &o) {
+		return
+	}
+	o.Since *= uint64(c.random.IntN(2))
+	o.Start = c.recorder.readClock()
+	output, err := exportAllTenants(source, &o)
+	storeExport(&o, output, err)
+	o.End = c.recorder.readClock()
+	c.recorder.appendOperation(&o)
+	for err != nil && ctx.Err() == nil {
+		sleepWithContext(ctx, 100*time.Millisecond)
+		err = c.releaseResumeSnapshots(ctx)
+	}
+}
+
+// releaseResumeSnapshots deletes the snapshots that a failed export-all leaves for an hour, which would stop cleanup.
+func (c *client) releaseResumeSnapshots(ctx context.Context) error {
+	var list struct {
+		Snapshots []struct {
+			ID        uint64 `json:"id,string"`
+			ExpiresAt uint64 `json:"expires_at,string"`
+		}
+	}
+	err := callEndpoint(http.MethodGet, "http://"+chooseElement(c.random, c.addresses)+"/v1/snapshots", "", &list)
+	for _, snapshot := range list.Snapshots {
+		if time.Until(time.UnixMilli(int64(snapshot.ExpiresAt>>logicalBits))) > 30*time.Minute {
+			c.sendUntil(ctx, operation{Kind: kindDeleteSnapshot, SnapshotID: snapshot.ID}, codeOK, "snapshot_not_found")
+		}
+	}
+	return err
+}
+
+// exportAllTenants returns the file of o.Tenant.
+func exportAllTenants(source *cluster, o *operation) ([]byte, error) {
+	outputDirectory := filepath.Join(source.directory, "export-all")
+	defer os.RemoveAll(outputDirectory)
+	if err := source.runCommand(appendInterval(o, "export-all", outputDirectory)...); err != nil {
+		return nil, err
+	}
+	paths, err := filepath.Glob(filepath.Join(outputDirectory, "*-"+o.Tenant+".jsonl"))
+	if err != nil || len(paths) != 1 {
+		source.t.Errorf("export-all wrote the files %v for tenant %s, expected one", paths, o.Tenant)
+		return nil, err
+	}
+	return os.ReadFile(paths[0])
 }
 
 func (c *client) scanChanges(ctx context.Context, o *operation) error {
@@ -62,12 +123,15 @@ func collectItems(ctx context.Context, tenant *goclient.Tenant, query goclient.S
 	return convertItems(all), nil
 }
 
-func exportTenant(source *cluster, o *operation) {
-	arguments := []string{"export", "--tenant", o.Tenant, "--at", formatDecimal(o.At)}
+func appendInterval(o *operation, arguments ...string) []string {
+	arguments = append(arguments, "--at", formatDecimal(o.At))
 	if o.Since != 0 {
 		arguments = append(arguments, "--since", formatDecimal(o.Since))
 	}
-	output, err := source.captureCommand(arguments...)
+	return arguments
+}
+
+func storeExport(o *operation, output []byte, err error) {
 	if err != nil {
 		o.Code, o.Message = codeCommandFailed, err.Error()
 		return
@@ -114,7 +178,26 @@ func (s *backupSeries) runStep(ctx context.Context, c *client) {
 	tenants := slices.DeleteFunc(append(slices.Clone(allTenants), queueTenant), func(name string) bool { return !c.scanTenant(name, o.Timestamp) })
 	if !slices.ContainsFunc(stableTenants, func(name string) bool { return !slices.Contains(tenants, name) }) {
 		s.selected, s.tenants = o, tenants
+		s.restoreTenant(ctx, c)
 	}
+}
+
+// restoreTenant restores one tenant of the selected backup into the source cluster, records the copy and deletes it.
+func (s *backupSeries) restoreTenant(ctx context.Context, c *client) {
+	o := &operation{Kind: kindRestoreTenant, Tenant: chooseElement(c.random, stableTenants), At: s.selected.Timestamp, Start: c.recorder.readClock()}
+	defer c.recorder.appendOperation(o)
+	name := "restored-" + c.makeValue()
+	err := s.source.runCommand("restore", s.directory, "--number", formatDecimal(s.selected.ID), "--tenant", o.Tenant, "--as", name)
+	if o.End = c.recorder.readClock(); err != nil {
+		o.Code, o.Message = codeCommandFailed, err.Error()
+		return
+	}
+	tenant, err := c.goClient.Tenant(ctx, name)
+	if err == nil {
+		o.Copy, err = collectItems(ctx, tenant, goclient.ScanQuery{})
+		c.send(operation{Kind: kindDeleteTenant, Tenant: name, TenantID: uint64(tenant.Info().ID)}, time.Second)
+	}
+	storeError(o, err)
 }
 
 // readManifest stores the number and the timestamps of the newest backup in o.

@@ -27,6 +27,11 @@ func (m *model) checkCopy(p promise, o *operation) {
 	m.verify(p, isEqual, "the copy differs from the tenant", o, expected)
 }
 
+// hasRestoredValues ignores timestamps, which a restore does not keep.
+func (m *model) hasRestoredValues(o *operation) bool {
+	return slices.EqualFunc(m.listChanges(o.Tenant, 0, o.At), o.Copy, func(a, b item) bool { return a.Key == b.Key && a.Value == b.Value })
+}
+
 // checkRestore compares a restored tenant with the original at the backup's timestamp. It may be absent only if its
 // deletion had begun.
 func (m *model) checkRestore(o *operation) {
@@ -35,6 +40,5 @@ func (m *model) checkRestore(o *operation) {
 		m.verify(promiseRestore, tenant == nil || tenant.deleteStart < o.End, "the tenant was not restored", o, tenant)
 		return
 	}
-	isEqual := slices.EqualFunc(expected, o.Copy, func(a, b item) bool { return a.Key == b.Key && a.Value == b.Value })
-	m.verify(promiseRestore, o.Code == codeOK && tenant != nil && tenant.id == o.ID && isEqual, "the restored tenant differs", o, tenant, expected)
+	m.verify(promiseRestore, o.Code == codeOK && tenant != nil && tenant.id == o.ID && m.hasRestoredValues(o), "the restored tenant differs", o, tenant, expected)
 }

@@ -247,6 +247,24 @@ var corruptions = []corruption{
 	{"change omitted", promiseChanges, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindChanges && removeCopiedItem(o) }},
 	{"export line omitted", promiseExport, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindExport && removeCopiedItem(o) }},
 	{"key not restored", promiseRestore, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindRestore && removeCopiedItem(o) }},
+	{"export-all line omitted", promiseExportAll, func(_ *collectionIndex, o *operation) bool { return o.Kind == kindExportAll && removeCopiedItem(o) }},
+	{"key of one tenant not restored", promiseRestoreTenant, func(_ *collectionIndex, o *operation) bool {
+		return o.Kind == kindRestoreTenant && removeCopiedItem(o)
+	}},
+	{"reverse scan skips a key", promiseReverseScan, func(_ *collectionIndex, o *operation) bool {
+		if !o.IsReverse || o.IsKeysOnly || !isStable(o) || len(o.Items) < 2 || o.Items[0].Key < formatKey(hotKeyCount) {
+			return false
+		}
+		o.Items = o.Items[1:]
+		return true
+	}},
+	{"keys-only scan of another version", promiseKeysOnly, func(_ *collectionIndex, o *operation) bool {
+		if o.FullScan == nil || len(o.Items) == 0 {
+			return false
+		}
+		o.Items[0].Timestamp--
+		return true
+	}},
 	{"restored under another ID", promiseRestore, func(_ *collectionIndex, o *operation) bool {
 		o.ID++
 		return o.Kind == kindRestore && o.Code == codeOK
@@ -262,7 +280,7 @@ var corruptions = []corruption{
 // An empty tenant keeps all.
 func countViolations(r record, tenant string, p promise) int {
 	r.Operations = slices.DeleteFunc(slices.Clone(r.Operations), func(o *operation) bool {
-		return tenant != "" && o.Tenant != tenant && (o.isRead() || o.isWrite() || o.Kind == kindChanges || o.Kind == kindExport || o.Kind == kindRestore)
+		return tenant != "" && o.Tenant != tenant && (o.isRead() || o.isWrite() || o.isCopy())
 	})
 	return len(checkRecord(&r).violations[p])
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -18,6 +20,8 @@ type injector struct {
 	*cluster
 	recorder  *recorder
 	random    *rand.Rand
+	writer    *client        // for faults that require successful writes
+	selection *regexp.Regexp // of the names of the faults to inject
 	isLongRun bool
 	splits    sync.WaitGroup
 }
@@ -35,11 +39,7 @@ var overlappingFaults = []fault{
 		hold()
 		i.startNodes(n)
 	}},
-	{"pause", func(i *injector, n *node, hold func()) {
-		i.signalNode(n, syscall.SIGSTOP)
-		hold()
-		i.signalNode(n, syscall.SIGCONT)
-	}},
+	{"pause", (*injector).pauseNode},
 	{"partition", func(i *injector, n *node, hold func()) {
 		var peers []string
 		for _, peer := range i.listPeers(n) {
@@ -70,12 +70,7 @@ var restartFault = fault{"restart_all", func(i *injector, _ *node, _ func()) {
 }}
 
 var exclusiveFaults = []fault{
-	{"skew_beyond_bound", func(i *injector, n *node, hold func()) {
-		offsets := []int{10_000, -10_000, 3_600_000, -3_600_000}
-		i.setFault(n, "clock_offset_ms", offsets[i.random.IntN(len(offsets))])
-		hold()
-		i.setFault(n, "clock_offset_ms", 0)
-	}},
+	{"skew_beyond_bound", func(i *injector, n *node, hold func()) { i.skewClocks([]*node{n}, hold) }},
 	restartFault,
 	{"wipe", func(i *injector, n *node, _ func()) {
 		id := i.waitForReplication(n, "")
@@ -107,8 +102,7 @@ func (i *injector) rollBackNode(n *node, hold func()) {
 	hold()
 	waitUntil(i.t, "the restarted node to replicate", func() error { return i.runCommand("cluster", "check") })
 	i.stopNodes(syscall.SIGKILL, n)
-	require.NoError(i.t, os.RemoveAll(n.DataDirectory))
-	require.NoError(i.t, os.Rename(copyDirectory, n.DataDirectory))
+	i.replaceDirectory(n.DataDirectory, copyDirectory)
 	i.startNodes(n)
 	i.waitForReplication(n, id)
 }
@@ -166,13 +160,8 @@ func (i *injector) countMergeRequests() (count int) {
 // interruptMerge waits for a merge, which needs several seconds without a fault, and injects a fault as it begins.
 // Delayed messages lengthen the merge.
 func (i *injector) interruptMerge() {
-	setDelays := func(milliseconds int) {
-		for _, n := range i.nodes {
-			i.setFault(n, "peer_send_delay_ms", milliseconds)
-		}
-	}
-	setDelays(10)
-	defer setDelays(0)
+	i.setFaults(i.nodes, "peer_send_delay_ms", 10)
+	defer i.setFaults(i.nodes, "peer_send_delay_ms", 0)
 	formerCount := i.countMergeRequests()
 	waitUntil(i.t, "a merge", func() error {
 		if i.countMergeRequests() == formerCount {
@@ -193,15 +182,27 @@ func (i *injector) runRound() {
 	if i.isLongRun {
 		i.interruptMerge()
 	}
-	faults := append(append([]fault{}, overlappingFaults...), exclusiveFaults...)
+	i.injectEach(overlappingFaults, exclusiveFaults, func() {})
+	i.injectEach(append([]fault{rebootFault}, leaseFaults...), slices.Concat(clockFaults, restartFaults), i.waitForRecovery)
+}
+
+// injectEach injects the selected faults in random order. It calls prepare before each exclusive one.
+func (i *injector) injectEach(overlapping, exclusive []fault, prepare func()) {
+	faults := slices.Concat(overlapping, exclusive)
 	for _, index := range i.random.Perm(len(faults)) {
+		if !i.selection.MatchString(faults[index].name) {
+			continue
+		}
+		if index >= len(overlapping) {
+			prepare()
+		}
 		for _, n := range i.nodes {
 			i.setFault(n, "clock_offset_ms", 300*(i.random.IntN(3)-1))
 		}
 		i.splitShard()
 		i.sleepBetween(300*time.Millisecond, 900*time.Millisecond)
 		n, hold := i.nodes[i.random.IntN(len(i.nodes))], i.holdFault
-		mayOverlap := index < len(overlappingFaults) || faults[index].name == "skew_beyond_bound"
+		mayOverlap := index < len(overlapping) || faults[index].name == "skew_beyond_bound"
 		if mayOverlap && i.random.IntN(3) == 0 {
 			hold = func() {
 				i.sleepBetween(0, 700*time.Millisecond)

@@ -95,7 +95,7 @@ func (c *client) callGoClient(o *operation, timeout time.Duration) {
 		storeError(o, err)
 		return
 	case kindScan:
-		query := goclient.ScanQuery{Start: key, End: []byte(o.EndKey), Limit: o.Limit, PageToken: o.PageToken}
+		query := goclient.ScanQuery{Start: key, End: []byte(o.EndKey), Limit: o.Limit, PageToken: o.PageToken, IsReverse: o.IsReverse, IsKeysOnly: o.IsKeysOnly}
 		page, err = tenant.ScanPage(ctx, query, listReadOptions(o)...)
 	case kindHistory:
 		page, err = tenant.History(ctx, goclient.HistoryQuery{Key: key, Limit: o.Limit, PageToken: o.PageToken}, listReadOptions(o)...)

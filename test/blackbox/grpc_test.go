@@ -66,7 +66,7 @@ func invokeMethod(ctx context.Context, stub api.DriftproofClient, o *operation) 
 		return err
 	case kindScan:
 		response, err := stub.Scan(ctx, &api.ScanRequest{
-			Tenant: o.Tenant, TenantId: o.TenantID, After: o.After, Start: key, End: []byte(o.EndKey), At: at,
+			Tenant: o.Tenant, TenantId: o.TenantID, After: o.After, Start: key, End: []byte(o.EndKey), At: at, Reverse: o.IsReverse, KeysOnly: o.IsKeysOnly,
 			Limit: uint32(o.Limit), PageToken: o.PageToken, Consistency: consistency, AllowFollower: o.AllowFollower,
 		})
 		o.Timestamp, o.NextPageToken = response.GetTimestamp(), response.GetNextPageToken()

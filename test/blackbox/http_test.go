@@ -73,6 +73,8 @@ func buildRequest(ctx context.Context, address string, o *operation, timeout tim
 		path += "/keys"
 		setParameter("start", o.Key)
 		setParameter("end", o.EndKey)
+		setParameter("reverse", strconv.FormatBool(o.IsReverse))
+		setParameter("keys_only", strconv.FormatBool(o.IsKeysOnly))
 	case kindHistory, kindLocate:
 		path += "/" + string(o.Kind) + "/" + o.Key
 	case kindWatermark:

@@ -182,7 +182,7 @@ func (m *model) collectObservations() {
 		slices.Sort(keys)
 	}
 	for _, o := range m.Operations {
-		if !o.isRead() || !o.isAnswered() {
+		if !o.isRead() || !o.isAnswered() || o.IsKeysOnly {
 			continue
 		}
 		observe := func(key string, seen item) {
@@ -208,12 +208,14 @@ func (m *model) observeScanPage(o *operation, observe func(string, item)) {
 		returned[entry.Key], lastKey = entry, entry.Key
 	}
 	keys := m.sortedKeys[o.Tenant]
-	first, _ := slices.BinarySearch(keys, max(o.Key, o.Previous.Key+"\x00"))
+	first, _ := slices.BinarySearch(keys, o.Key)
 	for _, key := range keys[first:] {
-		if (o.NextPageToken != "" && key > lastKey) || (o.EndKey != "" && key >= o.EndKey) {
+		if o.EndKey != "" && key >= o.EndKey {
 			break
 		}
-		observe(key, returned[key])
+		if o.isBefore(o.Previous.Key, key) && (o.NextPageToken == "" || !o.isBefore(lastKey, key)) {
+			observe(key, returned[key])
+		}
 	}
 }
 
@@ -245,6 +247,9 @@ func (m *model) collectVersions() {
 		}
 	}
 	for _, o := range m.Operations {
+		if o.IsKeysOnly {
+			continue
+		}
 		for _, entry := range o.Items {
 			key, w := cmp.Or(entry.Key, o.Key), byValue[entry.Value]
 			if !entry.Deleted {

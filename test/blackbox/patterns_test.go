@@ -48,6 +48,27 @@ func (c *client) runBatchStep(context.Context) {
 	time.Sleep(10 * time.Millisecond)
 }
 
+// runLeaseStep follows each acknowledged write with a current read on every node, without a session. It does not wait
+// between them, so a paused leader resumes with reads that began after its successor's writes.
+func (c *client) runLeaseStep(ctx context.Context) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for ; ctx.Err() == nil; sleepWithContext(ctx, 10*time.Millisecond) {
+		put := operation{Kind: kindPut, Tenant: chooseElement(c.random, stableTenants), Key: formatKey(c.random.IntN(hotKeyCount)), Value: c.makeValue()}
+		if c.send(put, 60*time.Millisecond).Code != codeOK {
+			continue
+		}
+		for index, address := range c.addresses {
+			reads.Go(func() {
+				get := &operation{Kind: kindGet, Tenant: put.Tenant, Key: put.Key, Node: index, Protocol: protocolHTTP, Start: c.recorder.readClock()}
+				callHTTP(address, get, 300*time.Millisecond)
+				get.End = c.recorder.readClock()
+				c.recorder.appendOperation(get)
+			})
+		}
+	}
+}
+
 // runQueueStep appends to the queue, scans its head and deletes what it found. Each scan starts at the tenant's first
 // key, so it passes the deleted ones.
 func (c *client) runQueueStep(context.Context) {
@@ -68,7 +89,7 @@ func (c *client) runQueueStep(context.Context) {
 
 // runReinsertStep puts a key among the queue's deleted ones. It scans before that, after it, and at a recent answer's timestamp.
 func (c *client) runReinsertStep(context.Context) {
-	scan := operation{Kind: kindScan, Tenant: queueTenant, Limit: 1 + c.random.IntN(32)}
+	scan := operation{Kind: kindScan, Tenant: queueTenant, Limit: 1 + c.random.IntN(32), IsReverse: c.random.IntN(3) == 0}
 	if c.random.IntN(3) == 0 {
 		scan.Key = formatQueueKey(c.random.IntN(queueKeyCount))
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -26,6 +27,8 @@ const (
 	kindLocate         operationKind = "locate"
 	kindChanges        operationKind = "changes"
 	kindExport         operationKind = "export"
+	kindExportAll      operationKind = "export_all"
+	kindRestoreTenant  operationKind = "restore_tenant"
 	kindBackup         operationKind = "backup"
 	kindRestore        operationKind = "restore"
 	kindFault          operationKind = "fault"
@@ -82,6 +85,8 @@ type operation struct {
 	Since          uint64        `json:",omitzero"`
 	Consistency    string        `json:",omitzero"`
 	AllowFollower  bool          `json:",omitzero"`
+	IsReverse      bool          `json:",omitzero"`
+	IsKeysOnly     bool          `json:",omitzero"`
 	Limit          int           `json:",omitzero"`
 	PageToken      string        `json:",omitzero"`
 	FirstPageAt    uint64        `json:",omitzero"` // the timestamp of the first page, on later pages
@@ -94,20 +99,30 @@ type operation struct {
 	IsFinal        bool          `json:",omitzero"` // sent after the last fault
 
 	Code          string
-	Message       string `json:",omitzero"`
-	Timestamp     uint64 `json:",omitzero"` // Driftproof-Timestamp, created_at, deleted_at, a snapshot's or a backup's
-	Items         []item `json:",omitzero"`
-	Copy          []item `json:",omitzero"` // all items of a scan of changes, an export or a restored tenant
-	NextPageToken string `json:",omitzero"`
-	ID            uint64 `json:",omitzero"` // of a tenant, snapshot, shard or backup
-	Watermark     uint64 `json:",omitzero"`
-	SafePoint     uint64 `json:",omitzero"`
+	Message       string     `json:",omitzero"`
+	Timestamp     uint64     `json:",omitzero"` // Driftproof-Timestamp, created_at, deleted_at, a snapshot's or a backup's
+	Items         []item     `json:",omitzero"`
+	Copy          []item     `json:",omitzero"` // all items of a scan of changes, an export or a restored tenant
+	FullScan      *operation `json:",omitzero"` // of a keys-only page: its range with values, at its timestamp
+	NextPageToken string     `json:",omitzero"`
+	ID            uint64     `json:",omitzero"` // of a tenant, snapshot, shard or backup
+	Watermark     uint64     `json:",omitzero"`
+	SafePoint     uint64     `json:",omitzero"`
 }
 
 func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindDelete }
 
 func (o *operation) isRead() bool {
 	return o.Kind == kindGet || o.Kind == kindScan || o.Kind == kindHistory
+}
+
+func (o *operation) isCopy() bool {
+	return slices.Contains([]operationKind{kindChanges, kindExport, kindExportAll, kindRestore, kindRestoreTenant}, o.Kind)
+}
+
+// isBefore reports whether the scan returns the key first before the key second. An empty first precedes all keys.
+func (o *operation) isBefore(first, second string) bool {
+	return first == "" || (first != second && (first < second) != o.IsReverse)
 }
 
 // isAnswered reports whether the operation succeeded; an absent key is a successful read.
