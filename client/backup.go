@@ -21,7 +21,7 @@ func WithChecksums() ReadOption { return ReadOption{withChecksums: true} }
 // CatalogInfo is what a backup records about a cluster, and what a restore checks.
 type CatalogInfo struct {
 	ClusterID string
-	// LastTenantID is 0 if the cluster has never had a tenant.
+	// LastTenantID is the newest tenant's ID without its key group rule, or 0 if the cluster has never had a tenant.
 	LastTenantID TenantID
 	// IsRestoring is set from the first step of a restore until its last.
 	IsRestoring bool

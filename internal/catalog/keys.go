@@ -18,6 +18,7 @@ const (
 
 	namePrefix       = "name/"       // name: wire.Tenant, whose created_at is 0 in the version that created it
 	tenantPrefix     = "tenant/"     // ID: wire.Tenant with only the name
+	groupedPrefix    = "grouped/"    // sequence number of an ID that has a key group rule: wire.Tenant with only that ID
 	deletionPrefix   = "deletion/"   // ID: wire.DeletionRecord
 	snapshotPrefix   = "snapshot/"   // ID: wire.SnapshotRecord
 	resultPrefix     = "result/"     // resultKind and request ID: wire.ResultRecord

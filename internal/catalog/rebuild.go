@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -30,7 +31,12 @@ func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) e
 	if err != nil {
 		return err
 	}
-	for id := uint64(1); id <= root.GetLastTenantId(); id++ {
+	grouped, err := readRecords[wire.Tenant](ctx, c, groupedPrefix, at)
+	if err != nil {
+		return err
+	}
+	for sequence := uint64(1); sequence <= root.GetLastTenantId(); sequence++ {
+		id := cmp.Or(grouped[makeIDKey(groupedPrefix, sequence)].GetId(), sequence)
 		tenant, deletion := tenants[makeIDKey(tenantPrefix, id)], deletions[makeIDKey(deletionPrefix, id)]
 		span := keyspace.TenantSpan(keyspace.TenantID(id))
 		for _, shard := range shards {

@@ -67,6 +67,7 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 			reservation.DueRunningNs = t.root.RunningNs + request.TtlMs*int64(time.Millisecond)
 		}
 		t.put(key, reservation)
+		t.recordGroupedID(tenant.Id)
 	case !t.isNameFree(tenant.Name):
 		return nil, describeExistingTenant(tenant.Name)
 	default:

@@ -59,6 +59,14 @@ func (t *transaction) isNameFree(name string) bool {
 func (t *transaction) putTenant(tenant *wire.Tenant) {
 	t.put(namePrefix+tenant.Name, tenant)
 	t.put(makeIDKey(tenantPrefix, tenant.Id), &wire.Tenant{Name: tenant.Name})
+	t.recordGroupedID(tenant.Id)
+}
+
+// recordGroupedID lets a rebuild derive every ID that was ever issued from its sequence number. The record is permanent, as a fence is.
+func (t *transaction) recordGroupedID(id uint64) {
+	if tenant := keyspace.TenantID(id); tenant.HasGroups() {
+		t.put(makeIDKey(groupedPrefix, tenant.Sequence()), &wire.Tenant{Id: id})
+	}
 }
 
 // ResolveTenant returns the tenant that had name at timestamp at, or nil, and the read timestamp (N3).
