@@ -50,6 +50,10 @@ type AgentConfig struct {
 	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node refuses puts for lack of space.
 	IsDiskFull func() bool
+	// GetAvailableBytes returns the disk space that puts may still use.
+	GetAvailableBytes func() uint64
+	// ReadCPUTime returns the CPU time of the process, divided by its cores.
+	ReadCPUTime func() time.Duration
 	// VersionGate returns the cluster version that the node has stored.
 	VersionGate clusterversion.Gate
 	// OnClusterVersion is called with each wire.ReportResponse.ClusterVersion.
@@ -318,7 +322,9 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 	if a.config.OnTokenLog != nil && response.TokenEntryCount != nil {
 		a.config.OnTokenLog(*response.TokenEntryCount)
 	}
-	a.meter.setThresholds(response.GetSplitBytes(), response.GetSplitRate())
+	a.meter.setThresholds(splitThresholds{
+		sizeBytes: response.GetSplitBytes(), rate: response.GetSplitRate(), keyDelay: getSplitKeyDelay(estimateUtilization(a.sampler.metrics)),
+	})
 	a.directoryVersion = response.GetDirectoryVersion()
 	if a.config.OnClusterVersion != nil {
 		a.config.OnClusterVersion(response.GetClusterVersion())

@@ -1,8 +1,7 @@
 package controller
 
-// Every move that balances replicas lowers one sum: the squares of all nodes' totals, in both metrics.
-// So moves cannot cycle, and a move that helps one metric cannot undo one that helped the other.
-// The totals do not depend on who leads, so leader transfers cannot cause moves either.
+// A copy is the costliest action, so an imbalance alone causes none. Replicas leave nodes that are busy or short of disk
+// space, and go to nodes that are filling. The totals do not depend on who leads, so a change of leaders causes no move.
 
 import (
 	"cmp"
@@ -28,26 +27,19 @@ func (w *weights) add(other weights, factor float64) {
 
 const (
 	// baseSizeDivisor sets the weight of an empty replica, as a fraction of Policy.SplitBytes.
-	// It also hides the error of sizes that omit the memtable, which otherwise moves shards whenever a node flushes.
 	baseSizeDivisor = 8
 	// minBaseSize exceeds the error of a size estimate, which counts whole blocks.
-	minBaseSize   = 1 << 20
-	sizeTolerance = 0.12
-	// replicaRateShare narrows the tolerance for metricRate, which leaves the rest of it to the leaders.
-	replicaRateShare = 0.75
-	// rateImportance is how much more a relative deviation in rate costs than one in size.
-	rateImportance = 2
+	minBaseSize = 1 << 20
 	// newPairPenalty divides a move's gain, for each pair of nodes that it makes peers.
 	newPairPenalty = 4
-	// A node with a shard above dominantRateRatio times the mean load keeps its shards below 1/coolRateDivisor of that shard's rate.
-	dominantRateRatio = 2
-	coolRateDivisor   = 8
-	// The remaining limits bound the work of a pass. maxGroupAttempts applies to each group and metric.
+	// The remaining limits bound the work of a pass.
 	maxCandidatePartners = 4
-	maxGroupAttempts     = 48
 	maxCandidateShards   = 64
 	maxCandidateCopysets = 8
 )
+
+// tolerances holds the share of the mean by which a node's total may differ from it.
+var tolerances = weights{metricSize: 0.12, metricRate: 0.06}
 
 func (p *planner) weighReplica(shard *shardView) weights {
 	base := max(float64(p.policy.SplitBytes)/baseSizeDivisor, minBaseSize)
@@ -66,13 +58,10 @@ func computeGain(weight, difference float64) float64 { return weight * (differen
 type balancer struct {
 	*planner
 	metric metric
-	// factors make the gains in both metrics comparable.
-	factors         weights
+	// nodes is in ascending order of the metric.
+	nodes           []*nodeLoad
 	mean, tolerance float64
-	// zoneSizes holds the mean metricSize of each zone.
-	zoneSizes map[string]float64
-	// mayAddPeers is set by findMove for its source and target.
-	mayAddPeers bool
+	best            candidateMove
 }
 
 // candidateMove is the best move found so far. Its score is positive unless shard is nil.
@@ -80,13 +69,6 @@ type candidateMove struct {
 	shard   *shardView
 	members []*nodeLoad
 	score   float64
-}
-
-func computeMeans(nodes []*nodeLoad) (means weights) {
-	for _, node := range nodes {
-		means.add(node.totals, 1/float64(len(nodes)))
-	}
-	return means
 }
 
 // balanceReplicas balances each zone. With three zones, each has one replica of every shard, so nothing can move between them.
@@ -97,7 +79,7 @@ func (p *planner) balanceReplicas() {
 			unmeasuredCount++
 		}
 	}
-	if len(p.active) < 2 || p.isLoadChanging || 4*unmeasuredCount > len(p.shards) {
+	if len(p.active) < 2 || 4*unmeasuredCount > len(p.shards) {
 		return
 	}
 	var groups [][]*nodeLoad
@@ -107,57 +89,94 @@ func (p *planner) balanceReplicas() {
 	if len(p.zones) != 1 && len(p.zones) != 3 {
 		groups = append(groups, p.active)
 	}
-	scales := computeMeans(p.active)
-	sizeScale, rateScale := max(scales[metricSize], 1), max(scales[metricRate], p.policy.getLowLoadRate())
-	b := balancer{planner: p, factors: weights{1 / (sizeScale * sizeScale), rateImportance / (rateScale * rateScale)}}
-	b.zoneSizes = map[string]float64{}
-	for index, zone := range p.zones {
-		b.zoneSizes[zone.name] = computeMeans(groups[index])[metricSize]
-	}
 	// Load comes first, because both metrics share the limits on copies.
-	for _, b.metric = range []metric{metricRate, metricSize} {
+	for _, metric := range []metric{metricRate, metricSize} {
 		for _, group := range groups {
-			b.balanceGroup(slices.Clone(group))
+			(&balancer{planner: p, metric: metric, nodes: slices.Clone(group)}).balanceGroup()
+		}
+	}
+	for _, node := range p.active {
+		node.isFilling = node.isFilling && (node.lacksShare || node.moveCount > 0)
+	}
+}
+
+func (b *balancer) balanceGroup() {
+	for _, node := range b.nodes {
+		b.mean += node.totals[b.metric] / float64(len(b.nodes))
+	}
+	b.tolerance = tolerances[b.metric] * b.mean
+	slices.SortStableFunc(b.nodes, b.compareNodes)
+	for _, node := range slices.Backward(slices.Clone(b.nodes)) {
+		for b.planMove(node) {
+			slices.SortStableFunc(b.nodes, b.compareNodes)
 		}
 	}
 }
 
-// balanceGroup works on the node that is furthest from the mean. A node with no useful move is left out for the rest of the pass.
-func (b *balancer) balanceGroup(nodes []*nodeLoad) {
-	b.mean = computeMeans(nodes)[b.metric]
-	if b.tolerance = sizeTolerance * b.mean; b.metric == metricRate {
-		b.tolerance = replicaRateShare * getRateTolerance(b.mean)
-	}
-	for attempt := 0; attempt < maxGroupAttempts && len(nodes) > 1 && b.moveCount < maxClusterOptionalMoves; attempt++ {
-		slices.SortStableFunc(nodes, b.compareNodes)
-		lowest, highest := nodes[0], nodes[len(nodes)-1]
-		excess, deficit := highest.totals[b.metric]-b.mean, b.mean-lowest.totals[b.metric]
-		if max(excess, deficit) <= b.tolerance {
-			return
+// planMove plans the best move that brings node closer to the mean, and reports whether there was one.
+func (b *balancer) planMove(node *nodeLoad) bool {
+	b.best = candidateMove{}
+	partnerCount, isFilling := min(maxCandidatePartners, len(b.nodes)), false
+	switch excess := node.totals[b.metric] - b.mean; {
+	case excess > b.tolerance:
+		for _, target := range b.nodes[:partnerCount] {
+			b.findMove(node, target)
 		}
-		var best candidateMove
-		var remaining []*nodeLoad
-		if partnerCount := min(maxCandidatePartners, len(nodes)-1); excess >= deficit {
-			remaining = nodes[:len(nodes)-1]
-			for _, target := range nodes[:partnerCount] {
-				b.findMove(&best, highest, target)
-			}
-		} else {
-			remaining = nodes[1:]
-			for _, source := range slices.Concat(nodes[len(nodes)-partnerCount:], b.listNearbySources(lowest)) {
-				b.findMove(&best, source, lowest)
-			}
+	case excess < -b.tolerance:
+		sources := b.nodes[len(b.nodes)-partnerCount:]
+		if isFilling = b.metric == metricSize && node.isFilling; isFilling {
+			sources, node.lacksShare = slices.Concat(sources, listNearbySources(node)), true
 		}
-		if best.shard == nil {
-			nodes = remaining
-		} else {
-			b.startMove(best.shard, best.members)
+		for _, source := range sources {
+			b.findMove(source, node)
 		}
 	}
+	if b.best.shard != nil {
+		b.startMove(b.best.shard, b.best.members, !isFilling)
+	}
+	return b.best.shard != nil
+}
+
+// isHotOn reports whether moving the shard would relieve node. One far cooler than the node's others would only compete with their copies.
+func (p *planner) isHotOn(shard *shardView, node *nodeLoad) bool {
+	return shard.isWorthMoving() && node.totals[metricRate] >= p.policy.getLowLoadRate() &&
+		2*p.weighReplica(shard)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)
+}
+
+// shiftsExcessLoad reports whether a move for size would call for another for load.
+func (b *balancer) shiftsExcessLoad(shard *shardView, giver, receiver *nodeLoad) bool {
+	return b.metric == metricSize && b.isHotOn(shard, giver) && receiver.totals[metricRate]+b.weighReplica(shard)[metricRate] > giver.totals[metricRate]
+}
+
+// shouldMove reports whether the benefit of moving shard from source to target exceeds the cost.
+func (b *balancer) shouldMove(shard *shardView, source, target *nodeLoad) bool {
+	switch {
+	case b.metric == metricRate:
+		return !shard.wasMoved && b.isHotOn(shard, source)
+	case b.shiftsExcessLoad(shard, source, target):
+		return false
+	case target.isFilling:
+		return true
+	default:
+		return !shard.wasMoved && (shard.isPresplit || source.isDiskFull || (source.availableBytes != 0 && source.storedBytes > source.availableBytes))
+	}
+}
+
+// listMovableShards returns the heaviest first.
+func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*shardView) {
+	for _, shard := range source.shards {
+		if b.shouldMove(shard, source, target) && !shard.isPaired && b.isMovable(shard) && !slices.Contains(shard.members, target) {
+			shards = append(shards, shard)
+		}
+	}
+	slices.SortStableFunc(shards, func(x, y *shardView) int {
+		return cmp.Compare(b.weighReplica(y)[b.metric], b.weighReplica(x)[b.metric])
+	})
+	return shards
 }
 
 // listNearbySources returns the nodes of target's zone that share shards with its peers, and so can give it replicas but no new peer.
-func (b *balancer) listNearbySources(target *nodeLoad) (sources []*nodeLoad) {
+func listNearbySources(target *nodeLoad) (sources []*nodeLoad) {
 	for _, peer := range slices.Concat(listCopysets(target)...) {
 		for _, node := range slices.Concat(listCopysets(peer)...) {
 			if node != target && node.zone == target.zone && !slices.Contains(sources, node) && len(sources) < maxCandidateCopysets {
@@ -174,63 +193,22 @@ func (b *balancer) compareNodes(x, y *nodeLoad) int {
 
 // findMove considers moving each shard's replica from source to target. It also considers
 // moving the whole shard to a set of nodes that target already belongs to, which adds no peer.
-func (b *balancer) findMove(best *candidateMove, source, target *nodeLoad) {
-	if !target.canReceive() || source.totals[b.metric]-target.totals[b.metric] <= b.tolerance ||
-		(b.metric == metricRate && source.totals[metricRate] < b.policy.getLowLoadRate()) {
+func (b *balancer) findMove(source, target *nodeLoad) {
+	if !target.canReceive() || source.totals[b.metric]-target.totals[b.metric] <= b.tolerance {
 		return
 	}
-	shards := slices.DeleteFunc(slices.Clone(source.shards), func(shard *shardView) bool {
-		return shard.wasMoved || !b.isMovable(shard) || slices.Contains(shard.members, target)
-	})
+	shards := b.listMovableShards(source, target)
 	if len(shards) == 0 {
 		return
 	}
-	slices.SortStableFunc(shards, func(x, y *shardView) int {
-		return cmp.Compare(b.weighReplica(y)[b.metric], b.weighReplica(x)[b.metric])
-	})
-	// Cooler shards would only compete for the overloaded node's snapshots, and then have to move back.
-	if hottestRate := source.findHottestRate(); b.metric == metricRate && hottestRate > dominantRateRatio*b.mean {
-		shards = slices.DeleteFunc(shards, func(shard *shardView) bool { return shard.load.rate < min(hottestRate/coolRateDivisor, b.mean) })
-	}
-	copysets := listCopysets(target)
-	if b.mayAddPeers = b.needsNewPeers(source, target); b.mayAddPeers {
-		copysets = append(copysets, b.listLowestNodes(target))
-	}
+	copysets := append(listCopysets(target), b.listLowestNodes(target))
 	for index := 0; index < len(shards); index += 1 + len(shards)/maxCandidateShards {
 		shard := shards[index]
-		b.considerMove(best, shard, source, target, replaceMember(shard.members, source, target))
+		b.considerMove(shard, source, target, replaceMember(shard.members, source, target))
 		for _, members := range copysets {
-			b.considerMove(best, shard, source, target, members)
+			b.considerMove(shard, source, target, members)
 		}
 	}
-}
-
-func (n *nodeLoad) findHottestRate() (rate float64) {
-	for _, shard := range n.shards {
-		if !shard.isCatalog() {
-			rate = max(rate, shard.load.rate)
-		}
-	}
-	return rate
-}
-
-// needsNewPeers reports whether target is smaller, or source larger, than its own peers, which no move of whole shards changes.
-// Any other imbalance waits for such a move: a new peer costs heartbeats for good, and later moves copy its pairs.
-func (b *balancer) needsNewPeers(source, target *nodeLoad) bool {
-	return b.compareWithPeers(target) < -sizeTolerance/2 || b.compareWithPeers(source) > sizeTolerance/2
-}
-
-// compareWithPeers returns node's size less the mean of its peers' sizes, each as a fraction of its zone's mean. It is -1 without peers.
-func (b *balancer) compareWithPeers(node *nodeLoad) (difference float64) {
-	getShare := func(node *nodeLoad) float64 { return node.totals[metricSize] / max(b.zoneSizes[node.zone], 1) }
-	peers := slices.DeleteFunc(slices.Concat(listCopysets(node)...), func(peer *nodeLoad) bool { return peer == node || !peer.isActive() })
-	if len(peers) == 0 {
-		return -1
-	}
-	for _, peer := range peers {
-		difference += (getShare(node) - getShare(peer)) / float64(len(peers))
-	}
-	return difference
 }
 
 // listCopysets returns distinct sets of nodes that hold a data shard together with node.
@@ -261,22 +239,23 @@ func (b *balancer) listLowestNodes(target *nodeLoad) []*nodeLoad {
 	return members
 }
 
-// considerMove replaces best if moving shard to members, which include target, is permitted and scores higher.
-func (b *balancer) considerMove(best *candidateMove, shard *shardView, source, target *nodeLoad, members []*nodeLoad) {
-	weight := b.weighReplica(shard)
-	if len(members) != len(shard.members) || slices.Contains(members, source) || computeGain(weight[b.metric], source.totals[b.metric]-target.totals[b.metric]) <= 0 {
+// considerMove replaces b.best if moving shard to members, which include target, is permitted and scores higher.
+func (b *balancer) considerMove(shard *shardView, source, target *nodeLoad, members []*nodeLoad) {
+	weight := b.weighReplica(shard)[b.metric]
+	gain := computeGain(weight, source.totals[b.metric]-target.totals[b.metric])
+	if gain <= 0 || len(members) != len(shard.members) || slices.Contains(members, source) ||
+		b.countVoters(shard.descriptor, target.zone, source.id) > b.countVoters(shard.descriptor, source.zone, source.id) {
 		return
 	}
 	// The move must not replace one outlier with another.
-	if source.totals[b.metric] <= b.mean+b.tolerance && source.totals[b.metric]-weight[b.metric] < b.mean-b.tolerance {
+	if total := source.totals[b.metric]; total <= b.mean+b.tolerance && total-weight < b.mean-b.tolerance {
 		return
 	}
-	if source.zone != target.zone && b.countVoters(shard.descriptor, target.zone, source.id) > b.countVoters(shard.descriptor, source.zone, source.id) {
+	// A shard moves only once, so one that is too hot for target splits first.
+	if b.metric == metricRate && target.totals[metricRate]+weight > b.mean+b.tolerance && b.selectLoadSplitKey(shard) != nil {
 		return
 	}
-	gain := b.sumGains(weight, source, target)
-	var buffer [8]*nodeLoad
-	givers := append(buffer[:0], source)
+	givers := append(make([]*nodeLoad, 0, 8), source)
 	// Each further replica stays in its zone, and must not make its new node an outlier.
 	for _, receiver := range members {
 		if receiver == target || slices.Contains(shard.members, receiver) {
@@ -289,23 +268,17 @@ func (b *balancer) considerMove(best *candidateMove, shard *shardView, source, t
 			return
 		}
 		giver := shard.members[index]
-		if receiver.totals[b.metric]+weight[b.metric] > max(giver.totals[b.metric], b.mean+b.tolerance) {
+		if receiver.totals[b.metric]+weight > max(giver.totals[b.metric], b.mean+b.tolerance) || b.shiftsExcessLoad(shard, giver, receiver) {
 			return
 		}
-		givers, gain = append(givers, giver), gain+b.sumGains(weight, giver, receiver)
+		givers, gain = append(givers, giver), gain+computeGain(weight, giver.totals[b.metric]-receiver.totals[b.metric])
 	}
-	if gain <= best.score {
+	if gain <= b.best.score {
 		return
 	}
+	// Load shifts again, whereas a new peer costs heartbeats permanently.
 	pairCount := b.countNewPairs(members)
-	if score := gain / float64(1+newPairPenalty*pairCount); score > best.score && (pairCount == 0 || b.mayAddPeers) {
-		*best = candidateMove{shard: shard, members: members, score: score}
+	if score := gain / float64(1+newPairPenalty*pairCount); score > b.best.score && (pairCount == 0 || b.metric == metricSize) {
+		b.best = candidateMove{shard: shard, members: members, score: score}
 	}
-}
-
-func (b *balancer) sumGains(weight weights, giver, receiver *nodeLoad) (gain float64) {
-	for index, factor := range b.factors {
-		gain += factor * computeGain(weight[index], giver.totals[index]-receiver.totals[index])
-	}
-	return gain
 }

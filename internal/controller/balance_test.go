@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -59,8 +60,20 @@ func (l *zipfLoad) measure(m *model, noise float64) {
 	}
 }
 
-// converge applies passes until one is empty, and returns their number.
+// setBusy makes every node fully utilized, and for long enough to justify any copy.
+func (m *model) setBusy() {
+	for index := range m.nodes {
+		m.nodes[index].utilization = 1
+	}
+	for index := range m.shards {
+		m.shards[index].busyFor = time.Hour
+	}
+}
+
+// converge applies passes on busy nodes until one is empty, and returns their number.
 func (l *zipfLoad) converge(t *testing.T, m *model) (passCount int) {
+	m.setBusy()
+	m.endCooldowns()
 	for l.measure(m, 0); m.applyPass(t) > 0; l.measure(m, 0) {
 		passCount++
 		require.Less(t, passCount, 1000, "the planner does not converge")
@@ -95,7 +108,6 @@ func (m *model) requireBalanced(t *testing.T, event string) {
 	t.Logf("%s: %d shards, deviations %.2f (replicas) and %.2f (leader load), at most %d peers, actions %v",
 		event, len(m.shards)-1, replicas, leaderLoad, m.countPeers(), m.operationCounts)
 	clear(m.operationCounts)
-	require.LessOrEqual(t, replicas, 0.15, event)
 	require.LessOrEqual(t, leaderLoad, 0.15, event)
 	for _, shard := range m.shards {
 		require.Equal(t, 3, m.countZones(shard.descriptor))
@@ -123,6 +135,7 @@ func TestZipfLoadIsBalancedAndStableUnderNoise(t *testing.T) {
 			}
 			load.converge(t, m)
 			m.requireBalanced(t, "three nodes joined")
+			require.InEpsilon(t, float64(3*len(m.shards))/float64(len(m.nodes)), m.countReplicas(keyspace.NodeID(len(m.nodes))), 0.15)
 		})
 	}
 }
@@ -143,6 +156,10 @@ func TestReplicasAreBalancedBySize(t *testing.T) {
 	m := newModel(t, 120, 2, 2, 2)
 	for index := 1; index <= 60; index++ {
 		m.shards[index].load.sizeBytes = 400 << 20
+	}
+	require.Zero(t, m.converge(t), "no disk is at risk")
+	for index := range m.nodes {
+		m.nodes[index].availableBytes = 8 << 30
 	}
 	m.converge(t)
 	for _, node := range newPlanner(m.planInput).active {
@@ -193,6 +210,7 @@ func TestBalancingConvergesForAnyLoad(t *testing.T) {
 		for _, zone := range rapid.SliceOfN(rapid.SampledFrom([]string{"a", "b", "f"}), 0, 3).Draw(t, "joins") {
 			m.addNode(zone)
 		}
+		m.setBusy()
 		m.converge(t)
 	})
 }
@@ -269,11 +287,12 @@ func TestCatalogReportsDisplaceOtherLoad(t *testing.T) {
 			ledRate += shard.load.rate
 		}
 	}
-	require.Less(t, ledRate, 600+getRateTolerance(1000), "three nodes share 3,000 and the catalog's 600")
+	require.Less(t, ledRate, 600+minRateTolerance*1000, "three nodes share 3,000 and the catalog's 600")
 }
 
 func TestShiftingLoadAddsNoPeer(t *testing.T) {
 	m, random := newModel(t, 400, 20, 20, 20), rand.New(rand.NewPCG(1, 2))
+	m.setBusy()
 	for range 20 {
 		for index := range m.shards[1:] {
 			m.shards[index+1].load.rate = 30 * math.Exp(1.5*random.NormFloat64())
@@ -290,11 +309,13 @@ func TestOverloadedNodeKeepsItsCoolShards(t *testing.T) {
 		m.shards[index+1].load.rate = 30
 	}
 	m.shards[1].load.rate = 6000
+	m.setBusy()
 	require.Zero(t, m.converge(t))
 }
 
 func TestErrorOfASizeEstimateMovesNothing(t *testing.T) {
 	m := newModel(t, 12, 2, 2, 2)
 	m.policy.SplitBytes, m.shards[1].load.sizeBytes = 8<<10, 95<<10
+	m.nodes[0].availableBytes = 1
 	require.Empty(t, m.plan())
 }

@@ -60,8 +60,8 @@ type cluster struct {
 	hasChanged   bool
 	plannedNodes []nodeView
 	plannedAt    time.Time
-	// meanRate is the rate for each live node at that pass, and averageRate the smoothed total.
-	meanRate, averageRate float64
+	// meanRate is the rate for each live node at that pass.
+	meanRate float64
 	// busyUntil is the end of the period of frequent reports and planning that follows a start or an action.
 	busyUntil time.Time
 	// safePoint is committed, or nil.
@@ -84,7 +84,10 @@ type nodeEntry struct {
 	mergedAt    time.Time
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
-	congestion            congestion
+	// utilization is the average of estimateUtilization over utilizationPeriod, or 0 for a node that is not live.
+	utilization float64
+	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
+	isFilling bool
 }
 
 func (n *nodeEntry) isLive(now time.Time) bool {
@@ -125,6 +128,11 @@ func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	for _, silence := range stored.silences.GetSilences() {
 		if entry := c.nodesByID[keyspace.NodeID(silence.NodeId)]; entry != nil {
 			entry.silentFor = time.Duration(silence.DurationNs)
+		}
+	}
+	for _, id := range stored.silences.GetFillingNodeIds() {
+		if entry := c.nodesByID[keyspace.NodeID(id)]; entry != nil {
+			entry.isFilling = true
 		}
 	}
 	for _, descriptor := range stored.descriptors {

@@ -11,13 +11,18 @@ import (
 const maxNodeTransfers = 16
 
 // findSuccessor returns the voter with the least load among those that can lead and are not leaving the shard, or nil.
+// A degraded one is the last choice.
 func (p *planner) findSuccessor(shard *shardView) (best *nodeLoad) {
 	for _, node := range shard.members {
 		canLead := node.state == nodeLive && !node.isClockUnhealthy && node.mode == wire.NodeMode_NODE_MODE_ACTIVE
 		if !canLead || node.id == shard.leader || !shard.descriptor.FindByNode(node.id).IsVoter() {
 			continue
 		}
-		if best == nil || cmp.Or(cmp.Compare(node.leaderRate, best.leaderRate), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {
+		if best != nil && best.isDegraded != node.isDegraded {
+			if best.isDegraded {
+				best = node
+			}
+		} else if best == nil || cmp.Or(cmp.Compare(node.leaderRate, best.leaderRate), cmp.Compare(node.leaderCount, best.leaderCount)) < 0 {
 			best = node
 		}
 	}
@@ -46,12 +51,9 @@ func (p *planner) transferLeader(shard *shardView, target *nodeLoad) {
 // balanceLeaders evens out the leader load of busy nodes, and the leader counts of a cluster with low load.
 // Each transfer lowers the sum of the squared loads or counts, and the second kind makes no node busy.
 func (p *planner) balanceLeaders() {
-	if !p.isLoadChanging {
-		sources := slices.SortedStableFunc(slices.Values(p.active), func(a, b *nodeLoad) int { return cmp.Compare(b.leaderRate, a.leaderRate) })
-		for _, source := range sources {
-			for isShedding := true; isShedding; {
-				isShedding = p.shedLeaderLoad(source)
-			}
+	for _, source := range slices.SortedStableFunc(slices.Values(p.active), func(a, b *nodeLoad) int { return cmp.Compare(b.leaderRate, a.leaderRate) }) {
+		for isShedding := true; isShedding; {
+			isShedding = p.shedLeaderLoad(source)
 		}
 	}
 	if p.meanRate < p.policy.getLowLoadRate() {
@@ -61,8 +63,21 @@ func (p *planner) balanceLeaders() {
 	}
 }
 
+// canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.
 func canTransfer(source, target *nodeLoad) bool {
-	return target.acceptsBalancing() && !target.isCongested && max(source.transferCount, target.transferCount) < maxNodeTransfers
+	return target.acceptsBalancing() && target.utilization <= max(busyUtilization, source.utilization) &&
+		max(source.transferCount, target.transferCount) < maxNodeTransfers
+}
+
+// computeMeanLeaderRate returns the load that transfers alone could give each node that may lead the shard.
+func (s *shardView) computeMeanLeaderRate() float64 {
+	var total, count float64
+	for _, node := range s.members {
+		if node.acceptsBalancing() || node.id == s.leader {
+			total, count = total+node.leaderRate, count+1
+		}
+	}
+	return total / max(count, 1)
 }
 
 // shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.
@@ -71,7 +86,6 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 	if source.leaderRate < p.policy.getLowLoadRate() {
 		return false
 	}
-	tolerance := getRateTolerance(p.meanRate)
 	for _, isExchange := range []bool{false, true} {
 		var bestShard, bestReturned *shardView
 		var bestTarget *nodeLoad
@@ -80,9 +94,11 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			if !shard.isTransferableFrom(source) {
 				continue
 			}
+			meanRate := shard.computeMeanLeaderRate()
+			tolerance := source.getRateTolerance(meanRate)
 			for _, target := range shard.members {
 				difference := source.leaderRate - target.leaderRate
-				isOutside := source.leaderRate > p.meanRate+tolerance || target.leaderRate < p.meanRate-tolerance
+				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance
 				if !isOutside || difference <= tolerance || !canTransfer(source, target) {
 					continue
 				}

@@ -19,8 +19,8 @@ const (
 	rateWeight = 0.4
 	// A new measurement is reported if it differs from the last by this fraction. A rate must also differ by 1.
 	reportedChange = 0.03
-	// splitKeyDelay is how long a key must have divided a high load before it is reported.
-	splitKeyDelay = 1500 * time.Millisecond
+	// A size is the median of sizeWindow estimates, because one can double or halve with a flush or a compaction.
+	sizeWindow = 5
 	// A node estimates about this many sizes a second of shards with and without requests, and at most maxRoundEstimates at once.
 	activeEstimateRate = 32
 	idleEstimateRate   = 4
@@ -42,10 +42,16 @@ type meter struct {
 	tenants tenantMeter
 
 	mutex sync.Mutex
-	// splitBytes and splitRate are the controller's thresholds, or 0 before its first response.
-	splitBytes uint64
-	splitRate  float64
+	// thresholds is zero before the controller's first response.
+	thresholds splitThresholds
 	published  map[keyspace.ShardID]measurement
+}
+
+// splitThresholds says from which size and rate a leader looks for a split key, and for how long a key must divide the requests.
+type splitThresholds struct {
+	sizeBytes uint64
+	rate      float64
+	keyDelay  time.Duration
 }
 
 // measurement is valid for one term and span. Its load is replaced on a real change, and never modified.
@@ -67,6 +73,8 @@ type shardMeter struct {
 	candidateKey             keyspace.Key
 	candidateSince           time.Time
 	hasRequestsSinceEstimate bool
+	// sizes holds at most sizeWindow estimates, oldest first.
+	sizes []uint64
 }
 
 func newMeter(config *AgentConfig) *meter {
@@ -79,10 +87,10 @@ func (m *meter) run(ctx context.Context) {
 	}
 }
 
-func (m *meter) setThresholds(splitBytes uint64, splitRate float64) {
+func (m *meter) setThresholds(thresholds splitThresholds) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.splitBytes, m.splitRate = splitBytes, splitRate
+	m.thresholds = thresholds
 }
 
 // getLoad returns the measurement for route's term and span, or nil.
@@ -97,7 +105,7 @@ func (m *meter) getLoad(route *wire.Route) *wire.ShardLoad {
 
 func (m *meter) measureShards() {
 	m.mutex.Lock()
-	splitBytes, splitRate := m.splitBytes, m.splitRate
+	thresholds := m.thresholds
 	m.mutex.Unlock()
 	led := slices.DeleteFunc(m.config.Store.ListReplicas(), func(replica store.ReplicaStatus) bool { return !replica.IsLeader || !replica.IsServing })
 	now, estimateCount := m.config.Runtime.Now(), 0
@@ -111,10 +119,10 @@ func (m *meter) measureShards() {
 			continue
 		}
 		shard.updateRate(replica.RequestCount, now)
-		m.updateLoadSplitKey(shard, descriptor, splitRate, now)
+		m.updateLoadSplitKey(shard, descriptor, thresholds, now)
 		if estimateCount < maxRoundEstimates && shard.isEstimateDue(len(led), now) {
 			estimateCount++
-			m.updateSize(shard, descriptor.Span(), splitBytes, now)
+			m.updateSize(shard, descriptor.Span(), thresholds.sizeBytes, now)
 		}
 		if shard.updateReport() {
 			m.mutex.Lock()
@@ -145,9 +153,9 @@ func (s *shardMeter) updateRate(requestCount uint64, now time.Time) {
 	s.current.rate, s.requestCount, s.countedAt = rate, requestCount, now
 }
 
-func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descriptor, splitRate float64, now time.Time) {
+func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descriptor, thresholds splitThresholds, now time.Time) {
 	var key keyspace.Key
-	if splitRate > 0 && shard.current.rate >= splitRate {
+	if thresholds.rate > 0 && shard.current.rate >= thresholds.rate {
 		samples := slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
 			return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey())
 		})
@@ -156,14 +164,14 @@ func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descripto
 	if !bytes.Equal(key, shard.candidateKey) {
 		shard.candidateKey, shard.candidateSince = key, now
 	}
-	if shard.current.loadSplitKey = nil; now.Sub(shard.candidateSince) >= splitKeyDelay {
+	if shard.current.loadSplitKey = nil; now.Sub(shard.candidateSince) >= thresholds.keyDelay {
 		shard.current.loadSplitKey = key
 	}
 }
 
 func (s *shardMeter) isEstimateDue(ledCount int, now time.Time) bool {
 	rate := idleEstimateRate
-	if s.hasRequestsSinceEstimate {
+	if s.hasRequestsSinceEstimate || (len(s.sizes) > 0 && s.sizes[len(s.sizes)-1] != s.current.sizeBytes) {
 		rate = activeEstimateRate
 	}
 	return now.Sub(s.sizedAt) >= time.Duration(ledCount)*time.Second/time.Duration(rate)
@@ -171,10 +179,12 @@ func (s *shardMeter) isEstimateDue(ledCount int, now time.Time) bool {
 
 // updateSize ignores errors, because the engine reports them to its own OnFatal.
 func (m *meter) updateSize(shard *shardMeter, span keyspace.Span, splitBytes uint64, now time.Time) {
-	sizeBytes, err := m.config.Engine.EstimateSize(span)
+	estimate, err := m.config.Engine.EstimateSize(span)
 	if err != nil {
 		return
 	}
+	shard.sizes = append(shard.sizes[max(0, len(shard.sizes)+1-sizeWindow):], estimate)
+	sizeBytes := slices.Sorted(slices.Values(shard.sizes))[(len(shard.sizes)-1)/2]
 	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = sizeBytes, true, now, false
 	if splitBytes == 0 || sizeBytes <= splitBytes {
 		shard.current.sizeSplitKey = nil

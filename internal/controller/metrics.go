@@ -17,6 +17,7 @@ const (
 // metricsSampler turns a store's counters into rates. It is used only by the agent's task.
 type metricsSampler struct {
 	stats     store.Stats
+	cpuTime   time.Duration
 	sampledAt time.Time
 	// syncedAt is the last sample that found no replica or a new sync.
 	syncedAt time.Time
@@ -39,6 +40,13 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		ReadRates: computeBucketRates(m.stats.ReadLatency, stats.ReadLatency, elapsed), WriteRates: computeBucketRates(m.stats.WriteLatency, stats.WriteLatency, elapsed),
 		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
 		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(),
+	}
+	if config.ReadCPUTime != nil {
+		cpuTime := config.ReadCPUTime()
+		metrics.CpuUtilization, m.cpuTime = float32(cpuTime-m.cpuTime)/float32(elapsed), cpuTime
+	}
+	if config.GetAvailableBytes != nil {
+		metrics.AvailableGib = (config.GetAvailableBytes() + 1<<30 - 1) >> 30
 	}
 	if status := stats.Health; status.IsDegraded() {
 		metrics.Degradation = &wire.Degradation{

@@ -20,11 +20,12 @@ func (p *planner) isMovable(shard *shardView) bool {
 }
 
 func (n *nodeLoad) canReceive() bool {
-	return n.acceptsBalancing() && !n.isCongested && n.moveCount < maxNodeOptionalMoves
+	return n.acceptsBalancing() && n.moveCount < maxNodeOptionalMoves
 }
 
 // startMove plans the first step of a move to members, which are as many as the shard has.
-func (p *planner) startMove(shard *shardView, members []*nodeLoad) {
+func (p *planner) startMove(shard *shardView, members []*nodeLoad, startsCooldown bool) {
+	shard.startsCooldown = startsCooldown
 	p.reassign(shard, members)
 	shard.destination = make([]keyspace.NodeID, len(members))
 	for index, node := range members {
@@ -40,7 +41,7 @@ func (p *planner) continueMove(shard *shardView) {
 		return
 	}
 	shard.isReady = false
-	if target := p.findSuccessor(shard); target != nil && !slices.Contains(shard.destination, shard.leader) {
+	if target := p.findSuccessor(shard); target != nil && !target.isDegraded && !slices.Contains(shard.destination, shard.leader) {
 		p.transferLeader(shard, target)
 		return
 	}

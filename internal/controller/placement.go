@@ -33,6 +33,7 @@ func (s *session) runPlacement(ctx context.Context) {
 		previous = now
 		if input, isDue := s.cluster.preparePass(now, elapsed); isDue {
 			actions := planActions(input)
+			s.cluster.recordFilling(input.nodes)
 			s.cluster.markPending(actions, runtime.Now())
 			task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
 				_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
@@ -96,7 +97,7 @@ func (s *session) splitShard(ctx context.Context, request *wire.SplitShardReques
 			s.awaitServing(ctx, route.Shard.ID())
 			return route, nil
 		}
-		err = s.executeAction(ctx, action{operation: wire.Operation_OPERATION_SPLIT, descriptor: route.Shard, splitKey: key})
+		err = s.executeAction(ctx, action{operation: wire.Operation_OPERATION_SPLIT, descriptor: route.Shard, splitKey: key, isRequested: true})
 		if err != nil && s.config.Runtime.Sleep(ctx, busyInterval) != nil {
 			return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "splitting shard %d: %v", route.Shard.ShardId, err)
 		}
@@ -140,16 +141,17 @@ func (c *cluster) markPending(actions []action, now time.Time) {
 			continue
 		}
 		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
+		if planned.startsCooldown {
+			entry.movedAt = now
+		}
 		switch planned.operation {
 		case wire.Operation_OPERATION_TRANSFER_LEADER:
 			entry.transferredAt = now
-		case wire.Operation_OPERATION_CHANGE_REPLICAS:
-			entry.movedAt = now
 		case wire.Operation_OPERATION_MERGE:
 			// An aborted merge is repeated only after Policy.MergeDelay.
-			entry.movedAt, entry.activeAt = now, now
+			entry.activeAt = now
 			if right := c.shardsByID[planned.other]; right != nil {
-				right.movedAt, right.activeAt = now, now
+				right.activeAt = now
 			}
 			for _, replica := range planned.descriptor.Replicas {
 				c.nodesByID[replica.Node()].mergedAt = now

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -29,14 +30,19 @@ type nodeView struct {
 	zone  string
 	state nodeState
 	mode  wire.NodeMode
-	// isSettled is set once the node has been live with a healthy clock for a while, unless it is degraded.
+	// isSettled is set once the node has been live with a healthy clock for a while.
 	isSettled                    bool
 	isClockUnhealthy, isDiskFull bool
 	// hasMerged is set for Policy.MergeInterval after a merge on the node.
 	hasMerged bool
-	// See congestion.go.
-	isCongested bool
-	surcharge   float64
+	// isDegraded is set while the node hands over its leaderships by itself, and refuses others.
+	isDegraded bool
+	// isFilling is that of nodeEntry. The planner updates it.
+	isFilling bool
+	// 0 <= utilization <= 1: see utilization.go.
+	utilization float64
+	// availableBytes is the disk space left, or 0 if that is unknown.
+	availableBytes uint64
 	// isReserved is set by the planner: see reservation.go.
 	isReserved bool
 }
@@ -55,7 +61,7 @@ func (n *nodeView) isActive() bool {
 }
 
 // acceptsBalancing reports whether balancing may give the node replicas or leaderships.
-func (n *nodeView) acceptsBalancing() bool { return n.isActive() && !n.isDiskFull }
+func (n *nodeView) acceptsBalancing() bool { return n.isActive() && !n.isDiskFull && !n.isDegraded }
 
 // shardView is the planner's input for one shard. It shows a pending action as done.
 type shardView struct {
@@ -69,13 +75,20 @@ type shardView struct {
 	load        shardLoad
 	// isReady is set if the leader serves and no action is pending. The planner acts on no other shard.
 	isReady bool
-	// wasMoved and wasTransferred are set for Policy.Cooldown.
+	// wasMoved and wasTransferred are set for Policy.MoveCooldown and Policy.TransferCooldown.
 	wasMoved, wasTransferred bool
+	// busyFor and isPresplit follow from shardEntry.
+	busyFor    time.Duration
+	isPresplit bool
 	// isCold is set once the shard has had little load and the same span for Policy.MergeDelay.
 	isCold bool
 	// hasLearnerTimedOut is set if the learner has taken too long. stalledNode has or had such a learner, or is 0.
 	hasLearnerTimedOut bool
 	stalledNode        keyspace.NodeID
+	// startsCooldown is set by the planner for the action of this pass.
+	startsCooldown bool
+	// isPaired is set by the planner for a shard that is about to merge.
+	isPaired bool
 	// members are the shard's nodes once its changes in progress are done. The planner sets them.
 	members []*nodeLoad
 }
@@ -99,8 +112,6 @@ type planInput struct {
 	shards []shardView
 	// lastInitialShard is the highest shard ID of the bootstrap plan.
 	lastInitialShard keyspace.ShardID
-	// isLoadChanging is set while the total rate rises or falls so fast that the nodes' reports are not comparable.
-	isLoadChanging bool
 }
 
 // action is one request to a shard's leader, valid for one generation of its descriptor.
@@ -112,7 +123,11 @@ type action struct {
 	add, remove keyspace.NodeID
 	// destination is set if the action is a step of a move to these nodes.
 	destination []keyspace.NodeID
-	splitKey    keyspace.Key
+	// startsCooldown is set for the first step of a move, unless that fills a node.
+	startsCooldown bool
+	splitKey       keyspace.Key
+	// isRequested is set for a split that a client asked for.
+	isRequested bool
 	// other is the right shard of a merge. For a split, the executor allocates it.
 	other keyspace.ShardID
 }
@@ -125,7 +140,10 @@ type nodeLoad struct {
 	replicaCount, leaderCount int
 	leaderRate                float64
 	// totals sums the weights of the node's replicas.
-	totals weights
+	totals      weights
+	storedBytes uint64
+	// lacksShare is set for a filling node whose size this pass has found below the mean.
+	lacksShare bool
 	// moveCount counts the Raft snapshots that the node is sending or receiving, or will for a move in progress.
 	moveCount int
 	// transferCount counts the transfers planned from or to the node.
@@ -160,16 +178,20 @@ type zoneNodes struct {
 	targets []*nodeLoad
 }
 
-// planActions returns the next actions, at most one for each shard. It has no other effect than on the elements of input.shards.
+// planActions returns the next actions, at most one for each shard. It has no other effect than on the elements of input.
 func planActions(input planInput) []action {
 	p := newPlanner(input)
 	p.visitReadyShards(p.drainLeader)
 	p.planRepairs()
 	p.visitReadyShards(p.continueMove)
-	p.planSplits()
+	p.planSplits(p.selectSizeSplitKey)
 	p.planMerges()
 	p.balanceReplicas()
 	p.balanceLeaders()
+	p.planSplits(p.selectLoadSplitKey)
+	for index := range input.nodes {
+		input.nodes[index].isFilling = p.nodesByID[input.nodes[index].id].isFilling
+	}
 	return p.actions
 }
 
@@ -201,18 +223,14 @@ func newPlanner(input planInput) *planner {
 		if zone := zonesByName[view.zone]; node.acceptsRepairs() {
 			zone.targets = append(zone.targets, node)
 		}
+		hasData := slices.ContainsFunc(node.shards, func(shard *shardView) bool { return !shard.isCatalog() })
+		node.isFilling = node.isFilling || !hasData || node.isLost() || node.isLeaving() || node.isReserved
 		if node.isActive() {
 			p.active = append(p.active, node)
 		}
 	}
 	for _, node := range p.active {
 		p.meanRate += node.leaderRate / float64(len(p.active))
-	}
-	measuredRate := p.meanRate
-	for _, node := range p.active {
-		node.leaderRate += node.surcharge * measuredRate
-		node.totals[metricRate] += node.surcharge * measuredRate
-		p.meanRate += node.surcharge * measuredRate / float64(len(p.active))
 	}
 	return p
 }
@@ -276,10 +294,12 @@ func (p *planner) setMembers(shard *shardView, members []*nodeLoad) {
 	weight := p.weighReplica(shard)
 	for _, node := range shard.members {
 		node.replicaCount--
+		node.storedBytes -= shard.load.sizeBytes
 		node.totals.add(weight, -1)
 	}
 	for _, node := range members {
 		node.replicaCount++
+		node.storedBytes += shard.load.sizeBytes
 		node.totals.add(weight, 1)
 		if !slices.Contains(shard.members, node) {
 			node.shards = append(node.shards, shard)
@@ -330,7 +350,7 @@ func (p *planner) getNode(id keyspace.NodeID) *nodeLoad {
 }
 
 func (p *planner) emit(shard *shardView, planned action) {
-	shard.isReady, planned.descriptor = false, shard.descriptor
+	shard.isReady, planned.descriptor, planned.startsCooldown = false, shard.descriptor, shard.startsCooldown
 	p.actions = append(p.actions, planned)
 }
 

@@ -60,8 +60,15 @@ func (m *model) plan() []action {
 	return planActions(input)
 }
 
+func (m *model) endCooldowns() {
+	for index := range m.shards {
+		m.shards[index].wasMoved = false
+	}
+}
+
 // converge applies passes until one is empty, and returns the number of membership changes.
 func (m *model) converge(t require.TestingT) (changeCount int) {
+	m.endCooldowns()
 	before := m.operationCounts[wire.Operation_OPERATION_CHANGE_REPLICAS]
 	for passCount := 0; m.applyPass(t) > 0; passCount++ {
 		require.Less(t, passCount, 1000, "the planner does not converge")
@@ -80,6 +87,7 @@ func (m *model) applyPass(t require.TestingT) int {
 		require.True(t, planned.add == 0 || m.isLive(planned.add))
 		seen[planned.descriptor], shard.destination = true, planned.destination
 		m.operationCounts[planned.operation]++
+		shard.wasMoved = shard.wasMoved || planned.startsCooldown
 		switch planned.operation {
 		case wire.Operation_OPERATION_TRANSFER_LEADER:
 			require.NotNil(t, shard.descriptor.FindByNode(planned.add))

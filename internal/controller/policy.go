@@ -2,18 +2,18 @@ package controller
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
 // The defaults of Policy.
 const (
-	DefaultSplitBytes    = 512 << 20
-	DefaultSplitRate     = 50_000
-	DefaultBusyRate      = 500
-	DefaultMergeDelay    = 2 * time.Minute
-	DefaultMergeInterval = 5 * time.Second
-	DefaultCooldown      = 10 * time.Second
+	DefaultSplitBytes       = 512 << 20
+	DefaultSplitRate        = 50_000
+	DefaultBusyRate         = 500
+	DefaultMergeDelay       = 2 * time.Minute
+	DefaultMergeInterval    = 5 * time.Second
+	DefaultTransferCooldown = 10 * time.Second
+	DefaultMoveCooldown     = 10 * time.Minute
 )
 
 // Policy holds the thresholds of placement. A zero field selects the default. Rates are requests a second.
@@ -29,15 +29,16 @@ type Policy struct {
 	MergeDelay time.Duration
 	// MergeInterval separates the merges that involve one node, because each flushes its engine.
 	MergeInterval time.Duration
-	// Cooldown is how long balancing leaves a shard alone after it has moved the shard or its leadership.
-	Cooldown time.Duration
+	// TransferCooldown and MoveCooldown are the least times between two transfers, and two moves, that balancing gives one shard.
+	TransferCooldown, MoveCooldown time.Duration
 }
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
 		SplitBytes: cmp.Or(p.SplitBytes, DefaultSplitBytes), SplitRate: cmp.Or(p.SplitRate, DefaultSplitRate),
 		BusyRate: cmp.Or(p.BusyRate, DefaultBusyRate), MergeDelay: cmp.Or(p.MergeDelay, DefaultMergeDelay),
-		MergeInterval: cmp.Or(p.MergeInterval, DefaultMergeInterval), Cooldown: cmp.Or(p.Cooldown, DefaultCooldown),
+		MergeInterval:    cmp.Or(p.MergeInterval, DefaultMergeInterval),
+		TransferCooldown: cmp.Or(p.TransferCooldown, DefaultTransferCooldown), MoveCooldown: cmp.Or(p.MoveCooldown, DefaultMoveCooldown),
 	}
 }
 
@@ -52,5 +53,5 @@ func (p Policy) getSplitRate(meanRate float64) float64 {
 // getColdRate returns the rate below which a shard may merge. Two such shards have a fifth of the rate that splits one.
 func (p Policy) getColdRate(meanRate float64) float64 { return p.getSplitRate(meanRate) / 10 }
 
-// getRateTolerance returns how far from meanRate a node's load may be. The second term exceeds the noise of random arrivals.
-func getRateTolerance(meanRate float64) float64 { return max(0.08*meanRate, 2.5*math.Sqrt(meanRate)) }
+// getCheapCopyBytes returns the size up to which a shard moves although no node is at risk.
+func (p Policy) getCheapCopyBytes() uint64 { return max(p.SplitBytes/64, minBaseSize) }

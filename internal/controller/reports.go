@@ -131,6 +131,9 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad) {
 		}
 		return key
 	}
+	if load.RequestRate > 2*s.load.rate {
+		s.busySince = time.Time{}
+	}
 	s.load.rate, s.load.sizeSplitKey, s.load.loadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
 	if load.SizeBytes != nil {
 		s.load.sizeBytes, s.load.hasSize = *load.SizeBytes, true

@@ -13,36 +13,46 @@ const (
 	maxPassSplits = 128
 	// nodesPerMergeMove keeps the copies for merges, which are never urgent, out of the cluster's p99.
 	nodesPerMergeMove = 100
-	// splitExcess is how far above the mean a node must be for a split. Leader transfers start lower, and often suffice.
-	splitExcess = 0.12
+	// splitMargin is the share of the mean load by which a split needs more excess than a leader transfer, which often suffices.
+	splitMargin = 0.04
 )
 
-func (p *planner) planSplits() {
+func (p *planner) planSplits(selectKey func(*shardView) keyspace.Key) {
 	splitCount := 0
 	p.visitReadyShards(func(shard *shardView) {
-		if key := p.selectSplitKey(shard); key != nil && splitCount < maxPassSplits && !shard.isCatalog() {
+		if key := selectKey(shard); key != nil && splitCount < maxPassSplits && !shard.isCatalog() {
 			splitCount++
 			p.emit(shard, action{operation: wire.Operation_OPERATION_SPLIT, splitKey: key})
 		}
 	})
 }
 
-// selectSplitKey returns nil unless the shard is too large, or its load is too high for one shard or keeps a busy node above the mean.
-func (p *planner) selectSplitKey(shard *shardView) keyspace.Key {
-	load := &shard.load
-	if load.loadSplitKey != nil && load.rate >= p.policy.getSplitRate(p.meanRate) {
-		limit := max(p.policy.BusyRate, p.meanRate+max(splitExcess*p.meanRate, getRateTolerance(p.meanRate)))
-		if load.rate >= p.policy.SplitRate || p.getNode(shard.leader).leaderRate > limit {
-			return load.loadSplitKey
-		}
+func (p *planner) selectSizeSplitKey(shard *shardView) keyspace.Key {
+	if shard.load.sizeBytes <= p.policy.SplitBytes {
+		return nil
 	}
-	if load.sizeBytes > p.policy.SplitBytes {
-		return load.sizeSplitKey
-	}
-	return nil
+	return shard.load.sizeSplitKey
 }
 
-// planMerges merges small cold neighbours, after moving the smaller one to the other's nodes.
+// selectLoadSplitKey returns nil unless the shard's load is too high for one shard, or keeps its leader above the nodes
+// that could take a half. Those are its own replicas, unless they are so busy that a half may move.
+func (p *planner) selectLoadSplitKey(shard *shardView) keyspace.Key {
+	load, leader := &shard.load, p.getNode(shard.leader)
+	if load.loadSplitKey == nil || load.rate >= p.policy.SplitRate {
+		return load.loadSplitKey
+	}
+	meanRate := shard.computeMeanLeaderRate()
+	if shard.busyFor > 0 {
+		meanRate = min(meanRate, p.meanRate)
+	}
+	if load.rate < p.policy.getSplitRate(meanRate) ||
+		leader.leaderRate <= max(p.policy.BusyRate, (1+splitMargin)*meanRate+leader.getRateTolerance(meanRate)) {
+		return nil
+	}
+	return load.loadSplitKey
+}
+
+// planMerges merges small cold neighbours. An idle shard costs little, so one moves to its neighbour's nodes only if it is nearly empty.
 func (p *planner) planMerges() {
 	moveBudget := 1 + p.nodeCount/nodesPerMergeMove
 	for index := range p.shards {
@@ -56,17 +66,17 @@ func (p *planner) planMerges() {
 			continue
 		}
 		moved, fixed := right, left
-		if left.destination != nil || (right.destination == nil && left.load.sizeBytes < right.load.sizeBytes) {
+		if left.destination != nil || (right.destination == nil && !left.wasMoved && left.load.sizeBytes < right.load.sizeBytes) {
 			moved, fixed = left, right
 		}
 		switch {
 		case !hasSameNodes(left.members, right.members):
-			if moveBudget > 0 && fixed.isReady && p.isMovable(moved) && len(left.members) == len(right.members) &&
+			if moveBudget > 0 && fixed.isReady && p.isMovable(moved) && !moved.wasMoved && moved.load.sizeBytes <= p.policy.getCheapCopyBytes() && len(left.members) == len(right.members) &&
 				!slices.ContainsFunc(fixed.members, func(node *nodeLoad) bool { return !node.canReceive() }) {
-				p.startMove(moved, fixed.members)
+				p.startMove(moved, fixed.members, true)
 				moveBudget--
 			}
-		case left.isReady && right.isReady && !slices.ContainsFunc(left.members, func(node *nodeLoad) bool { return node.hasMerged || !node.isSettled }):
+		case left.isReady && right.isReady && !slices.ContainsFunc(left.members, func(node *nodeLoad) bool { return node.hasMerged || !node.isSettled || node.isDegraded }):
 			for _, node := range left.members {
 				node.hasMerged = true
 			}
@@ -74,7 +84,7 @@ func (p *planner) planMerges() {
 			right.isReady = false
 		}
 		// Balancing must not separate the pair, and neither shard is part of a second one.
-		left.wasMoved, right.wasMoved = true, true
+		left.isPaired, right.isPaired = true, true
 		index++
 	}
 }

@@ -137,7 +137,7 @@ func (s *session) storeDescriptors(ctx context.Context) error {
 
 func (s *session) storeSilences(ctx context.Context) error {
 	silences := s.cluster.listSilences()
-	if slices.EqualFunc(silences.Silences, s.storedSilences.GetSilences(), func(a, b *wire.NodeSilences_Silence) bool {
+	if slices.Equal(silences.FillingNodeIds, s.storedSilences.GetFillingNodeIds()) && slices.EqualFunc(silences.Silences, s.storedSilences.GetSilences(), func(a, b *wire.NodeSilences_Silence) bool {
 		return a.NodeId == b.NodeId && a.DurationNs == b.DurationNs
 	}) {
 		return nil

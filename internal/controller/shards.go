@@ -21,6 +21,10 @@ type shardEntry struct {
 	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
+	// busySince is zero unless the shard's nodes have been busy from then on, and its rate has not jumped.
+	busySince time.Time
+	// isPresplit is set from a split that a client requested until the shard has load or data.
+	isPresplit bool
 	// sibling is the other half of the shard's last split, at splitAt, or nil.
 	sibling  *shardEntry
 	splitAt  time.Time
@@ -152,6 +156,7 @@ func (c *cluster) learnSplit(split action, now time.Time) {
 		return
 	}
 	left.sibling, right.sibling, left.splitAt, right.splitAt = right, left, now, now
+	right.busySince, right.isPresplit = left.busySince, split.isRequested
 	if !left.load.hasSize && !right.load.hasSize {
 		left.load = shardLoad{rate: left.load.rate / 2, sizeBytes: left.load.sizeBytes / 2}
 		right.load = left.load

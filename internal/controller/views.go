@@ -17,9 +17,9 @@ const (
 	startTimeout = 5 * time.Second
 	// idlePlanInterval separates planning passes while nothing changes.
 	idlePlanInterval = 5 * time.Second
-	// The load is changing while the total rate differs by more than maxLoadChange from its average over loadAveragePeriod.
-	maxLoadChange     = 0.2
-	loadAveragePeriod = 2 * time.Second
+	// utilizationPeriod is that of a node's average. The planner sees it in utilizationSteps steps, so that noise causes no pass.
+	utilizationPeriod = 2 * time.Second
+	utilizationSteps  = 8
 	// reportCost is the number of requests that load a node as much as one report, with the placement that follows from it.
 	reportCost = 4
 	// If one half of a split is left with under 1/futileSplitRatio of the other's load, the load is moving through
@@ -36,13 +36,13 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 	for _, entry := range c.nodes {
 		if entry.isLive(now) {
 			entry.healthyFor += elapsed
+			entry.utilization += (estimateUtilization(entry.report.Metrics) - entry.utilization) * min(1, float64(elapsed)/float64(utilizationPeriod))
 			liveCount++
 		} else {
-			entry.silentFor, entry.healthyFor = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0
+			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, 0
 		}
 		c.updateInactivity(entry)
 	}
-	c.updateCongestion(now, elapsed)
 	nodes := c.buildNodeViews(now)
 	if !c.hasChanged && slices.Equal(nodes, c.plannedNodes) && now.Sub(c.plannedAt) < idlePlanInterval {
 		return planInput{}, false
@@ -54,32 +54,42 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 		}
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
-	c.averageRate += (totalRate - c.averageRate) * min(1, float64(now.Sub(c.plannedAt))/float64(loadAveragePeriod))
 	c.hasChanged, c.plannedNodes, c.plannedAt = false, nodes, now
 	for _, shard := range c.shards {
 		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
+		if shard.busySince = cmp.Or(shard.busySince, now); !c.hasBusyNodes(shard.route.Shard) {
+			shard.busySince = time.Time{}
+		}
+		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
 		if shard.destination != nil && c.isMoveOver(shard, now) {
 			shard.destination = nil
 		}
 	}
-	input = c.buildInput(nodes, now)
-	input.isLoadChanging = math.Abs(totalRate-c.averageRate) > max(maxLoadChange*totalRate, c.policy.getLowLoadRate())
-	return input, true
+	return c.buildInput(nodes, now), true
+}
+
+// recordFilling takes the nodes of a planInput that planActions has updated.
+func (c *cluster) recordFilling(nodes []nodeView) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range nodes {
+		c.nodesByID[node.id].isFilling = node.isFilling
+	}
 }
 
 // isMoveOver reports whether the shard has reached its destination, or one of those nodes is no longer fit.
 func (c *cluster) isMoveOver(shard *shardEntry, now time.Time) bool {
 	hasArrived := true
 	for _, id := range shard.destination {
-		if view := c.buildNodeView(c.nodesByID[id], now); !view.acceptsBalancing() {
+		if view := c.buildNodeView(c.nodesByID[id], now); !view.isActive() || view.isDiskFull {
 			return true
 		}
 		hasArrived = hasArrived && shard.route.Shard.FindByNode(id).IsVoter()
 	}
 	if hasArrived {
-		shard.movedAt, shard.transferredAt = now, time.Time{}
+		shard.transferredAt = time.Time{}
 	}
 	return hasArrived
 }
@@ -93,12 +103,13 @@ func (c *cluster) buildNodeViews(now time.Time) []nodeView {
 }
 
 func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
-	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone, mode: n.mode, hasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
+	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone, mode: n.mode, isFilling: n.isFilling, hasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
 	switch {
 	case n.isLive(now):
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
-		view.isCongested, view.surcharge = n.congestion.duration > 0, n.congestion.surcharge
-		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay && n.report.Metrics.GetDegradation() == nil
+		view.isDegraded, view.availableBytes = n.report.Metrics.GetDegradation() != nil, n.report.Metrics.GetAvailableGib()<<30
+		view.utilization = math.Round(n.utilization*utilizationSteps) / utilizationSteps
+		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
 		view.state = nodeRetired
 	case n.report == nil && n.silentFor < startTimeout:
@@ -125,7 +136,8 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 	view := shardView{
 		descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
 		destination: entry.destination, load: entry.load, isCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
-		wasMoved: now.Sub(entry.movedAt) < c.policy.Cooldown, wasTransferred: now.Sub(entry.transferredAt) < c.policy.Cooldown,
+		wasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, isPresplit: entry.isPresplit,
+		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: now.Sub(cmp.Or(entry.busySince, now)),
 		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
 	if view.isCatalog() {
@@ -147,7 +159,7 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 	return view
 }
 
-// listSilences returns the silences that a later controller should continue.
+// listSilences returns the silences and the filling that a later controller should continue.
 func (c *cluster) listSilences() *wire.NodeSilences {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -155,6 +167,9 @@ func (c *cluster) listSilences() *wire.NodeSilences {
 	for _, entry := range c.nodes {
 		if !entry.isRetired && entry.silentFor >= c.getSteadyReportInterval() {
 			stored.Silences = append(stored.Silences, &wire.NodeSilences_Silence{NodeId: entry.node.Id, DurationNs: int64(entry.silentFor)})
+		}
+		if !entry.isRetired && entry.isFilling {
+			stored.FillingNodeIds = append(stored.FillingNodeIds, entry.node.Id)
 		}
 	}
 	return stored

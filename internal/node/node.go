@@ -197,6 +197,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		Pace:              p.pacer.Pace,
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
+		ReadCPUTime:       readCPUTimePerCore,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
 		Clock:             p.clock,

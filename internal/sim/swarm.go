@@ -96,7 +96,7 @@ func drawConfig(random *rand.Rand) Config {
 	if random.IntN(2) == 0 {
 		config.Placement = controller.Policy{
 			SplitBytes: drawElement[uint64](random, 0, 8<<10), SplitRate: drawElement(random, 0, 15.0), BusyRate: drawElement(random, 0, 10.0),
-			MergeDelay: drawDuration(time.Second, 1, 3), MergeInterval: 200 * time.Millisecond, Cooldown: time.Second,
+			MergeDelay: drawDuration(time.Second, 1, 3), MergeInterval: 200 * time.Millisecond, TransferCooldown: time.Second, MoveCooldown: time.Second,
 		}
 	}
 	return config

@@ -3350,9 +3350,11 @@ func (x *NodeRecord) GetVersion() uint64 {
 type NodeSilences struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In node_id order.
-	Silences      []*NodeSilences_Silence `protobuf:"bytes,1,rep,name=silences,proto3" json:"silences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Silences []*NodeSilences_Silence `protobuf:"bytes,1,rep,name=silences,proto3" json:"silences,omitempty"`
+	// The nodes that have yet to take their share of the replicas, in ascending order.
+	FillingNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=filling_node_ids,json=fillingNodeIds,proto3" json:"filling_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeSilences) Reset() {
@@ -3388,6 +3390,13 @@ func (*NodeSilences) Descriptor() ([]byte, []int) {
 func (x *NodeSilences) GetSilences() []*NodeSilences_Silence {
 	if x != nil {
 		return x.Silences
+	}
+	return nil
+}
+
+func (x *NodeSilences) GetFillingNodeIds() []uint64 {
+	if x != nil {
+		return x.FillingNodeIds
 	}
 	return nil
 }
@@ -3853,9 +3862,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x04lost\x18Q \x01(\bR\x04lost\x12(\n" +
 	"\x10replaced_node_id\x18\x03 \x01(\x04R\x0ereplacedNodeId\x124\n" +
 	"\x04mode\x18\x04 \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\x9d\x01\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\xc7\x01\n" +
 	"\fNodeSilences\x12H\n" +
-	"\bsilences\x18\x01 \x03(\v2,.driftproof.internal.v1.NodeSilences.SilenceR\bsilences\x1aC\n" +
+	"\bsilences\x18\x01 \x03(\v2,.driftproof.internal.v1.NodeSilences.SilenceR\bsilences\x12(\n" +
+	"\x10filling_node_ids\x18\x02 \x03(\x04R\x0efillingNodeIds\x1aC\n" +
 	"\aSilence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +

@@ -399,7 +399,11 @@ type NodeMetrics struct {
 	// The time that the node stamps with, less its clock. It is 0 unless most clocks have stepped, or have been ahead.
 	TimeCorrectionMs int64 `protobuf:"varint,20,opt,name=time_correction_ms,json=timeCorrectionMs,proto3" json:"time_correction_ms,omitempty"`
 	// Unset unless the node is much slower than its peers.
-	Degradation   *Degradation `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	Degradation *Degradation `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	// The share of its cores that the process uses.
+	CpuUtilization float32 `protobuf:"fixed32,60,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	// The disk space that puts may still use, rounded up. It is 0 if the node cannot tell.
+	AvailableGib  uint64 `protobuf:"varint,61,opt,name=available_gib,json=availableGib,proto3" json:"available_gib,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +541,20 @@ func (x *NodeMetrics) GetDegradation() *Degradation {
 		return x.Degradation
 	}
 	return nil
+}
+
+func (x *NodeMetrics) GetCpuUtilization() float32 {
+	if x != nil {
+		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *NodeMetrics) GetAvailableGib() uint64 {
+	if x != nil {
+		return x.AvailableGib
+	}
+	return 0
 }
 
 // Degradation is a health.Status.
@@ -1134,7 +1152,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xb1\x05\n" +
+	"\x06change\"\xff\x05\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -1153,7 +1171,9 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\vlog_stalled\x18\t \x01(\bR\n" +
 	"logStalled\x12,\n" +
 	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
-	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\"b\n" +
+	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12'\n" +
+	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12#\n" +
+	"\ravailable_gib\x18= \x01(\x04R\favailableGib\"b\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +

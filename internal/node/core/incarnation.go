@@ -188,6 +188,8 @@ func (c *incarnation) startControl() {
 		Engine:             c.engine,
 		MaxClockSkew:       config.MaxClockSkew,
 		IsDiskFull:         c.node.isDiskFull.Load,
+		GetAvailableBytes:  func() uint64 { return c.node.space.Load().GetUsableBytes() },
+		ReadCPUTime:        config.ReadCPUTime,
 		Runtime:            config.Runtime,
 		Logger:             c.logger,
 		NeedsSeedsToGrow:   c.node.needsSeedsToGrow,

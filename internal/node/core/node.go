@@ -94,6 +94,8 @@ type Config struct {
 	SimulateEngineLatency func()
 	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
 	OnStoreOpen func(Components)
+	// ReadCPUTime is controller.AgentConfig.ReadCPUTime.
+	ReadCPUTime func() time.Duration
 	// OnTokenLog is controller.AgentConfig.OnTokenLog.
 	OnTokenLog func(entryCount uint64)
 	Logger     *slog.Logger

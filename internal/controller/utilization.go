@@ -1,0 +1,63 @@
+package controller
+
+// Request rates say where the load is, and utilization says whether that matters. Every action delays
+// some requests, so the more capacity a node has left, the more imbalance it keeps.
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// busyUtilization is the most that three nodes can have if two of them are to carry the load.
+	busyUtilization = 2.0 / 3
+	// A node whose median write takes writeLatencyLimit is fully utilized, whatever resource it lacks.
+	writeLatencyLimit = 20 * time.Millisecond
+	// minRateTolerance is above the error of comparing reports from different moments.
+	minRateTolerance = 0.08
+	// A load that has lasted some time is expected to last as long again. A copy is therefore worth starting once the
+	// load has lasted as long as the copy takes on busy nodes: copySetupTime, plus its size at copyBytesPerSecond.
+	copySetupTime      = 3 * time.Second
+	copyBytesPerSecond = 16 << 20
+	// A key must divide a shard's requests in two consecutive measurements on a node that is busy, and otherwise for
+	// steadySplitKeyDelay, which a load that moves through the key space does not reach.
+	busySplitKeyDelay   = measureInterval / 2
+	steadySplitKeyDelay = 10 * time.Second
+)
+
+// estimateUtilization returns a value from 0 to 1. metrics may be nil.
+func estimateUtilization(metrics *wire.NodeMetrics) float64 {
+	var writes bucketRates
+	writes.add(metrics.GetWriteRates())
+	return float64(min(1, max(metrics.GetCpuUtilization(), writes.estimateQuantile(0.5)/float32(writeLatencyLimit.Milliseconds()))))
+}
+
+// hasBusyNodes uses the mean over the replicas, which a change of leaders, as from a degraded node, leaves the same.
+func (c *cluster) hasBusyNodes(descriptor *wire.Descriptor) bool {
+	var total float64
+	for _, replica := range descriptor.Replicas {
+		if node := c.nodesByID[replica.Node()]; node != nil {
+			total += node.utilization
+		}
+	}
+	return total >= busyUtilization*float64(len(descriptor.Replicas))
+}
+
+func getSplitKeyDelay(utilization float64) time.Duration {
+	if utilization >= busyUtilization {
+		return busySplitKeyDelay
+	}
+	return steadySplitKeyDelay
+}
+
+// isWorthMoving reports whether the shard's load justifies a copy of all its replicas.
+func (s *shardView) isWorthMoving() bool {
+	return (s.busyFor - copySetupTime).Seconds() >= float64(s.load.sizeBytes)*float64(len(s.members))/copyBytesPerSecond
+}
+
+// getRateTolerance returns how far from meanRate the node's load may be. The last term exceeds the noise of random arrivals.
+func (n *nodeView) getRateTolerance(meanRate float64) float64 {
+	return max((1-n.utilization)/3*meanRate, minRateTolerance*meanRate, 2.5*math.Sqrt(meanRate))
+}

@@ -1,0 +1,127 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func makeWriteMetrics(latency time.Duration) *wire.NodeMetrics {
+	rates := make([]float32, store.LatencyBucketCount+1)
+	index := 0
+	for store.GetLatencyBound(index) < latency {
+		index++
+	}
+	rates[index] = 100
+	return &wire.NodeMetrics{WriteRates: rates}
+}
+
+func TestShardIsBusyOnlyWhileItsNodesAreAndItsRateIsSteady(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+	measureBusyTime := func(first, others *wire.NodeMetrics) time.Duration {
+		reports[0].Metrics, reports[1].Metrics, reports[2].Metrics = first, others, others
+		for range 30 {
+			now = now.Add(time.Second)
+			sendReports(t, c, now, reports...)
+			c.preparePass(now, time.Second)
+		}
+		return c.buildShardView(c.shards[1], now).busyFor
+	}
+	slow, busy := makeWriteMetrics(time.Second), &wire.NodeMetrics{CpuUtilization: 0.9}
+	require.Zero(t, measureBusyTime(slow, &wire.NodeMetrics{CpuUtilization: 0.4}))
+	require.Greater(t, measureBusyTime(slow, slow), 25*time.Second)
+	require.Greater(t, measureBusyTime(busy, busy), 55*time.Second)
+	c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 1000})
+	require.Less(t, measureBusyTime(busy, busy), 30*time.Second)
+	require.Zero(t, measureBusyTime(nil, nil))
+}
+
+func TestHotRangeOnNodesWithCapacityIsSpreadWithoutACopy(t *testing.T) {
+	m, load := newModel(t, 16, 4, 4, 4), newZipfLoad(1, 5000)
+	for range 50 {
+		load.measure(m, 1)
+		m.applyPass(t)
+	}
+	require.Zero(t, m.operationCounts[wire.Operation_OPERATION_CHANGE_REPLICAS])
+	require.InDelta(t, 3, m.operationCounts[wire.Operation_OPERATION_SPLIT], 1)
+}
+
+func TestLargerShardNeedsALongerLoadToMove(t *testing.T) {
+	m := newModel(t, 16, 2, 2, 2)
+	m.setBusy()
+	countMoves := func(busyFor time.Duration) int {
+		for index := 1; index <= 8; index++ {
+			m.shards[index].load.rate, m.shards[index].load.sizeBytes, m.shards[index].busyFor = 1000, 160<<20, busyFor
+		}
+		return m.converge(t)
+	}
+	require.Zero(t, countMoves(30*time.Second))
+	require.Equal(t, 4*3, countMoves(30*time.Second+copySetupTime))
+}
+
+func TestGrowthMovesNothingOnceTheNewNodeHasItsShare(t *testing.T) {
+	m := newModel(t, 60, 2, 2, 2)
+	id := m.addNode("a")
+	m.applyPass(t)
+	require.True(t, m.nodes[id-1].isFilling)
+	m.converge(t)
+	for index := range m.shards {
+		if shard := &m.shards[index]; shard.descriptor.FindByNode(id) == nil {
+			shard.load.sizeBytes = 400 << 20
+		}
+	}
+	require.Zero(t, m.converge(t))
+}
+
+func TestNextControllerContinuesToFillANode(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c := loadPlan(plan, 1)
+	c.recordFilling([]nodeView{{id: 2, isFilling: true}})
+	stored := storedState{nodes: []*wire.NodeRecord{{Node: plan.Nodes[0]}, {Node: plan.Nodes[1]}}, silences: c.listSilences()}
+	nodes := newCluster(Config{}, stored, startTime).buildNodeViews(startTime)
+	require.Equal(t, []bool{false, true}, []bool{nodes[0].isFilling, nodes[1].isFilling})
+}
+
+func TestDegradedNodeGetsNoLeadershipAndCausesNoMove(t *testing.T) {
+	m := newModel(t, 120, 2, 2, 2)
+	for index := range m.shards {
+		m.shards[index].load.rate = 100
+	}
+	m.setBusy()
+	m.setState(nodeSilent, 1)
+	m.setState(nodeLive, 1)
+	m.nodes[0].isDegraded = true
+	require.Zero(t, m.converge(t))
+	require.Zero(t, m.countLeaders()[0])
+	m.nodes[0].isDegraded = false
+	require.Zero(t, m.converge(t))
+	require.InDelta(t, 20, m.countLeaders()[0], 2)
+}
+
+// scriptedEngine returns its sizes in turn.
+type scriptedEngine struct{ sizes []uint64 }
+
+func (e *scriptedEngine) EstimateSize(keyspace.Span) (size uint64, err error) {
+	size, e.sizes = e.sizes[0], e.sizes[1:]
+	return size, nil
+}
+
+func (*scriptedEngine) FindSplitKey(keyspace.Span) (keyspace.Key, error) {
+	return keyspace.MakeKey(1, nil), nil
+}
+
+func TestOnlyALastingSizeSplitsAShard(t *testing.T) {
+	engine, shard := &scriptedEngine{sizes: []uint64{60, 66, 130, 56, 101, 110}}, &shardMeter{}
+	for m := newMeter(&AgentConfig{Engine: engine}); len(engine.sizes) > 0; {
+		require.Nil(t, shard.current.sizeSplitKey)
+		require.LessOrEqual(t, shard.current.sizeBytes, uint64(66))
+		m.updateSize(shard, keyspace.FullSpan(), 100, startTime)
+	}
+	require.NotNil(t, shard.current.sizeSplitKey)
+}
