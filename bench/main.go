@@ -22,7 +22,7 @@ func main() {
 	root.AddCommand(newKVCommand(), newParcelCommand(), newIdleCommand(), newFailoverCommand(),
 		newElectionsCommand(), newLatencyCommand(), newHotCommand(), newOverloadCommand(), newFloodCommand(), newNodeFailureCommand(),
 		newRollingRestartCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(),
-		newYCSBCommand(), newInterfacesCommand(), newPatternsCommand(), newLoadCommand())
+		newYCSBCommand(), newInterfacesCommand(), newPatternsCommand(), newShapesCommand(), newLoadCommand())
 	err := root.ExecuteContext(ctx)
 	if ctx.Err() != nil {
 		err = errors.New("interrupted by a signal")

@@ -1,0 +1,257 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+const (
+	shapeValueBytes, idleValueBytes = 1024, 16 << 10
+	shardPollInterval               = 250 * time.Millisecond
+	// A second counts as overloaded if more than overloadedShare of its calls miss their limit.
+	overloadedShare = 0.1
+)
+
+type shapesBenchmark struct {
+	*rig
+	shapeNames       []string
+	changeName       string
+	rate, idleMiB    int
+	warmup, duration time.Duration
+	hasExport        bool
+}
+
+// nodeChanges are the values of --change. Each concerns the last node.
+var nodeChanges = map[string]func(context.Context, *servers, *client.Client) error{
+	"none": func(context.Context, *servers, *client.Client) error { return nil },
+	"add": func(ctx context.Context, target *servers, _ *client.Client) error {
+		_, err := target.cluster.AddNode(ctx)
+		return err
+	},
+	"decommission": func(ctx context.Context, target *servers, connection *client.Client) error {
+		_, err := connection.SetNodeMode(ctx, uint64(len(target.endpoints)), client.NodeDecommissioned)
+		return err
+	},
+	"kill": func(_ context.Context, target *servers, _ *client.Client) error {
+		target.cluster.Nodes[len(target.endpoints)-1].Kill()
+		return nil
+	},
+}
+
+func newShapesCommand() *cobra.Command {
+	b := &shapesBenchmark{rig: newDenseRig()}
+	b.nodeCount, b.coresPerNode, b.memory, b.nodeFlags = 12, 1, "512MiB", []string{"--repair-delay", "5s"}
+	command := b.newCommand("shapes", "Moves, copied bytes and latency under uneven traffic, on a new cluster for each shape", b.run)
+	for _, shape := range shapes {
+		b.shapeNames = append(b.shapeNames, shape.name)
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&b.shapeNames, "shapes", b.shapeNames, "shapes to run, in order")
+	flags.IntVar(&b.rate, "rate", 8000, "calls a second")
+	flags.DurationVar(&b.warmup, "warmup", 30*time.Second, "time before the measured part")
+	flags.DurationVar(&b.duration, "duration", 90*time.Second, "measured time")
+	flags.BoolVar(&b.hasExport, "export", false, "scan whole tenants beside the calls")
+	flags.StringVar(&b.changeName, "change", "none", "after the warm-up: add, decommission or kill a node")
+	flags.IntVar(&b.idleMiB, "idle-mib", 0, "MiB of further values, which get no requests")
+	return command
+}
+
+func (b *shapesBenchmark) run(ctx context.Context) error {
+	if err := errors.Join(checkPositive("rate", b.rate), checkPositive("warmup", b.warmup), checkPositive("duration", b.duration)); err != nil {
+		return err
+	}
+	if nodeChanges[b.changeName] == nil {
+		return fmt.Errorf("--change is %q, expected one of %s", b.changeName, slices.Sorted(maps.Keys(nodeChanges)))
+	}
+	for _, name := range b.shapeNames {
+		index := slices.IndexFunc(shapes, func(shape shape) bool { return shape.name == name })
+		if index < 0 {
+			return fmt.Errorf("--shapes has %q, expected some of its default values", name)
+		}
+		if err := b.runShape(ctx, &traffic{shape: shapes[index], seed: rand.Uint64(), rate: b.rate}); err != nil {
+			return fmt.Errorf("shape %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (b *shapesBenchmark) runShape(ctx context.Context, t *traffic) error {
+	target, err := b.startServers(ctx, storeDriftproof)
+	if err != nil {
+		return err
+	}
+	defer target.discard()
+	connection, err := client.Connect(ctx, target.endpoints)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := b.loadData(ctx, connection, t); err != nil {
+		return err
+	}
+	var samples []*sample
+	var changes placementChanges
+	group, groupContext := errgroup.WithContext(ctx)
+	exporting, stopExports := context.WithCancel(groupContext)
+	defer stopExports()
+	group.Go(func() error {
+		defer stopExports()
+		samples = runOpenLoop(groupContext, float64(b.rate), b.warmup+b.duration, t.sendCall)
+		return findWrongAnswer(samples)
+	})
+	if b.hasExport {
+		group.Go(func() error { return t.repeatExports(exporting) })
+	}
+	group.Go(func() (err error) {
+		if err = sleep(ctx, b.warmup); err == nil {
+			changes, err = b.observePlacement(ctx, target, connection)
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("seed %d: %w", t.seed, err)
+	}
+	b.printFigures(t, samples, changes)
+	return nil
+}
+
+func (b *shapesBenchmark) loadData(ctx context.Context, connection *client.Client, t *traffic) (err error) {
+	if t.data, err = createDataset(ctx, connection, "shape", t.tenantCount, shapeValueBytes); err != nil {
+		return err
+	}
+	idleData, err := createDataset(ctx, connection, "idle", 2*b.shardCount, idleValueBytes)
+	if err != nil {
+		return err
+	}
+	return errors.Join(callWithRetries(ctx, b.idleMiB<<20/idleValueBytes, idleData.put), callWithRetries(ctx, t.loadedCount, t.data.put))
+}
+
+// placementChanges holds what placement did after the warm-up.
+type placementChanges struct {
+	initialShardCount, finalShardCount int
+	// A move of all of a shard's replicas is replicaCount copies.
+	copyCount, maxShardCopyCount          int
+	copiedBytes, transferCount, diskBytes float64
+	// settledAt is the last time at which a shard was changing its replicas.
+	startedAt, settledAt time.Time
+}
+
+// readNodeCounters returns the metric of each running node, or NaN for a build that lacks it.
+func (s *servers) readNodeCounters(ctx context.Context, name string) map[string]float64 {
+	values := map[string]float64{}
+	for _, node := range s.cluster.Nodes {
+		if value, err := node.ReadMetric(ctx, "driftproof_"+name); err == nil {
+			values[node.Name] = value
+		} else if node.IsRunning() {
+			values[node.Name] = math.NaN()
+		}
+	}
+	return values
+}
+
+// startCounter returns a function that sums the increase of a metric over the nodes that then run.
+func (s *servers) startCounter(ctx context.Context, name string) (readIncrease func() float64) {
+	initial := s.readNodeCounters(ctx, name)
+	return func() (increase float64) {
+		for node, value := range s.readNodeCounters(ctx, name) {
+			increase += value - initial[node]
+		}
+		return increase
+	}
+}
+
+func (b *shapesBenchmark) observePlacement(ctx context.Context, target *servers, connection *client.Client) (changes placementChanges, err error) {
+	readCopiedBytes, readTransfers := target.startCounter(ctx, "raft_snapshot_sent_bytes_total"), target.startCounter(ctx, "raft_handoffs_total")
+	initialDiskBytes, diskError := readDeviceWrites(b.directory)
+	shards, err := connection.ListShards(ctx)
+	changes.initialShardCount, changes.startedAt, changes.settledAt = len(shards)-1, time.Now(), time.Now()
+	if err := errors.Join(err, diskError, nodeChanges[b.changeName](ctx, target, connection)); err != nil {
+		return changes, err
+	}
+	nodeIDs, copyCounts := map[uint64][]uint64{}, map[uint64]int{}
+	for time.Since(changes.startedAt) < b.duration && sleep(ctx, shardPollInterval) == nil {
+		for _, shard := range shards[1:] {
+			for _, id := range shard.ReplicaNodeIDs {
+				if previous := nodeIDs[shard.ID]; previous != nil && !slices.Contains(previous, id) {
+					copyCounts[shard.ID]++
+					changes.copyCount++
+					changes.settledAt = time.Now()
+				}
+			}
+			if len(shard.ReplicaNodeIDs) > replicaCount {
+				changes.settledAt = time.Now()
+			}
+			nodeIDs[shard.ID], changes.maxShardCopyCount = shard.ReplicaNodeIDs, max(changes.maxShardCopyCount, copyCounts[shard.ID])
+		}
+		if shards, err = connection.ListShards(ctx); err != nil {
+			return changes, err
+		}
+	}
+	diskBytes, err := readDeviceWrites(b.directory)
+	changes.finalShardCount, changes.diskBytes = len(shards)-1, diskBytes-initialDiskBytes
+	changes.copiedBytes, changes.transferCount = readCopiedBytes(), readTransfers()
+	return changes, err
+}
+
+// formatP99s returns those of the writes, gets and scans that started in [start, end), in milliseconds.
+func (t *traffic) formatP99s(samples []*sample, start, end time.Time) string {
+	var writes, gets, scans []*sample
+	for index, s := range samples {
+		switch {
+		case t.isIdle(index):
+		case s.isWrite:
+			writes = append(writes, s)
+		case isScanCall(index):
+			scans = append(scans, s)
+		default:
+			gets = append(gets, s)
+		}
+	}
+	computeP99 := func(samples []*sample) float64 {
+		return toMilliseconds(getQuantile(selectLatencies(samples, func(s *sample) bool { return !s.start.Before(start) && s.start.Before(end) }), 0.99))
+	}
+	return fmt.Sprintf("%.1f/%.1f/%.1f", computeP99(writes), computeP99(gets), computeP99(scans))
+}
+
+// measureLongestOverload returns the most consecutive overloaded seconds.
+func measureLongestOverload(samples []*sample, rate int) (longest int) {
+	current := 0
+	for second := range slices.Chunk(samples, rate) {
+		missCount := len(selectLatencies(second, func(s *sample) bool { return !s.isWithinLimit() }))
+		if current++; float64(missCount) <= overloadedShare*float64(rate) {
+			current = 0
+		}
+		longest = max(longest, current)
+	}
+	return longest
+}
+
+// printFigures includes the warm-up only in the failed requests and the overload.
+func (b *shapesBenchmark) printFigures(t *traffic, samples []*sample, changes placementChanges) {
+	writtenBytes := 0.0
+	for index, s := range samples {
+		if t.isPutCall(index) && s.err == nil && s.start.After(changes.startedAt) {
+			writtenBytes += shapeValueBytes
+		}
+	}
+	fmt.Printf("%s: seed=%d shards=%d..%d transfers=%.0f copies=%d most_of_one_shard=%d copied_mib=%.0f copied_percent=%.1f disk_mib_per_second=%.0f\n",
+		t.name, t.seed, changes.initialShardCount, changes.finalShardCount, changes.transferCount, changes.copyCount, changes.maxShardCopyCount,
+		changes.copiedBytes/(1<<20), 100*changes.copiedBytes/writtenBytes, changes.diskBytes/(1<<20)/b.duration.Seconds())
+	fmt.Printf("    write/get/scan_p99_ms=%s failed_requests=%d overload_seconds=%d\n",
+		t.formatP99s(samples, changes.startedAt, time.Now()), countFailedSamples(samples), measureLongestOverload(samples, b.rate))
+	if elapsed := changes.settledAt.Sub(changes.startedAt).Seconds(); b.changeName != "none" {
+		fmt.Printf("    %s: seconds=%.1f mib_per_second=%.0f p99_before_ms=%s p99_during_ms=%s\n", b.changeName, elapsed, changes.copiedBytes/(1<<20)/elapsed,
+			t.formatP99s(samples, changes.startedAt.Add(-b.warmup/2), changes.startedAt), t.formatP99s(samples, changes.startedAt, changes.settledAt))
+	}
+}
