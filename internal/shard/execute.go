@@ -36,7 +36,7 @@ func (read Read) Execute(reader *mvcc.Reader) error {
 	case !read.view.IsValid():
 		response = &wire.Response{Code: wire.Code_CODE_REDIRECT}
 	case read.getOldestTimestamp() < read.view.watermark.Load():
-		response = read.describeWatermark()
+		response = read.describeWatermark(read.view.watermark.Load())
 	default:
 		response.Timestamp, response.Route = uint64(read.Timestamp), read.route
 	}
@@ -149,8 +149,7 @@ func (read Read) computeChecksum(reader *mvcc.Reader) (checksum, itemCount uint6
 	return checksum, itemCount, nil
 }
 
-func (read Read) describeWatermark() *wire.Response {
-	watermark := read.view.watermark.Load()
+func (read Read) describeWatermark(watermark uint64) *wire.Response {
 	code := wire.Code_CODE_BELOW_WATERMARK
 	if read.Call.Request.At == 0 && read.Call.Request.Since == 0 {
 		code = wire.Code_CODE_UNAVAILABLE // A current read that cleanup overtook succeeds when it is retried.

@@ -187,7 +187,9 @@ func (r *Replica) startRead(read Read) {
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
 		call.Finish(describeFence(fence))
 	case read.getOldestTimestamp() < r.state.Watermark:
-		call.Finish(read.describeWatermark())
+		call.Finish(read.describeWatermark(r.state.Watermark))
+	case r.isBelowImplicitWatermark(read):
+		call.Finish(read.describeWatermark(uint64(r.host.GetWatermarkLimit(r.view.Span))))
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route, read.fences = r.currentRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)

@@ -3,6 +3,7 @@ package shard
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -21,8 +22,10 @@ type Status struct {
 	// Watermark is in the engine already, so a sweep may rely on it (G3).
 	Watermark hlc.Timestamp
 	View      *View
-	// HasGarbage is set if a higher watermark would free something. Otherwise the leader raises it rarely.
+	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
+	// ImplicitWatermarkAt is the monotonic time from which a leader refuses reads below Host.GetWatermarkLimit.
+	ImplicitWatermarkAt time.Duration
 }
 
 // Route returns the hint that clients get.
@@ -40,7 +43,7 @@ func (r *Replica) currentStatus() Status {
 	return Status{
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
-		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.cleanup.garbageUntil,
+		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.cleanup.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
 }
 

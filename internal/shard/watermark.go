@@ -7,14 +7,14 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// A shard with no garbage, whose watermark nobody looks at, raises it every lazyInterval to
-// three times that. Thousands of idle shards then cost few entries, however short the GC interval.
-const lazyInterval = 30 * time.Second
+// A shard with no garbage, whose watermark no read depends on, logs no watermark at all. From implicitDelay after an entry
+// was possible, its leader instead refuses and reports as if it had logged the highest one that the catalog permits.
+const implicitDelay = 30 * time.Second
 
 // cleanup schedules a shard's watermark entries.
 type cleanup struct {
-	// nextAt is the earliest time for the next entry, and nextLazyAt the time when one is due in any case.
-	nextAt, nextLazyAt time.Duration
+	// nextAt is the earliest time for the next entry.
+	nextAt time.Duration
 	// garbageUntil is at or above every timestamp that the watermark must reach to free something.
 	garbageUntil hlc.Timestamp
 	// isWatched is set by a read that depends on the watermark, until the next entry.
@@ -27,14 +27,19 @@ func (c *cleanup) recordGarbage(timestamp uint64) {
 
 func (r *Replica) scheduleWatermark(delay time.Duration) {
 	r.cleanup.nextAt = r.now() + delay
-	r.cleanup.nextLazyAt = r.now() + lazyInterval + r.host.RandomDuration(2*lazyInterval)
 	r.cleanup.isWatched = false
+}
+
+// isBelowImplicitWatermark reports whether the leader must refuse read, although the versions that it needs are still stored.
+func (r *Replica) isBelowImplicitWatermark(read Read) bool {
+	return r.leader != nil && r.now() >= r.cleanup.nextAt+implicitDelay && read.Call.Request.Operation != wire.Operation_OPERATION_CHECKSUM &&
+		hlc.Timestamp(read.getOldestTimestamp()) < r.host.GetWatermarkLimit(r.view.Span)
 }
 
 // proposeWatermark raises the watermark toward the safe point, at most once per GC interval (G2).
 func (r *Replica) proposeWatermark() {
 	c, current := &r.cleanup, hlc.Timestamp(r.state.Watermark)
-	isDue := r.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched || r.now() >= c.nextLazyAt)
+	isDue := r.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched)
 	if !isDue || !r.leader.hasCapacity() || r.state.Merge != nil || r.leader.hasPendingDescriptor() {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -84,6 +85,7 @@ type ReplicaStatus struct {
 	Replica   keyspace.ReplicaID
 	IsLeader  bool
 	IsServing bool
+	// Watermark is the applied one or, on an idle leader without garbage, the higher one that it enforces.
 	Watermark hlc.Timestamp
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
@@ -97,10 +99,14 @@ type ReplicaStatus struct {
 	AwaitedNodes []keyspace.NodeID
 }
 
-func describeReplica(replica *shard.Replica) ReplicaStatus {
+func (s *Store) describeReplica(replica *shard.Replica, now time.Duration) ReplicaStatus {
 	status := replica.Status()
+	watermark := status.Watermark
+	if status.IsServing && !status.HasGarbage && now >= status.ImplicitWatermarkAt {
+		watermark = max(watermark, s.safePoints.effective.Load().getLimit(status.View.Span))
+	}
 	return ReplicaStatus{
-		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: status.Watermark, HasGarbage: status.HasGarbage,
+		Route: status.Route(), Replica: status.Replica, IsLeader: status.IsLeader, IsServing: status.IsServing, Watermark: watermark, HasGarbage: status.HasGarbage,
 		IsMerging: status.Merge != nil, RequestCount: replica.RequestCount(),
 		IsRecovering: status.Recovery != nil, AwaitedNodes: status.Recovery.GetAwaitedNodes(),
 	}
@@ -108,10 +114,10 @@ func describeReplica(replica *shard.Replica) ReplicaStatus {
 
 // ListReplicas returns the node's replicas in shard ID order.
 func (s *Store) ListReplicas() []ReplicaStatus {
-	replicas := s.registry.list()
+	replicas, now := s.registry.list(), s.ReadMonotonic()
 	statuses := make([]ReplicaStatus, len(replicas))
 	for index, replica := range replicas {
-		statuses[index] = describeReplica(replica)
+		statuses[index] = s.describeReplica(replica, now)
 	}
 	return statuses
 }
@@ -119,7 +125,7 @@ func (s *Store) ListReplicas() []ReplicaStatus {
 // GetReplica returns the node's replica of a shard.
 func (s *Store) GetReplica(id keyspace.ShardID) (ReplicaStatus, bool) {
 	if replica := s.registry.get(id); replica != nil {
-		return describeReplica(replica), true
+		return s.describeReplica(replica, s.ReadMonotonic()), true
 	}
 	return ReplicaStatus{}, false
 }
