@@ -35,14 +35,14 @@ func (p *planner) selectSizeSplitKey(shard *shardView) keyspace.Key {
 }
 
 // selectLoadSplitKey returns nil unless the shard's load is too high for one shard, or keeps its leader above the nodes
-// that could take a half. Those are its own replicas, unless they are so busy that a half may move.
+// that could take a half. Those are its own replicas, unless they are busy and above the mean, so that a half may move.
 func (p *planner) selectLoadSplitKey(shard *shardView) keyspace.Key {
 	load, leader := &shard.load, p.getNode(shard.leader)
 	if load.loadSplitKey == nil || load.rate >= p.policy.SplitRate {
 		return load.loadSplitKey
 	}
 	meanRate := shard.computeMeanLeaderRate()
-	if shard.busyFor > 0 {
+	if shard.busyFor > 0 && leader.totals[metricRate] > (1+tolerances[metricRate])*p.meanRate {
 		meanRate = min(meanRate, p.meanRate)
 	}
 	if load.rate < p.policy.getSplitRate(meanRate) ||
