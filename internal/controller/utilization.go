@@ -24,14 +24,21 @@ const (
 	// A key must divide a shard's requests in two consecutive measurements on a node that is busy, and otherwise for
 	// steadySplitKeyDelay, which a load that moves through the key space does not reach.
 	busySplitKeyDelay   = measureInterval / 2
-	steadySplitKeyDelay = 10 * time.Second
+	steadySplitKeyDelay = 20 * time.Second
 )
 
 // estimateUtilization returns a value from 0 to 1. metrics may be nil.
+//
+// Background work and small batches use whatever CPU time requests leave. So on a node with writes,
+// CPU time counts only as far as their p99 confirms it: up to busyUtilization at half of writeLatencyLimit.
 func estimateUtilization(metrics *wire.NodeMetrics) float64 {
 	var writes bucketRates
 	writes.add(metrics.GetWriteRates())
-	return float64(min(1, max(metrics.GetCpuUtilization(), writes.estimateQuantile(0.5)/float32(writeLatencyLimit.Milliseconds()))))
+	utilization, limit := metrics.GetCpuUtilization(), float32(writeLatencyLimit.Milliseconds())
+	if p99 := writes.estimateQuantile(0.99); p99 > 0 {
+		utilization = min(utilization, 2*busyUtilization*p99/limit)
+	}
+	return float64(min(1, max(utilization, writes.estimateQuantile(0.5)/limit)))
 }
 
 // hasBusyNodes uses the mean over the replicas, which a change of leaders, as from a degraded node, leaves the same.

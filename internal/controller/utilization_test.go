@@ -39,7 +39,9 @@ func TestShardIsBusyOnlyWhileItsNodesAreAndItsRateIsSteady(t *testing.T) {
 	require.Greater(t, measureBusyTime(busy, busy), 55*time.Second)
 	c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 1000})
 	require.Less(t, measureBusyTime(busy, busy), 30*time.Second)
-	require.Zero(t, measureBusyTime(nil, nil))
+	fast := makeWriteMetrics(time.Millisecond)
+	fast.CpuUtilization = 1
+	require.Zero(t, measureBusyTime(fast, fast))
 }
 
 func TestHotRangeOnNodesWithCapacityIsSpreadWithoutACopy(t *testing.T) {

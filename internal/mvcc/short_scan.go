@@ -3,8 +3,8 @@ package mvcc
 const (
 	// maxShortScanItems is the largest page that counts as a foreground request.
 	maxShortScanItems = 128
-	// maxUnpacedSteps take about the pacer's shortest quantum.
-	maxUnpacedSteps = 1024
+	// maxUnpacedSteps take about the pacer's longest quantum.
+	maxUnpacedSteps = 4096
 )
 
 // IsShortScan reports whether a page with this limit is a foreground request, which must not queue behind background work.
