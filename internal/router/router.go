@@ -104,7 +104,9 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		isRelayed := request.RelayToNodeId != 0
 		if request.RelayToNodeId = 0; isFinal {
 			r.backpressure.recordResponse(request, response, delivery.now, r.runtime.Now)
-			if uint64(node) != route.LeaderNodeId && !isRelayed && isLeaderResponse(request, response) {
+			if isRelayed { // The response does not show whether the unreachable node still leads.
+				r.refresher.start(minRefreshInterval)
+			} else if uint64(node) != route.LeaderNodeId && isLeaderResponse(request, response) {
 				r.cache.setLeader(route.Shard, node)
 			}
 			return delivery.conclude(response)
