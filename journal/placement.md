@@ -1,5 +1,7 @@
 # Placing replicas and leaders
 
+[placement-cost-and-benefit.md](placement-cost-and-benefit.md) has replaced the rules for balancing that this file describes.
+
 ## Problem
 
 Messages batch per node pair, so a node should share shards with few others. Each shard needs one replica in each zone, for any
