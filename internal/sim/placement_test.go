@@ -56,14 +56,15 @@ func TestPlacementSettles(t *testing.T) {
 						c.Sleep(duration)
 						return countPlacement(c)
 					}
-					// At these rates a leader needs up to 40 s to sample enough keys for a split, and busy nodes need more splits.
-					warmUp := time.Minute
-					if syncDelay > 0 {
-						warmUp *= 2
+					// A minute outlasts the sampling and the confirmation of a split key, and four jumps of the moving range.
+					initial := countPlacement(c)
+					previous, final := initial, runLoad(time.Minute)
+					for minuteCount := 1; final != previous; minuteCount++ {
+						require.Less(c, minuteCount, 6, "no minute without an action; the last went from %+v to %+v", previous, final)
+						previous, final = final, runLoad(time.Minute)
 					}
-					initial, settled, final := countPlacement(c), runLoad(warmUp), runLoad(30*time.Second)
-					t.Logf("at the start, after the warm-up and at the end: %+v, %+v, %+v", initial, settled, final)
-					require.Equal(c, settled, final)
+					t.Logf("from %+v to %+v in %v", initial, final, c.now)
+					require.Less(c, int(final.shardCount-initial.shardCount), 2*len(c.Nodes), "two parts for each node suffice")
 					if syncDelay == 0 {
 						require.Equal(c, initial.copyCount, final.copyCount, "no node is at risk")
 					}
