@@ -50,8 +50,6 @@ type AgentConfig struct {
 	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node refuses puts for lack of space.
 	IsDiskFull func() bool
-	// GetAvailableBytes returns the disk space that puts may still use.
-	GetAvailableBytes func() uint64
 	// ReadCPUTime returns the CPU time of the process, divided by its cores.
 	ReadCPUTime func() time.Duration
 	// VersionGate returns the cluster version that the node has stored.

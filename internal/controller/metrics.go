@@ -45,9 +45,6 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		cpuTime := config.ReadCPUTime()
 		metrics.CpuUtilization, m.cpuTime = float32(cpuTime-m.cpuTime)/float32(elapsed), cpuTime
 	}
-	if config.GetAvailableBytes != nil {
-		metrics.AvailableGib = (config.GetAvailableBytes() + 1<<30 - 1) >> 30
-	}
 	if status := stats.Health; status.IsDegraded() {
 		metrics.Degradation = &wire.Degradation{
 			Cause: string(status.Cause), DelayMs: float32(status.Delay.Seconds() * 1000), PeerDelayMs: float32(status.PeerDelay.Seconds() * 1000),

@@ -17,9 +17,11 @@ const (
 	startTimeout = 5 * time.Second
 	// idlePlanInterval separates planning passes while nothing changes.
 	idlePlanInterval = 5 * time.Second
-	// utilizationPeriod is that of a node's average. The planner sees it in utilizationSteps steps, so that noise causes no pass.
+	// utilizationPeriod is that of a node's average.
 	utilizationPeriod = 2 * time.Second
-	utilizationSteps  = 8
+	// The planner sees utilization and disk space in steps, so that noise causes no pass.
+	utilizationSteps = 8
+	spaceStepBytes   = 1 << 30
 	// reportCost is the number of requests that load a node as much as one report, with the placement that follows from it.
 	reportCost = 4
 	// If one half of a split is left with under 1/futileSplitRatio of the other's load, the load is moving through
@@ -107,7 +109,8 @@ func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 	switch {
 	case n.isLive(now):
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
-		view.isDegraded, view.availableBytes = n.report.Metrics.GetDegradation() != nil, n.report.Metrics.GetAvailableGib()<<30
+		view.isDegraded = n.report.Metrics.GetDegradation() != nil
+		view.availableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
 		view.utilization = math.Round(n.utilization*utilizationSteps) / utilizationSteps
 		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:

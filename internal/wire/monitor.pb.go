@@ -402,10 +402,8 @@ type NodeMetrics struct {
 	Degradation *Degradation `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	// The share of its cores that the process uses.
 	CpuUtilization float32 `protobuf:"fixed32,60,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	// The disk space that puts may still use, rounded up. It is 0 if the node cannot tell.
-	AvailableGib  uint64 `protobuf:"varint,61,opt,name=available_gib,json=availableGib,proto3" json:"available_gib,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeMetrics) Reset() {
@@ -546,13 +544,6 @@ func (x *NodeMetrics) GetDegradation() *Degradation {
 func (x *NodeMetrics) GetCpuUtilization() float32 {
 	if x != nil {
 		return x.CpuUtilization
-	}
-	return 0
-}
-
-func (x *NodeMetrics) GetAvailableGib() uint64 {
-	if x != nil {
-		return x.AvailableGib
 	}
 	return 0
 }
@@ -1152,7 +1143,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xff\x05\n" +
+	"\x06change\"\xda\x05\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -1172,8 +1163,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"logStalled\x12,\n" +
 	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
 	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12'\n" +
-	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12#\n" +
-	"\ravailable_gib\x18= \x01(\x04R\favailableGib\"b\n" +
+	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\"b\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +

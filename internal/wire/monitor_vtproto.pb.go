@@ -175,7 +175,6 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.TimeCorrectionMs = m.TimeCorrectionMs
 	r.Degradation = m.Degradation.CloneVT()
 	r.CpuUtilization = m.CpuUtilization
-	r.AvailableGib = m.AvailableGib
 	if rhs := m.ReadRates; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -714,13 +713,6 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AvailableGib != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableGib))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.CpuUtilization != 0 {
 		i -= 4
@@ -1568,9 +1560,6 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	}
 	if m.CpuUtilization != 0 {
 		n += 6
-	}
-	if m.AvailableGib != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvailableGib))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2784,25 +2773,6 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CpuUtilization = float32(math.Float32frombits(v))
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AvailableGib", wireType)
-			}
-			m.AvailableGib = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AvailableGib |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5091,25 +5061,6 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CpuUtilization = float32(math.Float32frombits(v))
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AvailableGib", wireType)
-			}
-			m.AvailableGib = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AvailableGib |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

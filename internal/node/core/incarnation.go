@@ -188,7 +188,6 @@ func (c *incarnation) startControl() {
 		Engine:             c.engine,
 		MaxClockSkew:       config.MaxClockSkew,
 		IsDiskFull:         c.node.isDiskFull.Load,
-		GetAvailableBytes:  func() uint64 { return c.node.space.Load().GetUsableBytes() },
 		ReadCPUTime:        config.ReadCPUTime,
 		Runtime:            config.Runtime,
 		Logger:             c.logger,

@@ -32,11 +32,6 @@ func (s Space) ReserveBytes() uint64 {
 	return min(max(s.TotalBytes/100, baseReserveBytes), maxReserveBytes, s.TotalBytes/4)
 }
 
-// GetUsableBytes returns the available space beyond the reserve.
-func (s Space) GetUsableBytes() uint64 {
-	return s.AvailableBytes - min(s.AvailableBytes, s.ReserveBytes())
-}
-
 // IsFull reports whether puts must be refused (S6). A volume that wasFull needs an eighth more than
 // the reserve, so that the temporary files of a compaction do not toggle the state.
 func (s Space) IsFull(wasFull bool) bool {
