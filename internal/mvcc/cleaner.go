@@ -34,7 +34,7 @@ type cleaning struct {
 // Each is above the share of the log's headers and keys, or every file would be copied.
 type cleaningRatios struct{ start, end float64 }
 
-var busyCleaning, idleCleaning = cleaningRatios{0.33, 0.23}, cleaningRatios{0.2, 0.15}
+var busyCleaning, idleCleaning = cleaningRatios{0.33, 0.23}, cleaningRatios{0.16, 0.12}
 
 // maxUnflushedSeparatedBytes bounds the log that a restart replays. Pointers alone would fill a memtable only after gigabytes.
 const maxUnflushedSeparatedBytes = 512 << 20

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -131,10 +132,11 @@ func MoveLeader(t *testing.T, cluster *localcluster.Cluster, owner Tenant, targe
 }
 
 // MeasureDirectory returns the total size of the files under directory, which a node may be changing.
+// A file with two links is both a segment of the Raft log and a value file, and counts only for the log.
 func MeasureDirectory(directory string) (totalBytes int64) {
 	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			if info, err := entry.Info(); err == nil {
+			if info, err := entry.Info(); err == nil && (info.Sys().(*syscall.Stat_t).Nlink == 1 || filepath.Base(directory) == "log") {
 				totalBytes += info.Size()
 			}
 		}
