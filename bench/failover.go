@@ -23,16 +23,21 @@ const (
 
 // failureCase is a fault that ends a node's service for the rest of the round.
 type failureCase struct {
-	inject func(*localcluster.Node) error
+	inject func(ctx context.Context, target *servers, victim *localcluster.Node) error
 	// isZoneWide extends the fault to the victim's zone, and the probes to all shards.
 	isZoneWide bool
 }
 
 var failureCases = map[string]failureCase{
-	"kill":  {inject: func(node *localcluster.Node) error { node.Kill(); return nil }},
-	"pause": {inject: (*localcluster.Node).Pause},
-	"zone":  {inject: (*localcluster.Node).Pause, isZoneWide: true},
+	"kill":  {inject: func(_ context.Context, _ *servers, victim *localcluster.Node) error { victim.Kill(); return nil }},
+	"pause": {inject: pauseNode},
+	"partition": {inject: func(ctx context.Context, target *servers, victim *localcluster.Node) error {
+		return victim.SetFaults(ctx, faults.Settings{BlockedPeers: &target.endpoints})
+	}},
+	"zone": {inject: pauseNode, isZoneWide: true},
 }
+
+func pauseNode(_ context.Context, _ *servers, victim *localcluster.Node) error { return victim.Pause() }
 
 type failoverBenchmark struct {
 	*rig
@@ -46,11 +51,11 @@ func newFailoverCommand() *cobra.Command {
 	b.nodeCount, b.coresPerNode, b.shardCount, b.needsFaults = 6, 2, 24, true
 	// The concurrency leaves workers for the healthy shards while calls to the failed ones wait.
 	b.spec.Duration, b.spec.KeyCount, b.spec.Concurrency = 4*time.Second, 20_000, 32_768
-	command := b.newCommand("failover", "Write outage under load after kill -9, SIGSTOP, the loss of a zone and a planned handoff", b.run)
+	command := b.newCommand("failover", "Write outage under load after kill -9, SIGSTOP, a partition, the loss of a zone and a planned handoff", b.run)
 	addLoadFlags(command, &b.spec)
 	command.Flags().Float64Var(&b.spec.Rate, "rate", 50_000, "operations a second of the background kv load")
 	command.Flags().IntVar(&b.roundCount, "rounds", 12, "rounds of each failure, each on a new cluster")
-	command.Flags().StringSliceVar(&b.caseNames, "cases", []string{"kill", "pause", "zone", handoffCase}, "cases to run")
+	command.Flags().StringSliceVar(&b.caseNames, "cases", []string{"kill", "pause", "partition", "zone", handoffCase}, "cases to run")
 	return command
 }
 
@@ -60,7 +65,7 @@ func (b *failoverBenchmark) run(ctx context.Context) error {
 	}
 	for _, name := range b.caseNames {
 		if _, isKnown := failureCases[name]; !isKnown && name != handoffCase {
-			return fmt.Errorf("--cases has %q, expected kill, pause, zone or %s", name, handoffCase)
+			return fmt.Errorf("--cases has %q, expected kill, pause, partition, zone or %s", name, handoffCase)
 		}
 	}
 	for _, name := range b.caseNames {
@@ -126,7 +131,7 @@ func (b *failoverBenchmark) runFailure(ctx context.Context, failure failureCase,
 			}
 			outages, err = measureOutages(ctx, probes, failoverWindow, func() (err error) {
 				for _, node := range victims {
-					err = errors.Join(err, failure.inject(node))
+					err = errors.Join(err, failure.inject(ctx, target, node))
 				}
 				return err
 			})

@@ -36,7 +36,8 @@ type loadSpec struct {
 	WriteFraction float64
 	ClockOffset   time.Duration
 	// IsBillingOff applies to the parcel workload.
-	IsBillingOff bool
+	IsBillingOff  bool
+	NeedsTimeline bool
 
 	// The remaining fields are set by rig.startLoad.
 	Store                      storeName
@@ -46,10 +47,17 @@ type loadSpec struct {
 	RunID                      string
 	Seed                       uint64
 	ProcessIndex, ProcessCount int
+
+	// onMeasurement is set by the load process.
+	onMeasurement func(*workload.Measurement) error
 }
 
 // loadEvent is one line of a load process's output. The first has no Summary and marks the end of the loading.
-type loadEvent struct{ Summary *workload.Summary }
+type loadEvent struct {
+	Summary *workload.Summary
+	// Measurement is nil unless loadSpec.NeedsTimeline is set.
+	Measurement *workload.Measurement
+}
 
 // newLoadCommand returns the entry point of a load process. It measures one run for each loadSpec on its standard input.
 func newLoadCommand() *cobra.Command {
@@ -60,9 +68,13 @@ func newLoadCommand() *cobra.Command {
 		}
 		debug.SetGCPercent(loadGCPercent)
 		events, runs := json.NewEncoder(os.Stdout), json.NewDecoder(os.Stdin)
+		var measurement *workload.Measurement
+		if spec.NeedsTimeline {
+			spec.onMeasurement = func(finished *workload.Measurement) error { measurement = finished; return nil }
+		}
 		_, err := spec.runWorkload(command.Context(), func(previous *workload.Summary, next *workload.Config) bool {
 			var run loadSpec
-			if events.Encode(loadEvent{previous}) != nil || runs.Decode(&run) != nil {
+			if events.Encode(loadEvent{previous, measurement}) != nil || runs.Decode(&run) != nil {
 				return false
 			}
 			spec.Rate, spec.Concurrency, spec.Warmup, spec.Duration = run.Rate, run.Concurrency, run.Warmup, run.Duration
@@ -109,7 +121,7 @@ func (s *loadSpec) runWorkload(ctx context.Context, planRun runPlanner) (*worklo
 // configure gives config this process's share of the load.
 func (s *loadSpec) configure(config *workload.Config, planRun runPlanner) {
 	config.Seed, config.Duration, config.Warmup, config.PlanRun = s.Seed, s.Duration, s.Warmup, planRun
-	config.ProcessIndex, config.ProcessCount = s.ProcessIndex, s.ProcessCount
+	config.ProcessIndex, config.ProcessCount, config.OnMeasurement = s.ProcessIndex, s.ProcessCount, s.onMeasurement
 	config.Concurrency = (s.Concurrency + s.ProcessIndex) / s.ProcessCount
 	config.Rate = s.Rate / float64(s.ProcessCount)
 	config.LoadConcurrency = max(preloadConcurrency/s.ProcessCount, 1)

@@ -21,7 +21,7 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newKVCommand(), newParcelCommand(), newIdleCommand(), newFailoverCommand(),
 		newElectionsCommand(), newLatencyCommand(), newHotCommand(), newOverloadCommand(), newFloodCommand(), newNodeFailureCommand(),
-		newRollingRestartCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(),
+		newRollingRestartCommand(), newSlowNodeCommand(), newScaleCommand(), newScanCommand(), newCleanupCommand(), newLargeCommand(),
 		newYCSBCommand(), newInterfacesCommand(), newPatternsCommand(), newShapesCommand(), newLoadCommand())
 	err := root.ExecuteContext(ctx)
 	if ctx.Err() != nil {

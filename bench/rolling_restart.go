@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/localcluster"
 )
 
 func newRollingRestartCommand() *cobra.Command {
@@ -22,7 +24,7 @@ func newRollingRestartCommand() *cobra.Command {
 				start := time.Now()
 				ctx, cancel := context.WithTimeoutCause(ctx, spec.Duration, fmt.Errorf("the restarts exceed --duration %s", spec.Duration))
 				defer cancel()
-				err := restartInTurn(ctx, target)
+				err := restartInTurn(ctx, target, target.cluster.Nodes)
 				restartTime = time.Since(start)
 				return err
 			})
@@ -40,8 +42,8 @@ func newRollingRestartCommand() *cobra.Command {
 	return command
 }
 
-func restartInTurn(ctx context.Context, target *servers) error {
-	for _, node := range target.cluster.Nodes {
+func restartInTurn(ctx context.Context, target *servers, nodes []*localcluster.Node) error {
+	for _, node := range nodes {
 		if err := node.Stop(); err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type loadProcess struct {
 	command *exec.Cmd
 	input   io.Writer
 	events  *json.Decoder
+	// measurement is that of the last event.
+	measurement *workload.Measurement
 }
 
 // startLoad returns once the rig's load processes have loaded the keys of spec. The caller closes the session.
@@ -71,7 +73,7 @@ func (s *loadSession) startProcess(ctx context.Context, spec loadSpec) error {
 	command.Stderr = os.Stderr
 	input, output, err := startWithPipes(command)
 	if err == nil {
-		s.processes = append(s.processes, &loadProcess{command, input, json.NewDecoder(output)})
+		s.processes = append(s.processes, &loadProcess{command: command, input: input, events: json.NewDecoder(output)})
 	}
 	return err
 }
@@ -98,7 +100,7 @@ func (s *loadSession) receiveSummaries() ([]*workload.Summary, error) {
 		group.Go(func() error {
 			var event loadEvent
 			err := process.events.Decode(&event)
-			if summaries[index] = event.Summary; event.Summary != nil {
+			if summaries[index], process.measurement = event.Summary, event.Measurement; event.Summary != nil {
 				err = event.Summary.Err()
 			}
 			if err != nil {

@@ -53,8 +53,8 @@ func (s *delayedSocket) write(data []byte, mayBlock bool) (count int, err error)
 	if err := s.getError(); err != nil {
 		return 0, err
 	}
-	delay := s.injector.getSendDelay()
-	if delay == 0 && s.unsentCount.Load() == 0 {
+	delay := s.drawSendDelay()
+	if delay == 0 && s.unsentCount.Load() == 0 && (!s.isInbound || !s.injector.inboundStall.isActive()) {
 		if mayBlock {
 			return s.Socket.Write(data)
 		}
@@ -121,7 +121,8 @@ func (s *delayedSocket) Read(buffer []byte) (int, error) {
 		return 0, s.unread.err
 	}
 	count, err := s.Socket.Read(buffer)
-	delay := s.injector.getReceiveDelay()
+	s.limitReceiveRate(count)
+	delay := s.getReceiveDelay()
 	if delay > 0 && err == nil {
 		s.incoming = make(chan chunk, maxDelayedChunks)
 		go s.readAhead(s.incoming)
@@ -138,7 +139,8 @@ func (s *delayedSocket) readAhead(queue chan<- chunk) {
 	defer close(queue)
 	for buffer := make([]byte, maxChunkBytes); ; {
 		count, err := s.Socket.Read(buffer)
-		delay := s.injector.getReceiveDelay()
+		s.limitReceiveRate(count)
+		delay := s.getReceiveDelay()
 		select {
 		case queue <- chunk{data: bytes.Clone(buffer[:count]), err: err, due: time.Now().Add(delay)}:
 		case <-s.ctx.Done():

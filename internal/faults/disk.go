@@ -2,26 +2,15 @@ package faults
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// diskStall is one stall. done is closed when it expires or is replaced.
-type diskStall struct {
-	done   <-chan struct{}
-	cancel context.CancelFunc
-}
-
-// waitForDisk returns once no stall is in progress.
+// waitForDisk precedes each sync.
 func (i *Injector) waitForDisk() {
-	for finished := (*diskStall)(nil); ; {
-		current := i.stall.Load()
-		if current == finished {
-			return
-		}
-		<-current.done
-		finished = current
-	}
+	time.Sleep(time.Duration(i.syncDelay.Load()))
+	i.diskStall.wait(context.Background())
 }
 
 // WrapFS returns a file system whose file and directory syncs block during a disk stall.

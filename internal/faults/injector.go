@@ -2,13 +2,16 @@
 package faults
 
 import (
-	"context"
 	"fmt"
+	"math"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -17,7 +20,8 @@ import (
 const (
 	// maxClockOffset keeps the wall clock after 1970 and within a time.Duration.
 	maxClockOffset  = 50 * 365 * 24 * time.Hour
-	maxDiskStall    = 24 * time.Hour
+	maxStall        = 24 * time.Hour
+	maxSyncDelay    = time.Second
 	maxPeerDelay    = time.Hour
 	maxBlockedPeers = 10_000
 )
@@ -28,24 +32,35 @@ type Settings struct {
 	ClockOffsetMS *int64 `json:"clock_offset_ms,omitempty"`
 	// DiskStallMS blocks every sync from now for this long. It replaces a stall in progress; 0 ends it.
 	DiskStallMS *int64 `json:"disk_stall_ms,omitempty"`
+	// SyncDelayMS is added to every sync.
+	SyncDelayMS *int64 `json:"sync_delay_ms,omitempty"`
 	// PeerDelayMS delays each message to and from another node, so a round trip grows by twice this.
 	PeerDelayMS *int64 `json:"peer_delay_ms,omitempty"`
 	// PeerSendDelayMS delays only the messages to other nodes, in addition to PeerDelayMS.
 	PeerSendDelayMS *int64 `json:"peer_send_delay_ms,omitempty"`
+	// SendDelayMS delays the messages to nodes and to clients, except over HTTP.
+	SendDelayMS *int64 `json:"send_delay_ms,omitempty"`
+	// LossPercent of those messages are delayed as by a TCP retransmission.
+	LossPercent *int64 `json:"loss_percent,omitempty"`
+	// PeerReceiveKiBPerSecond caps the sum of what arrives from other nodes. 0 ends the cap.
+	PeerReceiveKiBPerSecond *int64   `json:"peer_receive_kib_per_second,omitempty"`
+	Inbound                 *Inbound `json:"inbound,omitempty"`
 	// BlockedPeers lists the advertised addresses to exchange no traffic with. An empty list ends the block.
 	BlockedPeers *[]string `json:"blocked_peers,omitempty"`
 }
 
 // Injector holds a node's active faults. It is safe for concurrent use.
 type Injector struct {
-	clock *hlc.SystemClock
-	// stall is nil until the first disk stall.
-	stall                    atomic.Pointer[diskStall]
-	peerDelay, peerSendDelay atomic.Int64
+	clock                                                       *hlc.SystemClock
+	diskStall, inboundStall                                     stall
+	syncDelay, sendDelay, peerDelay, peerSendDelay, lossPercent atomic.Int64
+	// receiveLimiter is nil without a cap.
+	receiveLimiter atomic.Pointer[rate.Limiter]
 
-	mutex        sync.Mutex
-	blockedPeers map[string]bool
-	// exchanges holds the open RPCs and streams with peers. None has a blocked address and a live context.
+	mutex          sync.Mutex
+	blockedPeers   map[string]bool
+	refusesInbound bool
+	// exchanges holds the open RPCs and streams. None is blocked or refused and has a live context.
 	exchanges map[*exchange]struct{}
 }
 
@@ -66,16 +81,25 @@ func (i *Injector) Apply(settings Settings) error {
 		i.clock.SetOffset(time.Duration(*settings.ClockOffsetMS) * time.Millisecond)
 	}
 	if settings.DiskStallMS != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(*settings.DiskStallMS)*time.Millisecond)
-		if previous := i.stall.Swap(&diskStall{done: ctx.Done(), cancel: cancel}); previous != nil {
-			previous.cancel()
+		i.diskStall.start(time.Duration(*settings.DiskStallMS) * time.Millisecond)
+	}
+	for target, milliseconds := range map[*atomic.Int64]*int64{
+		&i.syncDelay: settings.SyncDelayMS, &i.sendDelay: settings.SendDelayMS, &i.peerDelay: settings.PeerDelayMS, &i.peerSendDelay: settings.PeerSendDelayMS,
+	} {
+		if milliseconds != nil {
+			target.Store(*milliseconds * int64(time.Millisecond))
 		}
 	}
-	if settings.PeerDelayMS != nil {
-		i.peerDelay.Store(*settings.PeerDelayMS * int64(time.Millisecond))
+	if settings.LossPercent != nil {
+		i.lossPercent.Store(*settings.LossPercent)
 	}
-	if settings.PeerSendDelayMS != nil {
-		i.peerSendDelay.Store(*settings.PeerSendDelayMS * int64(time.Millisecond))
+	if kibibytes := settings.PeerReceiveKiBPerSecond; kibibytes != nil && *kibibytes == 0 {
+		i.receiveLimiter.Store(nil)
+	} else if kibibytes != nil {
+		i.receiveLimiter.Store(rate.NewLimiter(rate.Limit(*kibibytes<<10), maxChunkBytes))
+	}
+	if settings.Inbound != nil {
+		i.setInbound(*settings.Inbound)
 	}
 	if settings.BlockedPeers != nil {
 		i.blockPeers(*settings.BlockedPeers)
@@ -87,17 +111,23 @@ func (s Settings) validate() error {
 	for _, field := range []struct {
 		name             string
 		value            *int64
-		minimum, maximum time.Duration
+		minimum, maximum int64
 	}{
-		{"clock_offset_ms", s.ClockOffsetMS, -maxClockOffset, maxClockOffset},
-		{"disk_stall_ms", s.DiskStallMS, 0, maxDiskStall},
-		{"peer_delay_ms", s.PeerDelayMS, 0, maxPeerDelay},
-		{"peer_send_delay_ms", s.PeerSendDelayMS, 0, maxPeerDelay},
+		{"clock_offset_ms", s.ClockOffsetMS, -maxClockOffset.Milliseconds(), maxClockOffset.Milliseconds()},
+		{"disk_stall_ms", s.DiskStallMS, 0, maxStall.Milliseconds()},
+		{"sync_delay_ms", s.SyncDelayMS, 0, maxSyncDelay.Milliseconds()},
+		{"peer_delay_ms", s.PeerDelayMS, 0, maxPeerDelay.Milliseconds()},
+		{"peer_send_delay_ms", s.PeerSendDelayMS, 0, maxPeerDelay.Milliseconds()},
+		{"send_delay_ms", s.SendDelayMS, 0, maxPeerDelay.Milliseconds()},
+		{"loss_percent", s.LossPercent, 0, 100},
+		{"peer_receive_kib_per_second", s.PeerReceiveKiBPerSecond, 0, math.MaxInt32},
 	} {
-		minimum, maximum := field.minimum.Milliseconds(), field.maximum.Milliseconds()
-		if field.value != nil && (*field.value < minimum || *field.value > maximum) {
-			return fmt.Errorf("%s is %d, outside the range %d to %d", field.name, *field.value, minimum, maximum)
+		if field.value != nil && (*field.value < field.minimum || *field.value > field.maximum) {
+			return fmt.Errorf("%s is %d, outside the range %d to %d", field.name, *field.value, field.minimum, field.maximum)
 		}
+	}
+	if states := []Inbound{InboundOpen, InboundRefused, InboundStalled}; s.Inbound != nil && !slices.Contains(states, *s.Inbound) {
+		return fmt.Errorf("inbound is %.64q, expected one of %q", *s.Inbound, states)
 	}
 	if s.BlockedPeers == nil {
 		return nil

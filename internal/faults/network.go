@@ -3,24 +3,38 @@ package faults
 import (
 	"context"
 	"path"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/framing"
 )
 
-// peerAddressHeader carries the calling node's advertised address. Outside clients do not send it,
-// so no network fault applies to them.
+// peerAddressHeader carries the calling node's advertised address. Outside clients do not send it.
 const peerAddressHeader = "driftproof-peer-address"
 
-// exchange is one unary RPC or one stream between this node and a peer.
+// remoteEnd describes the other end of an exchange.
+type remoteEnd struct {
+	// address is empty for an outside client.
+	address   string
+	isInbound bool
+}
+
+func (r remoteEnd) isPeer() bool { return r.address != "" }
+
+func identifyCaller(ctx context.Context) remoteEnd {
+	return remoteEnd{address: strings.Join(metadata.ValueFromIncomingContext(ctx, peerAddressHeader), ","), isInbound: true}
+}
+
+// exchange is one unary RPC or one stream between this node and a peer or a client.
 type exchange struct {
 	injector *Injector
-	address  string
+	remoteEnd
 	// ctx is canceled when the exchange ends or the peer is blocked. A block breaks it for good, so
 	// no stream continues after a lost message.
 	ctx    context.Context
@@ -44,14 +58,17 @@ func (i *Injector) blockPeers(addresses []string) {
 	}
 }
 
-// startExchange fails if address is blocked. The exchange is registered until its context is done.
-func (i *Injector) startExchange(ctx context.Context, address string) (*exchange, error) {
+// startExchange fails if remote is blocked or refused. The exchange is registered until its context is done.
+func (i *Injector) startExchange(ctx context.Context, remote remoteEnd) (*exchange, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.blockedPeers[address] {
-		return nil, makeBlockedError(address)
+	if i.blockedPeers[remote.address] {
+		return nil, makeBlockedError(remote.address)
 	}
-	started := &exchange{injector: i, address: address}
+	if remote.isInbound && i.refusesInbound {
+		return nil, errInboundRefused
+	}
+	started := &exchange{injector: i, remoteEnd: remote}
 	started.ctx, started.cancel = context.WithCancelCause(ctx)
 	i.exchanges[started] = struct{}{}
 	context.AfterFunc(started.ctx, func() {
@@ -73,13 +90,7 @@ func (e *exchange) getError() error {
 	return status.FromContextError(e.ctx.Err()).Err()
 }
 
-func (i *Injector) getReceiveDelay() time.Duration { return time.Duration(i.peerDelay.Load()) }
-
-func (i *Injector) getSendDelay() time.Duration {
-	return time.Duration(i.peerDelay.Load() + i.peerSendDelay.Load())
-}
-
-// sleep waits for duration or the end of the exchange, then returns getError.
+// sleep waits for duration and for the end of a stall, or for the end of the exchange. It returns getError.
 func (e *exchange) sleep(timer *time.Timer, duration time.Duration) error {
 	if duration > 0 {
 		timer.Reset(duration)
@@ -88,21 +99,25 @@ func (e *exchange) sleep(timer *time.Timer, duration time.Duration) error {
 		case <-e.ctx.Done():
 		}
 	}
-	return e.getError()
+	return e.waitWhileStalled()
 }
 
 // runUnary applies the faults to the request and to the response of call.
-func (i *Injector) runUnary(ctx context.Context, address string, getRequestDelay, getResponseDelay func() time.Duration, call func(context.Context) error) error {
-	started, err := i.startExchange(ctx, address)
+func (i *Injector) runUnary(ctx context.Context, remote remoteEnd, call func(*exchange) error) error {
+	started, err := i.startExchange(ctx, remote)
 	if err != nil {
 		return err
 	}
 	defer started.cancel(nil)
+	getRequestDelay, getResponseDelay := started.drawSendDelay, started.getReceiveDelay
+	if remote.isInbound {
+		getRequestDelay, getResponseDelay = getResponseDelay, getRequestDelay
+	}
 	timer := time.NewTimer(0)
 	if err := started.sleep(timer, getRequestDelay()); err != nil {
 		return err
 	}
-	callError := call(started.ctx)
+	callError := call(started)
 	if err := started.sleep(timer, getResponseDelay()); err != nil {
 		return err
 	}
@@ -120,25 +135,24 @@ func (i *Injector) DialOptions(selfAddress string) []grpc.DialOption {
 			return invoke(ctx, method, request, response, connection, options...)
 		}
 		ctx = metadata.AppendToOutgoingContext(ctx, peerAddressHeader, selfAddress)
-		return i.runUnary(ctx, address, i.getSendDelay, i.getReceiveDelay, func(ctx context.Context) error {
-			return invoke(ctx, method, request, response, connection, options...)
+		return i.runUnary(ctx, remoteEnd{address: address}, func(started *exchange) error {
+			return invoke(started.ctx, method, request, response, connection, options...)
 		})
 	}
 	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptUnary)}
 }
 
-// ServerOptions applies the network faults to the unary RPCs from nodes that use DialOptions.
+// ServerOptions applies the network faults to the unary RPCs from clients, and from nodes that use DialOptions.
 func (i *Injector) ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(i.serveUnary)}
 }
 
 func (i *Injector) serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
-	addresses := metadata.ValueFromIncomingContext(ctx, peerAddressHeader)
-	if len(addresses) == 0 {
-		return handle(ctx, request)
-	}
-	err = i.runUnary(ctx, addresses[0], i.getReceiveDelay, i.getSendDelay, func(ctx context.Context) (err error) {
-		response, err = handle(ctx, request)
+	err = i.runUnary(ctx, identifyCaller(ctx), func(started *exchange) (err error) {
+		if message, isMessage := request.(proto.Message); isMessage {
+			started.limitReceiveRate(proto.Size(message))
+		}
+		response, err = handle(started.ctx, request)
 		return err
 	})
 	return response, err
@@ -148,21 +162,19 @@ func (i *Injector) serveUnary(ctx context.Context, request any, _ *grpc.UnarySer
 func (i *Injector) NewDialer(selfAddress string) framing.Dialer {
 	return framing.Dialer{
 		Headers: metadata.Pairs(peerAddressHeader, selfAddress),
-		Wrap:    i.wrapSocket,
+		Wrap: func(ctx context.Context, address string, socket framing.Socket) (framing.Socket, error) {
+			return i.wrapSocket(ctx, remoteEnd{address: address}, socket)
+		},
 	}
 }
 
-// WrapAccepted applies the network faults to a stream from a node that uses NewDialer.
+// WrapAccepted applies the network faults to a stream from a client, or from a node that uses NewDialer.
 func (i *Injector) WrapAccepted(ctx context.Context, socket framing.Socket) (framing.Socket, error) {
-	addresses := metadata.ValueFromIncomingContext(ctx, peerAddressHeader)
-	if len(addresses) == 0 {
-		return socket, nil
-	}
-	return i.wrapSocket(ctx, addresses[0], socket)
+	return i.wrapSocket(ctx, identifyCaller(ctx), socket)
 }
 
-func (i *Injector) wrapSocket(ctx context.Context, address string, socket framing.Socket) (framing.Socket, error) {
-	started, err := i.startExchange(ctx, address)
+func (i *Injector) wrapSocket(ctx context.Context, remote remoteEnd, socket framing.Socket) (framing.Socket, error) {
+	started, err := i.startExchange(ctx, remote)
 	if err != nil {
 		return nil, err
 	}

@@ -57,6 +57,8 @@ type Status struct {
 	Delay, PeerDelay time.Duration
 	// Cause is empty unless the node is degraded.
 	Cause Cause
+	// DegradationCount counts the changes from healthy to degraded.
+	DegradationCount uint64
 }
 
 // IsDegraded reports whether the node should hand over its leaderships.
@@ -64,7 +66,8 @@ func (s Status) IsDegraded() bool { return s.Cause != "" }
 
 // Monitor judges one node. The zero value is ready for use.
 type Monitor struct {
-	status Status
+	status           Status
+	degradationCount uint64
 	// slowAt and normalAt are the last times at which the node measured as slow, and did not.
 	slowAt, normalAt, holdDuration time.Duration
 }
@@ -81,6 +84,7 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	switch {
 	case now-m.normalAt >= confirmationDelay:
 		if !m.status.IsDegraded() {
+			m.degradationCount++
 			m.extendHold(now)
 		}
 		if m.slowAt = now; !m.status.IsDegraded() || current.Delay > m.status.Delay {
@@ -90,7 +94,7 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	case !m.status.IsDegraded() || now-m.slowAt >= m.holdDuration || !isSlower(m.status.Delay):
 		m.status = Status{Delay: current.Delay}
 	}
-	m.status.PeerDelay = current.PeerDelay
+	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
 	return m.status
 }
 

@@ -84,7 +84,7 @@ func (n *Node) sendRequest(ctx context.Context, method, path string, body []byte
 	}
 	defer response.Body.Close()
 	responseBody, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && response.StatusCode >= http.StatusMultipleChoices {
 		err = fmt.Errorf("%s: %s %s returned %s: %s", n.Name, method, path, response.Status, bytes.TrimSpace(responseBody))
 	}
 	return responseBody, err

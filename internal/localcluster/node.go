@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -128,6 +129,16 @@ func (n *Node) Pause() error { return n.sendSignal(syscall.SIGSTOP) }
 
 // Resume continues a paused process.
 func (n *Node) Resume() error { return n.sendSignal(syscall.SIGCONT) }
+
+// PauseRepeatedly alternates between pauseDuration frozen and runDuration running. It returns once ctx is done, with the process running.
+func (n *Node) PauseRepeatedly(ctx context.Context, pauseDuration, runDuration time.Duration) (err error) {
+	for ; err == nil && ctx.Err() == nil; time.Sleep(runDuration) {
+		err = n.Pause()
+		time.Sleep(pauseDuration)
+		err = errors.Join(err, n.Resume())
+	}
+	return err
+}
 
 func (n *Node) sendSignal(signal syscall.Signal) error {
 	if err := n.process.Load().command.Process.Signal(signal); err != nil {

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -39,6 +40,23 @@ func MakeRequest(operation wire.Operation, key keyspace.Key) *wire.Request {
 func (o *Operator) Locate(ctx context.Context, key keyspace.Key) (*wire.Route, error) {
 	response := o.Do(ctx, MakeRequest(wire.Operation_OPERATION_READ_TIMESTAMP, key))
 	return response.Route, response.Err()
+}
+
+// FindReplicaNodes returns the nodes of the shard that holds key, its leader first.
+func (c *Cluster) FindReplicaNodes(ctx context.Context, key keyspace.Key) (nodes []*Node, err error) {
+	operator := c.NewOperator()
+	defer operator.Close()
+	route, err := operator.Locate(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	for _, replica := range route.Shard.Replicas {
+		address, _ := operator.FindAddress(replica.Node())
+		if nodes = append(nodes, c.FindNode(address)); replica.NodeId == route.LeaderNodeId {
+			slices.Reverse(nodes)
+		}
+	}
+	return nodes, nil
 }
 
 // Split makes key the start of a new shard.

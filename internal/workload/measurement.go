@@ -83,8 +83,8 @@ func addClasses(target, source classBuckets) classBuckets {
 	return target
 }
 
-// add adds the same run of another process.
-func (m *Measurement) add(other *Measurement) {
+// Add adds the same run of another process.
+func (m *Measurement) Add(other *Measurement) {
 	m.Elapsed = max(m.Elapsed, other.Elapsed)
 	m.OfferedRate += other.OfferedRate
 	m.CompletedCount += other.CompletedCount
@@ -117,7 +117,7 @@ func MergeMeasurements(paths []string) (sums []*Measurement, err error) {
 			return nil, fmt.Errorf("measurements %q has %d runs, but %q has %d", path, len(runs), paths[0], len(sums))
 		}
 		for index, run := range runs {
-			sums[index].add(run)
+			sums[index].Add(run)
 		}
 	}
 	return sums, nil
