@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -72,6 +73,8 @@ type bufferedSocket struct {
 	pollable   pollableSocket
 	descriptor syscall.RawConn
 	onReceive  func()
+	// readSequence rises before and after each Read, so it is odd while one waits.
+	readSequence atomic.Uint64
 
 	mutex   sync.Mutex
 	backlog []byte
@@ -80,7 +83,9 @@ type bufferedSocket struct {
 }
 
 func (s *bufferedSocket) Read(buffer []byte) (int, error) {
+	s.readSequence.Add(1)
 	count, err := s.Socket.Read(buffer)
+	s.readSequence.Add(1)
 	if count > 0 && s.onReceive != nil {
 		s.onReceive()
 	}

@@ -77,6 +77,8 @@ func (s *sender) offerStream(stream *framing.Stream) {
 	s.offered = stream
 	if s.isAdopted || s.key.to < s.transport.config.Self {
 		s.cancelAttempt(errReplaced)
+	} else if stream != nil {
+		s.adoptIfDialHangs(stream)
 	}
 }
 
@@ -103,6 +105,8 @@ func (s *sender) receiveFrames(stream *framing.Stream) error {
 		}
 		if s.transport.ctx.Err() != nil {
 			return errNotServing
+		} else if len(frame) == 0 { // A keepalive.
+			continue
 		}
 		s.isActive.Store(true)
 		if len(frame) > framing.TargetWriteBytes { // A majority does not wait for a slow follower, whose backlog no client's budget bounds.
@@ -188,7 +192,7 @@ func (s *sender) runStream(ctx context.Context) (err error) {
 	}
 	s.setStream(stream)
 	defer s.setStream(nil)
-	stream.StartWriter(s.takeFrames)
+	stream.StartWriter(stream.AddKeepalives(s.takeFrames, acknowledgementTimeout))
 	for err = stream.SetUserTimeout(acknowledgementTimeout); err == nil; {
 		err = s.waitForEvent(ctx)
 	}
