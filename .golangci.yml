@@ -45,6 +45,7 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/internal/clusterversion
+            - github.com/driftproof/driftproof/internal/health
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task
@@ -58,6 +59,7 @@ linters:
             - github.com/driftproof/driftproof/internal/framing
             - github.com/driftproof/driftproof/internal/membudget
             - github.com/driftproof/driftproof/internal/clusterversion
+            - github.com/driftproof/driftproof/internal/health
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace
             - github.com/driftproof/driftproof/internal/task

@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: "The lowest watermark on {{ $labels.instance }} has not advanced for 6 hours. 'cluster status' names the cause."
           runbook: docs/operations.md#retention
+      - alert: DriftproofNodeDegraded
+        expr: avg_over_time(driftproof_degraded[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers, which lead its shards. 'cluster status' names the cause."
+          runbook: docs/operations.md#a-slow-node
       - alert: DriftproofOverloaded
         expr: rate(driftproof_requests_overloaded_total[5m]) > 0.05 * rate(driftproof_requests_total[5m])
         for: 10m

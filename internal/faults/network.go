@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"strings"
@@ -177,6 +178,11 @@ func (i *Injector) wrapSocket(ctx context.Context, remote remoteEnd, socket fram
 	started, err := i.startExchange(ctx, remote)
 	if err != nil {
 		return nil, err
+	}
+	// The wait withholds the handshake. Its dialer has probably given up by the end of a stall, so the stream is refused.
+	if remote.isInbound && i.inboundStall.isActive() {
+		defer started.cancel(nil)
+		return nil, cmp.Or(started.waitWhileStalled(), errInboundRefused)
 	}
 	return newDelayedSocket(started, socket), nil
 }

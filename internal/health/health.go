@@ -16,6 +16,8 @@ const (
 	// margin is about what a handoff costs the requests that meet it, so a smaller gain is not worth one.
 	delayFactor = 2
 	delayMargin = 5 * time.Millisecond
+	// wakeupsPerExchange is about how often a sync or a round trip needs a thread to be scheduled.
+	wakeupsPerExchange = 4
 	// confirmationDelay lets the peers report a slowdown that began for all at once. Their windows end at other times.
 	confirmationDelay = 2 * windowDuration
 	// A degraded node leads nothing, which can hide its fault. It therefore stays degraded
@@ -23,6 +25,11 @@ const (
 	minHoldDuration = 4 * time.Second
 	maxHoldDuration = 10 * time.Minute
 )
+
+// IsMuchSlower reports whether delay is worth avoiding, if reference is the alternative.
+func IsMuchSlower(delay, reference time.Duration) bool {
+	return delay > delayFactor*reference+delayMargin
+}
 
 // Cause is the largest part of a degraded node's delay.
 type Cause string
@@ -39,6 +46,8 @@ const (
 type Sample struct {
 	// Sync is the duration of the log's syncs, and Scheduling the lateness of a timer.
 	Sync, Scheduling time.Duration
+	// Loss is from a LossMeter.
+	Loss time.Duration
 	// Peers holds the live peers.
 	Peers []PeerSample
 }
@@ -76,7 +85,7 @@ type Monitor struct {
 func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	current := sample.measure()
 	isSlower := func(delay time.Duration) bool {
-		return len(sample.Peers) > 0 && delay > delayFactor*current.PeerDelay+delayMargin
+		return len(sample.Peers) > 0 && IsMuchSlower(delay, current.PeerDelay)
 	}
 	if !isSlower(current.Delay) {
 		m.normalAt = now
@@ -122,14 +131,15 @@ func (s Sample) measure() Status {
 	call := getRanked(len(s.Peers)-2, func(peer PeerSample) time.Duration { return peer.Call })
 	// A round trip includes the scheduling of both ends.
 	status := Status{
-		Delay:     s.Sync + max(link, s.Scheduling, call),
+		Delay:     s.Sync + s.Loss + max(link, s.Scheduling, call),
 		PeerDelay: getRanked(len(s.Peers)/2, func(peer PeerSample) time.Duration { return peer.Delay }),
 	}
 	switch {
+	// A process that is late for one timer is late several times in a sync or a round trip.
+	case wakeupsPerExchange*s.Scheduling > max(s.Sync, s.Loss+max(link, call)):
+		status.Cause = CauseProcess
 	case 2*s.Sync > status.Delay:
 		status.Cause = CauseDisk
-	case 2*s.Scheduling > max(link, call):
-		status.Cause = CauseProcess
 	case call > link:
 		status.Cause = CauseUnreachable
 	default:

@@ -83,3 +83,16 @@ func TestHoldEndsOnceThePeersAreAsSlow(t *testing.T) {
 	require.True(t, monitor.Update(makeSample(millisecond, millisecond, millisecond), time.Hour+time.Second).IsDegraded())
 	require.False(t, monitor.Update(makeSample(millisecond, millisecond, 50*millisecond), time.Hour+time.Second).IsDegraded())
 }
+
+func TestLossDegradesABusyNodeButNotAnIdleOne(t *testing.T) {
+	for segmentsPerSample, expected := range map[float64]Cause{500: CauseNetwork, 4: ""} {
+		var meter LossMeter
+		var counts SegmentCounts
+		sample := makeSample(millisecond, 3*millisecond, 3*millisecond)
+		for now := time.Hour; now < time.Hour+2*time.Second; now += 100 * millisecond {
+			counts.Sent, counts.Retransmitted = counts.Sent+segmentsPerSample, counts.Retransmitted+segmentsPerSample/20
+			sample.Loss = meter.Observe(counts, now)
+		}
+		require.Equal(t, expected, new(Monitor).Update(sample, time.Hour).Cause)
+	}
+}

@@ -87,7 +87,7 @@ func (t *Table) ListDueRenewals(now hlc.Reading) (nodes []keyspace.NodeID) {
 }
 
 // EndSilentEpochs ends the epoch of each peer whose leases have expired, and that has sent nothing for its timeout (B4).
-func (t *Table) EndSilentEpochs(now hlc.Reading) {
+func (t *Table) EndSilentEpochs(now hlc.Reading) (nodes []keyspace.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	version := t.version
@@ -96,6 +96,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) {
 		isSilent := now.Monotonic-peer.silences.receivedAt >= t.getTimeout(peer) || now.Monotonic-peer.HeartbeatAt >= 3*Period
 		if peer.Epoch != 0 && isSilent && now.Monotonic >= peer.grantedUntil {
 			t.endEpoch(peer)
+			nodes = append(nodes, peer.Node)
 		}
 		if peer.PreviousEpoch != 0 && now.Monotonic >= peer.previousGrantedUntil {
 			peer.PreviousEpoch = 0
@@ -105,6 +106,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) {
 	if t.version != version {
 		t.publish()
 	}
+	return nodes
 }
 
 // HashExitToken returns what a run's heartbeats say about the token that is revealed once its process has exited.

@@ -55,6 +55,7 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"watermark_timestamp_seconds", float64(node.Watermark.Time().UnixMilli()) / 1000, "The lowest watermark of the shards that this node leads, or 0."},
 		{"raft_entries_proposed_total", float64(node.EntriesProposed), "Raft entries proposed."},
 		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},
+		{"peer_timeouts_total", float64(node.PeerTimeouts), "Times that a silent peer was taken for failed."},
 		{"degradations_total", float64(node.Health.DegradationCount), "Times that the node became much slower than its peers."},
 		{"raft_handoffs_total", float64(node.Handoffs), "Planned transfers of leadership."},
 		{"heartbeats_sent_total", float64(node.Heartbeats), "Messages that renew ceilings and leases."},

@@ -30,6 +30,7 @@ import (
 	"github.com/driftproof/driftproof/internal/exitnotice"
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/membudget"
@@ -55,12 +56,13 @@ type process struct {
 	endpoints endpoints
 	clock     *hlc.SystemClock
 	// These six apply the injected faults if config.FaultInjection is set.
-	fileSystem    vfs.FS
-	dialOptions   []grpc.DialOption
-	serverOptions []grpc.ServerOption
-	dialer        framing.Dialer
-	wrapAccepted  func(context.Context, framing.Socket) (framing.Socket, error)
-	setFaults     func(faults.Settings) error
+	fileSystem        vfs.FS
+	dialOptions       []grpc.DialOption
+	serverOptions     []grpc.ServerOption
+	dialer            framing.Dialer
+	wrapAccepted      func(context.Context, framing.Socket) (framing.Socket, error)
+	readSegmentCounts func() health.SegmentCounts
+	setFaults         func(faults.Settings) error
 	// credentials are those of the gRPC port.
 	credentials credentials.TransportCredentials
 	// These two are nil on an unsecured node.
@@ -164,10 +166,11 @@ func Run(ctx context.Context, config Config) error {
 
 func newProcess(config Config, endpoints endpoints, fileSystem vfs.FS) *process {
 	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: fileSystem, credentials: insecure.NewCredentials()}
-	if config.FaultInjection {
+	if p.readSegmentCounts = readSegmentCounts; config.FaultInjection {
 		injector := faults.NewInjector(p.clock)
 		p.fileSystem, p.setFaults = injector.WrapFS(p.fileSystem), injector.Apply
 		p.dialOptions, p.serverOptions = injector.DialOptions(endpoints.grpcAdvertised), injector.ServerOptions()
+		p.readSegmentCounts = injector.WrapSegmentCounts(readSegmentCounts)
 		p.dialer, p.wrapAccepted = injector.NewDialer(endpoints.grpcAdvertised), injector.WrapAccepted
 	}
 	return p
@@ -198,6 +201,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
 		ReadCPUTime:       readCPUTimePerCore,
+		ReadSegmentCounts: p.readSegmentCounts,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
 		Clock:             p.clock,

@@ -3,9 +3,11 @@ package router
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -29,4 +31,25 @@ func TestRedirectedFollowerReadGoesToTheLeader(t *testing.T) {
 	response := router.Do(t.Context(), &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: uint64(testTenant), At: 1, AllowFollower: true})
 	require.NoError(t, response.Err())
 	require.Equal(t, []string{"n3", "n1"}, caller.addresses)
+}
+
+func TestFollowerReadsAvoidAReplicaOnlyWhileItIsSlowerThanTheOthers(t *testing.T) {
+	const latency = 60 * time.Millisecond
+	router, _ := newTestRouter(playScript(wire.Code_CODE_OK))
+	route, now := router.cache.findRoute(testTenant, nil), time.Now()
+	listSelected := func(at time.Time) (nodes []keyspace.NodeID) {
+		for range 200 {
+			nodes = append(nodes, router.selectReplica(route, at))
+		}
+		return slices.Compact(slices.Sorted(slices.Values(nodes)))
+	}
+	recordSlowRead := func(node keyspace.NodeID) { router.followerReads.recordRead(node, now.Add(-latency), now) }
+	recordSlowRead(2)
+	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now))
+	recordSlowRead(2)
+	require.Equal(t, []keyspace.NodeID{1, 3}, listSelected(now))
+	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now.Add(retrialFactor*latency)))
+	recordSlowRead(3)
+	recordSlowRead(3)
+	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now))
 }

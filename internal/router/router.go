@@ -45,16 +45,17 @@ type Config struct {
 
 // Router is safe for concurrent use. Its background tasks end by themselves, so it needs no Close.
 type Router struct {
-	caller       Caller
-	runtime      task.Runtime
-	zone         string
-	cache        *cache
-	refresher    *refresher
-	outages      outageTable
-	probes       probeTable
-	backpressure backpressure
-	clock        clusterClock
-	isClosed     atomic.Bool
+	caller        Caller
+	runtime       task.Runtime
+	zone          string
+	cache         *cache
+	refresher     *refresher
+	outages       outageTable
+	followerReads latencyTable
+	probes        probeTable
+	backpressure  backpressure
+	clock         clusterClock
+	isClosed      atomic.Bool
 }
 
 // New returns a router with an empty cache. It performs no I/O.

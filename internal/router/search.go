@@ -25,6 +25,9 @@ type leaderSearch struct {
 	shard  keyspace.ShardID
 	// allowsFollower starts the search of each shard at a replica, which need not be the leader.
 	allowsFollower bool
+	// firstReplica is that replica, or 0, and startedAt is when it was selected.
+	firstReplica keyspace.NodeID
+	startedAt    time.Time
 	// hint is the node that the last response pointed to, or 0.
 	hint       keyspace.NodeID
 	tried      [maxRoundAttempts]keyspace.NodeID
@@ -42,7 +45,9 @@ func (s *leaderSearch) selectNode(route *wire.Route) keyspace.NodeID {
 	if shard := route.Shard.ID(); shard != s.shard {
 		s.shard, s.hint, s.triedCount = shard, 0, 0
 		if s.allowsFollower {
-			s.hint = s.router.selectReplica(route)
+			s.startedAt = s.router.runtime.Now()
+			s.firstReplica = s.router.selectReplica(route, s.startedAt)
+			s.hint = s.firstReplica
 		}
 	}
 	if hint := s.hint; s.claimNode(hint) {
@@ -96,7 +101,7 @@ func (s *leaderSearch) observeRefusal(node keyspace.NodeID, response *wire.Respo
 func (s *leaderSearch) awaitNextRound(ctx context.Context, d *delivery) {
 	s.hint, s.triedCount, s.hasRepeated = 0, 0, false
 	if s.probedShard != s.shard {
-		s.close()
+		s.finishProbe()
 		runtime := s.router.runtime
 		if finished, isProbe := s.router.probes.join(s.shard, runtime); !isProbe {
 			d.awaitSignal(ctx, finished, maxSharedWait/2+task.RandomDuration(runtime, maxSharedWait/2))
@@ -108,8 +113,15 @@ func (s *leaderSearch) awaitNextRound(ctx context.Context, d *delivery) {
 	d.backOff(ctx)
 }
 
-// close wakes the requests that wait for this one's probe.
+// close charges the whole request to firstReplica, so that one that fails or redirects counts as slow too.
 func (s *leaderSearch) close() {
+	if s.finishProbe(); s.firstReplica != 0 {
+		s.router.followerReads.recordRead(s.firstReplica, s.startedAt, s.router.runtime.Now())
+	}
+}
+
+// finishProbe signals the requests that wait for this one's probe.
+func (s *leaderSearch) finishProbe() {
 	if s.probedShard != 0 {
 		s.router.probes.finish(s.probedShard)
 		s.probedShard = 0

@@ -19,6 +19,7 @@ type nodeHealth struct {
 	syncs health.Meter
 
 	// These belong to tick.
+	loss                health.LossMeter
 	scheduling          health.Meter
 	monitor             health.Monitor
 	tickedAt, updatedAt time.Duration
@@ -53,10 +54,16 @@ func (s *Store) tickHealth(now hlc.Reading) {
 	}
 	h.updatedAt = now.Monotonic
 	sample := health.Sample{Sync: h.getSyncDelay(now), Scheduling: h.scheduling.GetDelay(now.Monotonic), Peers: s.peers.SamplePeers(now)}
+	if read := s.config.ReadSegmentCounts; read == nil || len(sample.Peers) == 0 {
+		h.loss = health.LossMeter{} // The retransmissions during a partition say nothing about the link after it.
+	} else {
+		sample.Loss = h.loss.Observe(read(), now.Monotonic)
+	}
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
 	h.status.Store(&status)
 	if status.IsDegraded() && !previous.IsDegraded() {
-		s.config.Logger.Warn("this node is slower than its peers, and hands over its leaderships", "cause", status.Cause, "delay", status.Delay, "peer_delay", status.PeerDelay)
+		s.config.Logger.Warn("this node is slower than its peers, and hands over its leaderships", "cause", status.Cause, "delay", status.Delay, "peer_delay", status.PeerDelay,
+			"sync_delay", sample.Sync, "scheduling_delay", sample.Scheduling, "loss_delay", sample.Loss)
 	} else if previous.IsDegraded() && !status.IsDegraded() {
 		s.config.Logger.Info("this node accepts leaderships again")
 	}

@@ -14,7 +14,7 @@ type counters struct {
 	requests, overloadedRequests      atomic.Uint64
 	versionsRemoved                   atomic.Uint64
 	valueFilesCleaned                 atomic.Uint64
-	heartbeats                        atomic.Uint64
+	heartbeats, peerTimeouts          atomic.Uint64
 	logSyncs                          atomic.Uint64
 	messagesSent                      atomic.Uint64
 	snapshotsSent, snapshotsInstalled atomic.Uint64
@@ -29,6 +29,8 @@ type Stats struct {
 	// Heartbeats counts the frames that only renew ceilings and leases.
 	Heartbeats uint64
 	Handoffs   uint64
+	// PeerTimeouts counts the epochs that ended by silence. Each can cause elections.
+	PeerTimeouts uint64
 	// Requests counts shard operations, and OverloadedRequests those refused for lack of capacity.
 	Requests, OverloadedRequests uint64
 	VersionsRemoved              uint64
@@ -55,7 +57,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		ReadLatency: c.readLatency.read(), WriteLatency: c.writeLatency.read(), CeilingHeadroom: s.peers.EstimateHeadroom(now), TimeCorrection: now.Correction, Health: s.health.getStatus(),
 		EntriesProposed: c.EntriesProposed.Load(), Elections: c.Elections.Load(),
-		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(),
+		Heartbeats: c.heartbeats.Load(), Handoffs: c.Handoffs.Load(), PeerTimeouts: c.peerTimeouts.Load(),
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
 		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(), ValueFilesCleaned: c.valueFilesCleaned.Load(),
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),

@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/bootmemory"
 	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/consensus"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -67,6 +68,8 @@ type Config struct {
 	BootMemory *bootmemory.File
 	// ExitToken is the secret that an observer sends after this process has exited, or nil.
 	ExitToken []byte
+	// ReadSegmentCounts is nil on a network without TCP.
+	ReadSegmentCounts func() health.SegmentCounts
 	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
 	IsIdentityNew bool
 	Members       Members

@@ -24,7 +24,11 @@ func (s *Store) tick() {
 	s.tickClock()
 	now := s.config.Clock.Read()
 	if s.pause.recordTick(now.Monotonic) {
-		s.peers.EndSilentEpochs(now)
+		for _, node := range s.peers.EndSilentEpochs(now) {
+			if slices.Contains(s.registry.getPeerNodes(), node) { // A node that no longer shares a shard is silent on purpose.
+				s.counters.peerTimeouts.Add(1)
+			}
+		}
 	}
 	for _, node := range s.peers.ListDueRenewals(now) {
 		s.sendHeartbeat(node, true, false)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/controller"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/membership"
@@ -77,8 +78,9 @@ type Config struct {
 	Placement                                     controller.Policy
 
 	FS vfs.FS
-	// ExitToken is store.Config.ExitToken.
-	ExitToken []byte
+	// These are the fields of store.Config.
+	ExitToken         []byte
+	ReadSegmentCounts func() health.SegmentCounts
 	// BootDirectory is a directory of BootFS that outlives the process, but not the boot.
 	BootFS        vfs.FS
 	BootDirectory string
