@@ -11,8 +11,8 @@ import (
 // deliver, so a pause of this process does not count as silence of the node.
 const (
 	tickInterval = 25 * time.Millisecond
-	// At most pingTicks of silence with outstanding calls cause a ping.
-	pingTicks = 4
+	// pingTicks of silence with outstanding calls cause a ping. A later ping would let a held request count as a silence.
+	pingTicks = 1
 	// Silence for silenceFactor times the longest recent one fails the calls, within minFailTicks to failTicks, which
 	// are the nodes' shortest and longest lease. The stream stays open, and its next response ends the failure.
 	silenceFactor           = 3
@@ -32,7 +32,7 @@ const (
 
 // silenceHistory follows the silences that a response has ended. It belongs to the watchdog.
 type silenceHistory struct {
-	// headroom is how far the limit is below failTicks. It fades in over responseCount ticks, so a new connection is not judged by a few.
+	// headroom is how far the limit is below failTicks. It fades in over responseCount ticks, so a new connection is not judged by one.
 	headroom      float64
 	responseCount int
 }
@@ -40,7 +40,7 @@ type silenceHistory struct {
 func (h *silenceHistory) record(silentTicks int) {
 	if silentTicks < failTicks { // A longer one was a failure, which no limit would have tolerated.
 		h.responseCount = min(h.responseCount+1, silenceMemoryTicks)
-		h.headroom = min(h.headroom+(failTicks-h.headroom)/float64(h.responseCount+minFailTicks), max(failTicks-silenceFactor*float64(silentTicks), 0))
+		h.headroom = min(h.headroom+(failTicks-h.headroom)/float64(h.responseCount+1), max(failTicks-silenceFactor*float64(silentTicks), 0))
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 		}
 	}
 	// A slow link extends both limits by twice its round trip, less what the limits already allow for.
-	extraTicks := 2 * max(c.roundTripTicks-pingTicks, 0)
+	extraTicks := 2 * max(c.roundTripTicks-minFailTicks, 0)
 	limit := c.silences.getFailTicks()
 	switch {
 	case c.failure != nil:
@@ -104,7 +104,7 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 			return false, describeSilence(silentTicks)
 		}
 	// One late response may come from a pause of the node, so a slow round trip is measured again at once.
-	case silentTicks == limit*pingTicks/failTicks, extraTicks > 0 && c.timedPingID == 0:
+	case silentTicks == pingTicks, extraTicks > 0 && c.timedPingID == 0:
 		c.appendPing()
 	case silentTicks >= limit+extraTicks && silentTicks >= limit+extraTicks+c.findLargestRequest()/uploadBytesPerTick:
 		c.failCalls(describeSilence(silentTicks))

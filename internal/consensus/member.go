@@ -30,7 +30,7 @@ type Member struct {
 	// isActive is set for good once B4 and R2 let the member exchange Raft messages.
 	isActive       bool
 	isRemovalKnown bool
-	// catchUpIndex is the commit index of the first leader that this member bound to, or was; 0 before.
+	// catchUpIndex is the commit index of the first leader that this member followed, or was; 0 before.
 	catchUpIndex uint64
 
 	// leader is non-nil exactly while role is StateLeader.
@@ -202,6 +202,9 @@ func (m *Member) screenRaftMessage(from keyspace.NodeID, message *raftpb.Message
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		m.election.recordLeader(from, message.GetTerm())
+		if m.catchUpIndex == 0 && message.GetType() == raftpb.MsgApp { // A binding outlasts a snapshot, so a busy leader sends no new one.
+			m.catchUpIndex = message.GetCommit()
+		}
 		// Entries for a stalled disk would only pile up in memory.
 		return len(message.Entries) == 0 || !m.host.Conditions().IsDiskStalled
 	case raftpb.MsgPreVote, raftpb.MsgVote:

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/consensus"
@@ -91,6 +92,9 @@ func (r *Replica) tickLeader() {
 // expireCalls answers calls whose deadline has passed, naming what they waited for.
 func (r *Replica) expireCalls() {
 	l, now := r.leader, r.now()
+	if !r.state.Shard.HasQuorum(r.Member.IsAlive) { // The others may have elected a leader that the callers can reach.
+		now = math.MaxInt64
+	}
 	l.blocked = slices.DeleteFunc(l.blocked, func(blocked blockedCall) bool {
 		if blocked.call.Deadline > now {
 			return false

@@ -183,3 +183,27 @@ func TestIdleShardFailsOverAtOnceAfterAnObservedCrash(t *testing.T) {
 		require.Less(c, measurePuts(c, client, tenant, time.Millisecond), 50*time.Millisecond)
 	})
 }
+
+func TestLeaderThatOnlyClientsReachReleasesTheirRequests(t *testing.T) {
+	runScenario(t, Config{MinLease: lease.MinLease}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		measurePuts(c, client, tenant, time.Second)
+		for _, peer := range listOthers(c, leader) {
+			c.setConnected(leader, peer, false)
+		}
+		require.Less(c, measurePuts(c, client, tenant, time.Second), 300*time.Millisecond)
+	})
+}
+
+func TestNodeBecomesReadyAfterASnapshotOfAShardThatStaysBusy(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		lagging := listOthers(c, leader)[0]
+		lagging.Kill()
+		measurePuts(c, client, tenant, truncationDelay)
+		lagging.Start()
+		measurePuts(c, client, tenant, 5*time.Second)
+		require.Positive(c, lagging.instance.components.Store.Stats().SnapshotsInstalled)
+		require.NoError(c, lagging.instance.core.CheckCaughtUp())
+	})
+}
