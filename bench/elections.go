@@ -19,7 +19,11 @@ func newElectionsCommand() *cobra.Command {
 		defer target.discard()
 		var result *runResult
 		electionCount, err := target.countElections(ctx, func() (err error) {
-			result, err = r.runLoad(ctx, target, spec)
+			timeoutCount, err := target.measureIncrease(ctx, "peer_timeouts_total", func() (err error) {
+				result, err = r.runLoad(ctx, target, spec)
+				return err
+			})
+			fmt.Printf("peer_timeouts=%.0f\n", timeoutCount)
 			return err
 		})
 		if err == nil {

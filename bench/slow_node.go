@@ -45,7 +45,7 @@ func newSlowNodeCommand() *cobra.Command {
 	addLoadFlags(command, &b.spec)
 	flags := command.Flags()
 	flags.Lookup("duration").Usage = "duration of each fault"
-	flags.Float64Var(&b.peak, "peak", 40_000, "operations a second that the parcel command reaches on this rig")
+	flags.Float64Var(&b.peak, "peak", 15_000, "operations a second that the parcel command reaches on this rig")
 	flags.Float64Var(&b.percent, "load-percent", 60, "offered load, in percent of --peak")
 	flags.StringSliceVar(&b.caseNames, "cases", listSlowNodeCases(), "cases to run, each on a new cluster")
 	return command
@@ -116,17 +116,17 @@ func (b *slowNodeBenchmark) runCase(ctx context.Context, name string) error {
 		prefix, computeMedian(settled.listP99s())/healthyP99, slices.Max(settled.listP99s())/healthyP99,
 		seconds.selectSeconds(start, end).countFailures())
 	if name != catchUpCase { // A restart resets the counters.
-		fmt.Printf("%[1]s_degradations=%.0[2]f\n%[1]s_handoffs=%.0[3]f\n%[1]s_elections=%.0[4]f\n",
-			prefix, after.degradations-before.degradations, after.handoffs-before.handoffs, after.elections-before.elections)
+		fmt.Printf("%[1]s_degradations=%.0[2]f\n%[1]s_handoffs=%.0[3]f\n%[1]s_peer_timeouts=%.0[4]f\n",
+			prefix, after.degradations-before.degradations, after.handoffs-before.handoffs, after.peerTimeouts-before.peerTimeouts)
 	}
 	return nil
 }
 
-// leadershipCounts are sums over the nodes. elections includes the successful handoffs.
-type leadershipCounts struct{ degradations, handoffs, elections float64 }
+// leadershipCounts are sums over the nodes.
+type leadershipCounts struct{ degradations, handoffs, peerTimeouts float64 }
 
 func (s *servers) readLeadershipCounts(ctx context.Context) (counts leadershipCounts, err error) {
-	for name, count := range map[string]*float64{"degradations_total": &counts.degradations, "raft_handoffs_total": &counts.handoffs, "raft_elections_total": &counts.elections} {
+	for name, count := range map[string]*float64{"degradations_total": &counts.degradations, "raft_handoffs_total": &counts.handoffs, "peer_timeouts_total": &counts.peerTimeouts} {
 		if *count, err = s.sumMetric(ctx, name); err != nil {
 			break
 		}

@@ -43,6 +43,20 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	}
 }
 
+func TestServiceReturnsWhileANodeIsHalfConnected(t *testing.T) {
+	for _, name := range []string{"cut-link", "inbound-refused", "inbound-stalled"} {
+		t.Run(name, func(t *testing.T) {
+			config := DefaultConfig()
+			config.Binary, config.Duration, config.Seed, config.Rate = clustertest.BuildBinary(t), 12*time.Second, 1, 500
+			config.NodeCount, config.Faults, config.Timeline = 3, []string{name}, t.Output()
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.NoError(t, result.Err(), "%s", result)
+			require.Positive(t, result.Faults[name].EffectCount)
+		})
+	}
+}
+
 func TestNodeThatExitsByItselfFailsTheRun(t *testing.T) {
 	config := DefaultConfig()
 	config.Directory, config.NodeCount, config.Rate, config.Faults = t.TempDir(), 3, minRate, []string{"transfer"}

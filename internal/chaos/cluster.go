@@ -34,10 +34,17 @@ type cluster struct {
 	// witnessMutex keeps a kill of all nodes apart from a rollback, which is detected
 	// only by a peer that remembers the newer disk (S4).
 	witnessMutex sync.Mutex
+	// lossMutex, which is taken first, keeps a reboot apart from a disk loss. Together they make a shard wait for an operator.
+	lossMutex sync.Mutex
+	// hasSingleFaults is set if an impairment cannot overlap a fault that makes a second replica unavailable.
+	hasSingleFaults bool
 }
 
 // injectFaults runs all lanes until ctx is done, and returns once every fault has ended.
 func (c *cluster) injectFaults(ctx context.Context) {
+	c.hasSingleFaults = len(c.config.Faults) > 0 && !slices.ContainsFunc(c.config.Faults, func(name string) bool {
+		return !slices.ContainsFunc(impairmentFaults, func(f fault) bool { return f.name == name })
+	})
 	var running sync.WaitGroup
 	for _, l := range lanes {
 		running.Go(func() {

@@ -56,8 +56,12 @@ func (c *cluster) pauseNode(ctx context.Context, e *event) bool {
 	return true
 }
 
-// killAll restarts the nodes at different times, within a second.
 func (c *cluster) killAll(ctx context.Context, e *event) bool {
+	return c.interruptAll(ctx, e, (*node).Kill)
+}
+
+// interruptAll restarts the nodes at different times, within a second.
+func (c *cluster) interruptAll(ctx context.Context, e *event, stop func(*node)) bool {
 	c.witnessMutex.Lock()
 	defer c.witnessMutex.Unlock()
 	for _, n := range c.nodes {
@@ -67,7 +71,7 @@ func (c *cluster) killAll(ctx context.Context, e *event) bool {
 	c.recorder.logf(e.name, "%d nodes", len(c.nodes))
 	var running sync.WaitGroup
 	for _, n := range c.nodes {
-		running.Go(n.Kill)
+		running.Go(func() { stop(n) })
 	}
 	running.Wait()
 	for _, n := range c.nodes {
@@ -95,9 +99,13 @@ func (c *cluster) wipeDisk(ctx context.Context, e *event) bool {
 	return true
 }
 
-// rollBackDisk copies a disk, lets the node run on for some seconds, and restores the copy.
 func (c *cluster) rollBackDisk(ctx context.Context, e *event) bool {
-	n, age := c.drawNode(e), drawDuration(e.Rand, time.Second, 5*time.Second)
+	return c.rollBackNode(ctx, e, c.drawNode(e), func(wait, restore func()) { wait(); restore() })
+}
+
+// rollBackNode copies n's disk. runSteps then calls wait, which lets n run for some seconds, and restore, which restarts it on the copy.
+func (c *cluster) rollBackNode(ctx context.Context, e *event, n *node, runSteps func(wait, restore func())) bool {
+	age := drawDuration(e.Rand, time.Second, 5*time.Second)
 	id, isFound := c.waitForNodeID(ctx, n)
 	if !isFound {
 		return false
@@ -109,10 +117,11 @@ func (c *cluster) rollBackDisk(ctx context.Context, e *event) bool {
 		c.recorder.logf(e.name, "%s is killed for a copy of its disk", n.Name)
 		return n.CopyData(oldCopy)
 	})
-	sleep(ctx, age)
-	c.interruptNode(ctx, n, 0, func() error {
-		c.recorder.logf(e.name, "%s, node ID %d, by %s", n.Name, id, age)
-		return errors.Join(n.RestoreData(oldCopy), os.RemoveAll(oldCopy))
+	runSteps(func() { sleep(ctx, age) }, func() {
+		c.interruptNode(ctx, n, 0, func() error {
+			c.recorder.logf(e.name, "%s, node ID %d, by %s", n.Name, id, age)
+			return errors.Join(n.RestoreData(oldCopy), os.RemoveAll(oldCopy))
+		})
 	})
 	c.waitForRepair(ctx, n, func(ctx context.Context, status client.Status) error {
 		if checkUnlisted(status, id) == nil {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -22,6 +23,7 @@ type injectedFaults struct {
 	clockOffset, peerDelay time.Duration
 	stallEnd               time.Time
 	blockedPeers           []string
+	impairment             impairment
 }
 
 type node struct {
@@ -51,11 +53,17 @@ func (n *node) sendFaults(ctx context.Context) error {
 	n.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	blockedPeers := append([]string{}, injected.blockedPeers...)
+	if peer := injected.impairment.BlockedPeer; peer != "" {
+		blockedPeers = append(blockedPeers, peer)
+	}
 	return n.SetFaults(ctx, faults.Settings{
 		ClockOffsetMS: new(injected.clockOffset.Milliseconds()),
 		DiskStallMS:   new(max(time.Until(injected.stallEnd), 0).Milliseconds()),
 		PeerDelayMS:   new(injected.peerDelay.Milliseconds()),
-		BlockedPeers:  new(append([]string{}, injected.blockedPeers...)),
+		SyncDelayMS:   &injected.impairment.SyncDelayMS, SendDelayMS: &injected.impairment.SendDelayMS, LossPercent: &injected.impairment.LossPercent,
+		PeerReceiveKiBPerSecond: &injected.impairment.ReceiveKiBPerSecond, Inbound: new(cmp.Or(injected.impairment.Inbound, faults.InboundOpen)),
+		BlockedPeers: &blockedPeers,
 	})
 }
 

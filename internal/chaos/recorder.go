@@ -26,7 +26,7 @@ func (r *recorder) logf(label, format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	_, _ = fmt.Fprintf(r.timeline, "%s %7.1fs  %-17s %s\n",
+	_, _ = fmt.Fprintf(r.timeline, "%s %7.1fs  %-20s %s\n",
 		now.UTC().Format("15:04:05.000"), now.Sub(r.origin).Seconds(), label, fmt.Sprintf(format, arguments...))
 }
 

@@ -82,23 +82,23 @@ func (r *Result) Err() error {
 // String formats the fault counts, the workload's summary, the trends and the verdicts.
 func (r *Result) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "\n%-17s %9s %12s\n", "FAULT", "ATTEMPTS", "TOOK EFFECT")
+	fmt.Fprintf(&text, "\n%-20s %9s %12s\n", "FAULT", "ATTEMPTS", "TOOK EFFECT")
 	for _, name := range ListFaults() {
 		if count, isAttempted := r.Faults[name]; isAttempted {
-			fmt.Fprintf(&text, "%-17s %9d %12d\n", name, count.AttemptCount, count.EffectCount)
+			fmt.Fprintf(&text, "%-20s %9d %12d\n", name, count.AttemptCount, count.EffectCount)
 		}
 	}
 	if r.Summary != nil {
 		fmt.Fprintf(&text, "\n%s", r.Summary)
 	}
 	text.WriteString(formatTrends(r.Trends))
-	fmt.Fprintf(&text, "\n%s\n%-17s VERDICT\n", r.Report, "CHECK")
+	fmt.Fprintf(&text, "\n%s\n%-20s VERDICT\n", r.Report, "CHECK")
 	for _, check := range r.Checks {
 		verdict := "pass"
 		if check.Error != "" {
 			verdict = "FAIL: " + check.Error
 		}
-		fmt.Fprintf(&text, "%-17s %s\n", check.Name, verdict)
+		fmt.Fprintf(&text, "%-20s %s\n", check.Name, verdict)
 	}
 	return text.String()
 }

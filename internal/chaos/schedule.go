@@ -36,7 +36,12 @@ var lanes = []lane{
 	}},
 	{"disk", 7 * time.Second, []fault{{"stall-one", (*cluster).stallOne}, {"stall-majority", (*cluster).stallMajority}, {"stall-all", (*cluster).stallAll}}},
 	{"clock", 4 * time.Second, []fault{{"skew-inside", (*cluster).skewInsideBound}, {"skew-beyond", (*cluster).skewBeyondBound}}},
-	{"loss", 10 * time.Second, []fault{{"wipe", (*cluster).wipeDisk}, {"rollback", (*cluster).rollBackDisk}}},
+	{"loss", 10 * time.Second, []fault{newExclusiveFault("wipe", (*cluster).wipeDisk), newExclusiveFault("rollback", (*cluster).rollBackDisk)}},
+	{"power", 15 * time.Second, []fault{
+		newExclusiveFault("reboot", (*cluster).rebootNode), newExclusiveFault("reboot-all", (*cluster).rebootAll),
+		newExclusiveFault("rollback-unwitnessed", (*cluster).rollBackWithoutWitness),
+	}},
+	{"impairment", 4 * time.Second, impairmentFaults},
 	{"client", 10 * time.Second, []fault{{"idle-connections", (*cluster).leakConnections}}},
 	{"leader", time.Second, []fault{{"transfer", (*cluster).transferLeader}}},
 	{"reshape", time.Second, []fault{{"split", (*cluster).splitShard}, {"merge", (*cluster).mergeShards}}},

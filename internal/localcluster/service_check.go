@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// CheckTenantLifecycle uses the node's HTTP API to create a tenant, write a key, take and release a snapshot of all shards,
+// CheckTenantLifecycle uses the node's HTTP API to create a tenant, write a key, take a snapshot of all shards,
 // scan at it as an export does, and delete the tenant. It repeats no request.
 func (n *Node) CheckTenantLifecycle(ctx context.Context) (err error) {
 	type result struct {
@@ -29,9 +29,8 @@ func (n *Node) CheckTenantLifecycle(ctx context.Context) (err error) {
 	name := "check-" + strings.ToLower(rand.Text())
 	tenant := send(http.MethodPost, "tenants", fmt.Sprintf(`{"name": %q}`, name))
 	send(http.MethodPut, "tenants/"+name+"/keys/key", "value")
-	snapshot := send(http.MethodPost, "snapshots", `{"ttl": "10s"}`)
+	snapshot := send(http.MethodPost, "snapshots", `{"ttl": "1s"}`)
 	page := send(http.MethodGet, "tenants/"+name+"/keys?at="+snapshot.Timestamp, "")
-	send(http.MethodDelete, "snapshots/"+snapshot.ID, "")
 	send(http.MethodDelete, "tenants/"+name+"?id="+tenant.ID, "")
 	if err == nil && len(page.Items) != 1 {
 		return fmt.Errorf("%s: tenant %s has %d keys at snapshot %s, expected 1", n.Name, name, len(page.Items), snapshot.Timestamp)

@@ -1,0 +1,54 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// newExclusiveFault returns a fault that holds c.lossMutex. It is skipped after the end of the run, which also ends the wait for an earlier loss's repair.
+func newExclusiveFault(name string, inject func(*cluster, context.Context, *event) bool) fault {
+	return fault{name, func(c *cluster, ctx context.Context, e *event) bool {
+		c.lossMutex.Lock()
+		defer c.lossMutex.Unlock()
+		return ctx.Err() == nil && inject(c, ctx, e)
+	}}
+}
+
+func (c *cluster) rebootNode(ctx context.Context, e *event) bool {
+	n, downtime := c.drawNode(e), drawDuration(e.Rand, 0, 4*time.Second)
+	c.interruptNode(ctx, n, downtime, func() error {
+		c.recorder.logf(e.name, "%s for %s", n.Name, downtime)
+		return n.PowerOff()
+	})
+	return true
+}
+
+func (c *cluster) rebootAll(ctx context.Context, e *event) bool {
+	return c.interruptAll(ctx, e, func(n *node) { c.recorder.fail(n.PowerOff()) })
+}
+
+// rollBackWithoutWitness lets two replicas of a shard acknowledge writes that the third misses. One of
+// the two then forgets them, and runs beside the third while the other, their only witness, is down.
+func (c *cluster) rollBackWithoutWitness(ctx context.Context, e *event) bool {
+	members, err := c.FindReplicaNodes(ctx, keyspace.MakeKey(keyspace.TenantID(1+e.IntN(tenantCount)), nil))
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(members, n.Node) })
+	if err != nil || len(nodes) < minNodeCount {
+		return false
+	}
+	e.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	runWhileDown := func(n *node, step func(), extraDowntime time.Duration) {
+		c.interruptNode(ctx, n, extraDowntime, func() error {
+			c.recorder.logf(e.name, "%s is down", n.Name)
+			n.Kill()
+			step()
+			return nil
+		})
+	}
+	return c.rollBackNode(ctx, e, nodes[0], func(wait, restore func()) {
+		runWhileDown(nodes[1], wait, 0)
+		runWhileDown(nodes[2], restore, drawDuration(e.Rand, 2*time.Second, 5*time.Second))
+	})
+}
