@@ -33,10 +33,15 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
 	}
 	require.Len(t, result.Intervals, 6)
-	operationCount := 0
+	operationCount, keySampleCount := 0, 0
 	for _, interval := range result.Intervals {
 		operationCount += interval.Count
+		if interval.LiveKeyCount != nil {
+			require.InEpsilon(t, keyCount, *interval.LiveKeyCount, 0.1)
+			keySampleCount++
+		}
 	}
+	require.Positive(t, keySampleCount)
 	require.Greater(t, operationCount, int(result.Summary.OperationCount)/2)
 	for _, trend := range result.Trends[:len(resources)] {
 		require.Positive(t, trend.Early+trend.Late, trend.Figure)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/history"
@@ -23,6 +24,8 @@ type Interval struct {
 	EndSeconds float64 `json:"end_seconds"`
 	// ShardCount is the number of routes that one node knows at the end, without the catalog.
 	ShardCount int `json:"shard_count"`
+	// LiveKeyCount is from keys-only scans of all tenants. It is nil if no count finished in the interval.
+	LiveKeyCount *int64 `json:"live_key_count"`
 	Operations
 	// Nodes is in the order of the nodes' names. An element is nil if the node answered no sample.
 	Nodes []*Usage `json:"nodes"`
@@ -35,6 +38,8 @@ func (c *cluster) measureIntervals(ctx context.Context) (intervals []Interval) {
 	start, length := time.Now(), max(c.config.Duration/maxIntervalCount, minIntervalLength)
 	operations := operationMeter{start: history.Time(start.UnixNano())}
 	running.Go(func() { c.recorder.fail(operations.followHistory(ctx, filepath.Join(c.directory, parcelHistoryName))) })
+	var liveKeyCount atomic.Pointer[int64]
+	running.Go(func() { c.sampleLiveKeys(ctx, length, &liveKeyCount) })
 
 	for elapsed := length; elapsed <= c.config.Duration; elapsed += length {
 		interval := Interval{EndSeconds: elapsed.Seconds(), Nodes: make([]*Usage, len(c.nodes))}
@@ -49,6 +54,7 @@ func (c *cluster) measureIntervals(ctx context.Context) (intervals []Interval) {
 			break
 		}
 		interval.ShardCount, interval.Operations = max(len(c.operator.Directory().Routes)-1, 0), operations.takeSummary()
+		interval.LiveKeyCount = liveKeyCount.Swap(nil)
 		c.recorder.logf("interval", "%s", &interval)
 		intervals = append(intervals, interval)
 	}
@@ -60,6 +66,9 @@ func (i *Interval) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%.1f%% of %d succeeded; p50/p99 ms: write %.1f/%.1f, read %.1f/%.1f; %d shards",
 		i.SuccessPercent, i.Count, i.Write.P50, i.Write.P99, i.Read.P50, i.Read.P99, i.ShardCount)
+	if i.LiveKeyCount != nil {
+		fmt.Fprintf(&text, "; %d live keys", *i.LiveKeyCount)
+	}
 	for _, r := range resources {
 		fmt.Fprintf(&text, "; %s", r.name)
 		for _, usage := range i.Nodes {

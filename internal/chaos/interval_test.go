@@ -32,7 +32,11 @@ func TestTrendsCompareSecondAndLastQuarter(t *testing.T) {
 		size := float64(index << 20)
 		intervals = append(intervals, Interval{ShardCount: 7, Nodes: []*Usage{{DiskBytes: size}, nil, {DiskBytes: 3 * size}}})
 	}
+	intervals[3].LiveKeyCount = new(int64(100))
+	require.NotContains(t, formatTrends(computeTrends(intervals)), "live keys")
+	intervals[12].LiveKeyCount = new(int64(120))
 	trends := computeTrends(intervals)
+	require.Contains(t, trends, Trend{Figure: "live keys", Early: 100, Late: 120})
 	require.Contains(t, trends, Trend{Figure: "disk MiB per node", Early: 2 * 4, Late: 2 * 11})
 	require.Contains(t, trends, Trend{Figure: "shards", Early: 7, Late: 7})
 	require.Contains(t, intervals[1].String(), "disk MiB 1 - 3;")

@@ -2,6 +2,8 @@ package chaos
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 )
 
@@ -19,19 +21,28 @@ func computeTrends(intervals []Interval) (trends []Trend) {
 	if quarter == 0 {
 		return nil
 	}
+	// selectValue returns NaN for an interval without the figure. A trend needs a value in both quarters.
 	addTrend := func(figure string, selectValue func(*Interval) float64) {
-		computeMedian := func(start int) float64 {
+		listValues := func(start int) []float64 {
 			values := make([]float64, quarter)
 			for index := range values {
 				values[index] = selectValue(&intervals[start+index])
 			}
-			return computeQuantile(values, 0.5)
+			return slices.DeleteFunc(values, math.IsNaN)
 		}
-		trends = append(trends, Trend{figure, computeMedian(quarter), computeMedian(len(intervals) - quarter)})
+		if early, late := listValues(quarter), listValues(len(intervals)-quarter); len(early) > 0 && len(late) > 0 {
+			trends = append(trends, Trend{figure, computeQuantile(early, 0.5), computeQuantile(late, 0.5)})
+		}
 	}
 	for _, r := range resources {
 		addTrend(r.name+" per node", func(i *Interval) float64 { return r.computeMean(i.Nodes) / r.unit })
 	}
+	addTrend("live keys", func(i *Interval) float64 {
+		if i.LiveKeyCount == nil {
+			return math.NaN()
+		}
+		return float64(*i.LiveKeyCount)
+	})
 	addTrend("shards", func(i *Interval) float64 { return float64(i.ShardCount) })
 	addTrend("success %", func(i *Interval) float64 { return i.SuccessPercent })
 	addTrend("write p50 ms", func(i *Interval) float64 { return i.Write.P50 })

@@ -226,12 +226,15 @@ func (p *parcelWorkload) write(ctx context.Context, random *rand.Rand, s *shippe
 	config := p.config
 	if draw < config.DeleteFraction {
 		if choice, isRemoved := s.removeOldestParcel(); isRemoved {
-			_, err := p.session.write(ctx, s.tenant, choice.format(p.Config), nil, wire.Condition_CONDITION_NONE, 0)
-			return err
+			return p.deleteParcel(ctx, s, choice)
 		}
 	}
 	if draw < config.DeleteFraction+config.InsertFraction {
 		return p.put(ctx, random, s, s.appendParcel(), wire.Condition_CONDITION_NONE)
+	}
+	// A repeated delete replaces an overwrite, so that successful deletes keep up with inserts.
+	if choice, isFound := s.popFailedDelete(); isFound {
+		return p.deleteParcel(ctx, s, choice)
 	}
 	choice, condition := s.chooseExisting(random, config, p.hotRanks), wire.Condition_CONDITION_NONE
 	if random.Float64() < config.ConditionalFraction {
@@ -240,6 +243,14 @@ func (p *parcelWorkload) write(ctx context.Context, random *rand.Rand, s *shippe
 		}
 	}
 	return p.put(ctx, random, s, choice, condition)
+}
+
+func (p *parcelWorkload) deleteParcel(ctx context.Context, s *shipper, choice keyChoice) error {
+	_, err := p.session.write(ctx, s.tenant, choice.format(p.Config), nil, wire.Condition_CONDITION_NONE, 0)
+	if err != nil {
+		s.pushFailedDelete(choice)
+	}
+	return err
 }
 
 func (p *parcelWorkload) put(ctx context.Context, random *rand.Rand, s *shipper, choice keyChoice, condition wire.Condition) error {

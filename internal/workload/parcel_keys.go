@@ -32,6 +32,8 @@ type shipper struct {
 	// parcels[i] has sequence number oldest+i. len(parcels) >= minParcelCount.
 	parcels []hlc.Timestamp
 	oldest  uint64
+	// failedDeletes have left parcels, but may still be live.
+	failedDeletes []keyChoice
 }
 
 // keyChoice is one key of a shipper.
@@ -91,6 +93,22 @@ func (s *shipper) removeOldestParcel() (choice keyChoice, isRemoved bool) {
 	}
 	choice = keyChoice{number: s.oldest, known: s.parcels[0]}
 	s.parcels, s.oldest = s.parcels[1:], s.oldest+1
+	return choice, true
+}
+
+func (s *shipper) pushFailedDelete(choice keyChoice) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failedDeletes = append(s.failedDeletes, choice)
+}
+
+func (s *shipper) popFailedDelete() (choice keyChoice, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.failedDeletes) == 0 {
+		return choice, false
+	}
+	choice, s.failedDeletes = s.failedDeletes[0], s.failedDeletes[1:]
 	return choice, true
 }
 
