@@ -1,6 +1,10 @@
 package client
 
-import "github.com/driftproof/driftproof/internal/kv"
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/kv"
+)
 
 // ReadOption modifies a read. Without any, a read is current: it is linearizable. The zero value has no effect.
 type ReadOption struct {
@@ -8,6 +12,7 @@ type ReadOption struct {
 	requireQuorum bool
 	allowFollower bool
 	withChecksums bool
+	isExact       bool
 }
 
 // At reads exactly the writes at or below timestamp. Below the watermark it fails with [ErrBelowWatermark].
@@ -20,6 +25,14 @@ func Quorum() ReadOption { return ReadOption{requireQuorum: true} }
 // The answer is the same as the leader's, [ErrBelowWatermark] included.
 // A current read always goes to the leader.
 func AllowFollower() ReadOption { return ReadOption{allowFollower: true} }
+
+// Exact makes CreateSnapshot hold only the versions that its timestamp shows. Such a snapshot permits reads at exactly that
+// timestamp, and scans of the changes since it. It does not delay garbage collection of later versions. Reads ignore the option.
+func Exact() ReadOption { return ReadOption{isExact: true} }
+
+func hasExactOption(options []ReadOption) bool {
+	return slices.ContainsFunc(options, func(option ReadOption) bool { return option.isExact })
+}
 
 func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
 	for _, option := range options {

@@ -7,20 +7,22 @@ import (
 	"github.com/driftproof/driftproof/internal/kv"
 )
 
-// Snapshot holds back garbage collection, so that reads at Timestamp stay permitted until ExpiresAt.
+// Snapshot holds back garbage collection, so that reads at Timestamp and above stay permitted until ExpiresAt.
 type Snapshot struct {
 	ID uint64
 	// TenantID is 0 for a snapshot of the whole cluster.
 	TenantID  TenantID
 	Timestamp Timestamp
 	ExpiresAt Timestamp
+	// IsExact is set if the snapshot was created with [Exact], and so holds no later timestamp.
+	IsExact bool
 }
 
 func convertSnapshot(snapshot kv.Snapshot) Snapshot { return Snapshot(snapshot) }
 
 // CreateSnapshot holds all tenants for ttl. Without [At], its timestamp includes every write acknowledged before the call.
 func (c *Client) CreateSnapshot(ctx context.Context, ttl time.Duration, options ...ReadOption) (Snapshot, error) {
-	snapshot, err := c.session.CreateSnapshot(ctx, ttl, mergeReadOptions(options).At)
+	snapshot, err := c.session.CreateSnapshot(ctx, ttl, mergeReadOptions(options).At, hasExactOption(options))
 	return Snapshot(snapshot), wrapError(ctx, err)
 }
 
@@ -37,7 +39,7 @@ func (c *Client) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 
 // CreateSnapshot is [Client.CreateSnapshot] for this tenant only. With [At] it also holds a tenant that was deleted since.
 func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, options ...ReadOption) (Snapshot, error) {
-	snapshot, err := t.handle.CreateSnapshot(ctx, ttl, mergeReadOptions(options).At)
+	snapshot, err := t.handle.CreateSnapshot(ctx, ttl, mergeReadOptions(options).At, hasExactOption(options))
 	return Snapshot(snapshot), wrapError(ctx, err)
 }
 
@@ -54,7 +56,7 @@ func (t *Tenant) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 
 // Watermark bounds the timestamps that a tenant can be read at.
 type Watermark struct {
-	// Watermark is the minimum over the tenant's shards. Reads below it are always refused.
+	// Watermark is the minimum over the tenant's shards. Reads below it are refused, except at a snapshot with [Exact].
 	Watermark Timestamp
 	// SafePoint is at or above Watermark. Reads at or above it are permitted.
 	SafePoint Timestamp

@@ -30,7 +30,7 @@ func newBackupCommand() *cobra.Command {
 	isFull := command.Flags().Bool("full", false, "take a full backup even if DIR holds an earlier one")
 	// Off by default: it allows incremental backups further apart than the retention, but no garbage is collected meanwhile.
 	// Turn it on if the disks have room for that much garbage. See journal/export-and-backup.md.
-	keepBase := addPositiveDurationFlag(command, "keep-base", 0, "hold back garbage collection until the next backup, at most this long, so that it can be incremental")
+	keepBase := addPositiveDurationFlag(command, "keep-base", 0, "keep the backup's versions in the cluster until the next backup, at most this long, so that it can be incremental")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runJob(command, true, func(ctx context.Context, job bulk.Job, output printer) error {
 			summary, err := backup.Create(ctx, job, arguments[0], backup.Options{IsFull: *isFull, KeepBase: *keepBase})

@@ -61,13 +61,13 @@ func (f snapshotFlags) runOnScope(command *cobra.Command, run func(context.Conte
 }
 
 func formatSnapshots(snapshots ...kv.Snapshot) table {
-	rows := table{{"ID", "TENANT_ID", "TIMESTAMP", "TIME", "EXPIRES"}}
+	rows := table{{"ID", "TENANT_ID", "TIMESTAMP", "TIME", "EXPIRES", "EXACT"}}
 	for _, snapshot := range snapshots {
 		var tenant any = snapshot.TenantID
 		if snapshot.TenantID == 0 {
 			tenant = "all"
 		}
-		rows.addRow(snapshot.ID, tenant, snapshot.Timestamp, formatTime(snapshot.Timestamp), formatTime(snapshot.ExpiresAt))
+		rows.addRow(snapshot.ID, tenant, snapshot.Timestamp, formatTime(snapshot.Timestamp), formatTime(snapshot.ExpiresAt), snapshot.IsExact)
 	}
 	return rows
 }
@@ -77,9 +77,14 @@ func newSnapshotCreateCommand() *cobra.Command {
 	flags := addSnapshotFlags(command)
 	ttl := addPositiveDurationFlag(command, "ttl", time.Hour, "how long the snapshot lasts")
 	at := addTimestampFlag(command, "at", "timestamp to hold in place of a fresh one")
+	isExact := command.Flags().Bool("exact", false, "hold only the timestamp itself, and let later versions be collected")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.runOnScope(command, func(ctx context.Context, output printer, scope snapshotScope) error {
-			snapshot, err := scope.CreateSnapshot(ctx, *ttl, listAtOption(*at)...)
+			options := listAtOption(*at)
+			if *isExact {
+				options = append(options, client.Exact())
+			}
+			snapshot, err := scope.CreateSnapshot(ctx, *ttl, options...)
 			if err != nil {
 				return err
 			}

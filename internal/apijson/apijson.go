@@ -182,11 +182,12 @@ type Snapshot struct {
 	Timestamp hlc.Timestamp     `json:"timestamp"`
 	ExpiresAt hlc.Timestamp     `json:"expires_at"`
 	TenantID  keyspace.TenantID `json:"tenant_id,string,omitempty"`
+	IsExact   bool              `json:"exact,omitempty"`
 }
 
 // NewSnapshot converts snapshot.
 func NewSnapshot(snapshot kv.Snapshot) Snapshot {
-	return Snapshot{ID: snapshot.ID, Timestamp: snapshot.Timestamp, ExpiresAt: snapshot.ExpiresAt, TenantID: snapshot.TenantID}
+	return Snapshot{ID: snapshot.ID, Timestamp: snapshot.Timestamp, ExpiresAt: snapshot.ExpiresAt, TenantID: snapshot.TenantID, IsExact: snapshot.IsExact}
 }
 
 // SnapshotList is the result of listing snapshots.

@@ -13,19 +13,22 @@ import (
 // Export writes tenant to output as JSON Lines in key order, and returns the timestamp read at: at, or
 // a fresh one if that is 0. If since is not 0 it writes only the net changes above since.
 func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client.Timestamp, output io.Writer) (client.Timestamp, error) {
-	oldest := at
-	if since >= tenant.Info().CreatedAt {
-		oldest = min(since, cmp.Or(at, since))
-	}
-	// Only a held timestamp is read from followers, so that the result does not depend on which replica lags.
+	// Only held timestamps are read from followers, so that the result does not depend on which replica lags.
 	var replicas client.ReadOption
-	hold, err := j.StartHold(ctx, tenant, oldest, HoldTTL)
+	var hold *Hold
+	var err error
+	if since != 0 && since >= tenant.Info().CreatedAt && since <= cmp.Or(at, since) {
+		if hold, err = j.StartHold(ctx, tenant, since, HoldTTL); err == nil {
+			defer hold.Release()
+		}
+	}
+	if err == nil {
+		hold, err = j.StartHold(ctx, tenant, at, HoldTTL)
+	}
 	switch {
 	case err == nil:
 		defer hold.Release()
-		if replicas = client.AllowFollower(); oldest == 0 {
-			at = hold.Timestamp
-		}
+		replicas, at = client.AllowFollower(), hold.Timestamp
 	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, client.ErrTenantNotFound):
 		j.Progress.Printf("warning: exporting without a snapshot, so garbage collection may end the export with below_watermark: %v", err)
 	default:

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-// resumeTTL is how long a failed export stays resumable, and so delays garbage collection.
+// resumeTTL is how long a failed export stays resumable, and so keeps its versions.
 const resumeTTL = time.Hour
 
 // ExportAllOptions configures ExportAll.
@@ -99,7 +100,9 @@ func (j Job) beginExport(ctx context.Context, directory exportDirectory, manifes
 			directory.Name(), manifest.ClusterID, info.ClusterID)
 	}
 	j.ReleaseRecordedSnapshot(ctx, manifest.ResumeSnapshotID, manifest.getOldestTimestamp())
-	manifest.ClusterID, manifest.CatalogChecksum, manifest.ResumeSnapshotID = info.ClusterID, info.Checksum, 0
+	j.ReleaseRecordedSnapshot(ctx, manifest.ResumeEndSnapshotID, manifest.Timestamp)
+	manifest.ClusterID, manifest.CatalogChecksum = info.ClusterID, info.Checksum
+	manifest.ResumeSnapshotID, manifest.ResumeEndSnapshotID = 0, 0
 	return directory.writeIncompleteManifest(manifest)
 }
 
@@ -173,12 +176,23 @@ func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest
 // prepareResume keeps the export's timestamps readable after the process ends, and returns cause with the next step.
 func (j Job) prepareResume(ctx context.Context, directory exportDirectory, manifest *Manifest, cause error) error {
 	j.Timeout = releaseTimeout
-	snapshot, err := j.CreateSnapshot(context.WithoutCancel(ctx), j.Cluster, manifest.getOldestTimestamp(), resumeTTL)
+	var commands []string
+	holdTimestamp := func(timestamp client.Timestamp, id *uint64) error {
+		snapshot, err := j.CreateSnapshot(context.WithoutCancel(ctx), j.Cluster, timestamp, resumeTTL)
+		*id, commands = snapshot.ID, append(commands, fmt.Sprintf("'driftproof snapshot delete %d'", snapshot.ID))
+		return err
+	}
+	err := holdTimestamp(manifest.getOldestTimestamp(), &manifest.ResumeSnapshotID)
+	if err == nil && manifest.Since != 0 {
+		err = holdTimestamp(manifest.Timestamp, &manifest.ResumeEndSnapshotID)
+	}
+	if manifest.ResumeSnapshotID != 0 {
+		cause = errors.Join(cause, directory.writeIncompleteManifest(manifest))
+	}
 	if err != nil {
 		j.Progress.Printf("warning: no snapshot was created for resuming: %v", err)
 		return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s to resume it, before garbage collection passes that", cause, manifest.formatFlags())
 	}
-	manifest.ResumeSnapshotID = snapshot.ID
-	return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s within %v to resume it, or abandon it with 'driftproof snapshot delete %d'",
-		errors.Join(cause, directory.writeIncompleteManifest(manifest)), manifest.formatFlags(), resumeTTL, snapshot.ID)
+	return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s within %v to resume it, or abandon it with %s",
+		cause, manifest.formatFlags(), resumeTTL, strings.Join(commands, " and "))
 }

@@ -28,8 +28,10 @@ type Manifest struct {
 	Since client.Timestamp `json:"since"`
 	// CatalogChecksum is that at Timestamp.
 	CatalogChecksum uint64 `json:"catalog_checksum,string"`
-	// ResumeSnapshotID keeps an incomplete export readable after a failure, or is 0.
+	// ResumeSnapshotID keeps an incomplete export's oldest timestamp readable after a failure, or is 0.
 	ResumeSnapshotID uint64 `json:"resume_snapshot_id,string,omitzero"`
+	// ResumeEndSnapshotID does the same for Timestamp, if Since is not 0.
+	ResumeEndSnapshotID uint64 `json:"resume_end_snapshot_id,string,omitzero"`
 	// Tenants existed at Timestamp. DeletedTenants existed at Since, and not at Timestamp. Both are nil until the export is complete.
 	Tenants        []TenantFile     `json:"tenants,omitzero"`
 	DeletedTenants []TenantIdentity `json:"deleted_tenants,omitzero"`

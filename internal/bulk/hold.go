@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// HoldTTL bounds how long a killed command delays garbage collection.
+	// HoldTTL bounds how long the snapshots of a killed command keep their versions.
 	HoldTTL = 5 * time.Minute
 	// renewalsPerTTL lets several renewals in a row fail before the snapshot expires.
 	renewalsPerTTL = 5
@@ -22,7 +22,7 @@ type SnapshotScope interface {
 	DeleteSnapshot(ctx context.Context, id uint64) error
 }
 
-// Hold keeps reads at Timestamp and above permitted until Release, through a series of overlapping snapshots.
+// Hold keeps reads at exactly Timestamp, and of the changes since it, permitted until Release, through a series of overlapping snapshots.
 type Hold struct {
 	Timestamp client.Timestamp
 	cancel    context.CancelFunc
@@ -65,10 +65,10 @@ func (h *Hold) Release() {
 	<-h.released
 }
 
-// CreateSnapshot holds scope for ttl at timestamp at, or at a fresh one if at is 0.
+// CreateSnapshot holds scope for ttl at exactly timestamp at, or at a fresh one if at is 0.
 func (j Job) CreateSnapshot(ctx context.Context, scope SnapshotScope, at client.Timestamp, ttl time.Duration) (client.Snapshot, error) {
 	return Fetch(ctx, j, func(ctx context.Context) (client.Snapshot, error) {
-		return scope.CreateSnapshot(ctx, ttl, selectTimestamp(at))
+		return scope.CreateSnapshot(ctx, ttl, selectTimestamp(at), client.Exact())
 	})
 }
 

@@ -65,7 +65,7 @@ func (t *transaction) markDeletion(id uint64, name string, request keyspace.Requ
 	if tenant != nil && !tenant.Deleting {
 		tenant.Deleting, tenant.CreatedAt = true, cmp.Or(tenant.CreatedAt, uint64(version))
 		t.put(namePrefix+tenant.Name, tenant)
-		t.put(makeIDKey(deletionPrefix, id), &wire.DeletionRecord{TenantId: id, Name: tenant.Name, RequestId: request[:]})
+		t.put(makeIDKey(deletionPrefix, id), &wire.DeletionRecord{TenantId: id, Name: tenant.Name, RequestId: request[:], CreatedAt: tenant.CreatedAt})
 	}
 	return nil
 }
@@ -98,8 +98,9 @@ func (c *Catalog) commitDeletion(ctx context.Context, id keyspace.TenantID, mark
 }
 
 // announceDeletion performs step 4.
-func (c *Catalog) announceDeletion(ctx context.Context, id keyspace.TenantID, name string, deletedAt hlc.Timestamp) error {
-	fence := &wire.Request{Operation: wire.Operation_OPERATION_FENCE, DeletedAt: uint64(deletedAt)}
+func (c *Catalog) announceDeletion(ctx context.Context, deletion *wire.DeletionRecord, deletedAt hlc.Timestamp) error {
+	id, name := keyspace.TenantID(deletion.TenantId), deletion.Name
+	fence := &wire.Request{Operation: wire.Operation_OPERATION_FENCE, DeletedAt: uint64(deletedAt), Since: deletion.CreatedAt}
 	if err := c.config.Router.VisitShards(ctx, keyspace.TenantSpan(id), fence, func(*wire.Response) {}); err != nil {
 		return fmt.Errorf("announcing the deletion of tenant %d: %w", id, err)
 	}
@@ -132,7 +133,7 @@ func (c *Catalog) ResumeDeletions(ctx context.Context) error {
 		case deletion.DueRunningNs != 0:
 			errs[index] = c.expireReservation(ctx, id)
 		case deletion.Committed:
-			errs[index] = c.announceDeletion(ctx, id, deletion.Name, version)
+			errs[index] = c.announceDeletion(ctx, deletion, version)
 		default:
 			errs[index] = c.commitDeletion(ctx, id, version)
 		}

@@ -1,9 +1,9 @@
 package catalog
 
 // The safe point and its holds are one record, which is a permission: a node may apply any
-// committed version of it, however late. For that, the oldest permitted timestamp of each
-// tenant never decreases from one version to the next, because a snapshot is accepted only at
-// or above it, in a transaction that is serialized with every advance (G1).
+// committed version of it, however late. For that, the permitted timestamps of each tenant
+// only shrink from one version to the next, because a snapshot is accepted only if all that it holds
+// is permitted already, in a transaction that is serialized with every advance (G1).
 
 import (
 	"cmp"
@@ -53,7 +53,8 @@ func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error)
 		}
 		t.root.AdvancedAtNs = t.root.RunningNs
 		next := computeSafePoint(safePoint, t.sampleRetention(), t.expireSnapshots())
-		if safePoint == nil || next.Timestamp != safePoint.Timestamp || !slices.EqualFunc(next.Holds, safePoint.Holds, isHoldEqual) {
+		if safePoint == nil || next.Timestamp != safePoint.Timestamp || !slices.EqualFunc(next.Holds, safePoint.Holds, isHoldEqual) ||
+			!slices.EqualFunc(next.ExactHolds, safePoint.ExactHolds, isHoldEqual) {
 			safePoint = next
 			t.put(safePointKey, next)
 		}
@@ -65,7 +66,19 @@ func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error)
 	return safePoint, nil
 }
 
-func isHoldEqual(a, b *wire.Hold) bool { return a.TenantId == b.TenantId && a.Timestamp == b.Timestamp }
+func compareHolds(a, b *wire.Hold) int {
+	return cmp.Or(cmp.Compare(a.TenantId, b.TenantId), cmp.Compare(a.Timestamp, b.Timestamp))
+}
+
+func isHoldEqual(a, b *wire.Hold) bool { return compareHolds(a, b) == 0 }
+
+// hasExactHold reports whether safePoint, which may be nil, has an exact hold at timestamp for tenant or for the cluster.
+func hasExactHold(safePoint *wire.SafePoint, tenant, timestamp uint64) bool {
+	return slices.ContainsFunc([]uint64{tenant, 0}, func(owner uint64) bool {
+		_, isFound := slices.BinarySearchFunc(safePoint.GetExactHolds(), &wire.Hold{TenantId: owner, Timestamp: timestamp}, compareHolds)
+		return isFound
+	})
+}
 
 // getSlowestClock returns a timestamp that the clock of every leader has reached. The catalog's own
 // timestamps would not do: after a failover they are ahead of the clocks by up to a ceiling interval.
@@ -114,18 +127,22 @@ func (t *transaction) expireSnapshots() []*wire.SnapshotRecord {
 func computeSafePoint(previous *wire.SafePoint, target hlc.Timestamp, snapshots []*wire.SnapshotRecord) *wire.SafePoint {
 	next := &wire.SafePoint{Version: previous.GetVersion() + 1, Timestamp: max(previous.GetTimestamp(), uint64(target))}
 	for _, stored := range snapshots {
-		if stored.Snapshot.TenantId == 0 {
+		if stored.Snapshot.TenantId == 0 && !stored.Snapshot.Exact {
 			next.Timestamp = min(next.Timestamp, stored.Snapshot.Timestamp)
 		}
 	}
 	for _, stored := range snapshots {
-		if stored.Snapshot.Timestamp < next.Timestamp {
-			next.Holds = append(next.Holds, &wire.Hold{TenantId: stored.HeldTenantId, Timestamp: stored.Snapshot.Timestamp})
+		switch hold := (&wire.Hold{TenantId: stored.HeldTenantId, Timestamp: stored.Snapshot.Timestamp}); {
+		case hold.Timestamp >= next.Timestamp:
+		case stored.Snapshot.Exact:
+			next.ExactHolds = append(next.ExactHolds, hold)
+		default:
+			next.Holds = append(next.Holds, hold)
 		}
 	}
-	slices.SortFunc(next.Holds, func(a, b *wire.Hold) int {
-		return cmp.Or(cmp.Compare(a.TenantId, b.TenantId), cmp.Compare(a.Timestamp, b.Timestamp))
-	})
+	slices.SortFunc(next.Holds, compareHolds)
 	next.Holds = slices.CompactFunc(next.Holds, func(a, b *wire.Hold) bool { return a.TenantId == b.TenantId })
+	slices.SortFunc(next.ExactHolds, compareHolds)
+	next.ExactHolds = slices.CompactFunc(next.ExactHolds, isHoldEqual)
 	return next
 }

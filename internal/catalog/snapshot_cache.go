@@ -19,6 +19,8 @@ type snapshotCache struct {
 	records *btree.BTreeG[*wire.SnapshotRecord]
 	// heldTenantCount is the number of distinct held tenants in records, without the cluster.
 	heldTenantCount int
+	// exactCount is the number of exact snapshots in records.
+	exactCount int
 }
 
 func newSnapshotCache(rootVersion uint64, records []*wire.SnapshotRecord) *snapshotCache {
@@ -50,11 +52,16 @@ func (c *snapshotCache) insert(stored *wire.SnapshotRecord) {
 	if c.isUnheld(stored.HeldTenantId) {
 		c.heldTenantCount++
 	}
-	c.records.ReplaceOrInsert(stored)
+	if _, wasPresent := c.records.ReplaceOrInsert(stored); !wasPresent && stored.Snapshot.Exact {
+		c.exactCount++
+	}
 }
 
 func (c *snapshotCache) remove(stored *wire.SnapshotRecord) {
-	if c.records.Delete(stored); c.isUnheld(stored.HeldTenantId) {
+	if _, wasPresent := c.records.Delete(stored); wasPresent && stored.Snapshot.Exact {
+		c.exactCount--
+	}
+	if c.isUnheld(stored.HeldTenantId) {
 		c.heldTenantCount--
 	}
 }

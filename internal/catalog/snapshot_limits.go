@@ -14,8 +14,10 @@ const (
 	highSnapshotCount           = 65536
 	reservedTenantSnapshotCount = 16
 	maxClusterSnapshotCount     = 16384
-	// maxHeldTenantCount keeps the safe point's record, at 15 bytes for each hold, within one transaction.
+	// The next two keep the safe point's record, at 15 bytes for each hold, within one transaction.
 	maxHeldTenantCount = 100_000
+	// maxExactSnapshotCount refuses no snapshot of the cluster, so that tenants cannot block a backup.
+	maxExactSnapshotCount = 80_000
 
 	maxSnapshotTTL = 10 * 365 * 24 * time.Hour
 	// maxTokenSnapshotTTL bounds how long the snapshot of a tenant's token outlives that token, and the tenant.
@@ -40,6 +42,10 @@ func (t *transaction) addSnapshot(added *wire.SnapshotRecord) error {
 	if snapshots.heldTenantCount >= maxHeldTenantCount && snapshots.isUnheld(tenant) {
 		return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED,
 			"%d tenants have snapshots, which is the limit; one snapshot of the cluster holds them all", maxHeldTenantCount)
+	}
+	if snapshots.exactCount >= maxExactSnapshotCount && added.Snapshot.Exact && tenant != 0 {
+		return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED,
+			"there are %d exact snapshots, which is the limit; one snapshot of the cluster holds every tenant", maxExactSnapshotCount)
 	}
 	var expired *wire.SnapshotRecord
 	unexpiredCount := 0

@@ -106,3 +106,27 @@ func TestSnapshotLimitsBoundTheTotal(t *testing.T) {
 		require.Len(f, f.advanceFor(retention+5*tick).Holds, limit, "the safe point fits a transaction")
 	})
 }
+
+func TestExactSnapshotsHaveATotalLimit(t *testing.T) {
+	const limit, tenantCount = 80_000, 9000
+	runWithFixture(t, func(f *fixture) {
+		f.requireInParallel(tenantCount, func(index int) (any, error) { return f.catalog.CreateTenant(f.ctx, f.newOrigin(), fmt.Sprint(index)) })
+		first := f.createTenant("last").CreatedAt
+		create := func(tenant uint64, index int) (*wire.Snapshot, error) {
+			request := &wire.CreateSnapshotRequest{TenantId: tenant, TtlMs: day.Milliseconds(), At: first + uint64(index), Exact: true}
+			return f.catalog.CreateSnapshot(f.ctx, f.newOrigin(), request)
+		}
+		f.requireInParallel(limit, func(index int) (any, error) { return create(uint64(index%tenantCount+1), index) })
+		_, err := create(1, limit)
+		requireCode(f, wire.Code_CODE_LIMIT_EXCEEDED, err)
+		_, err = f.catalog.DeleteSnapshot(f.ctx, f.newOrigin(), &wire.DeleteSnapshotRequest{Id: 1})
+		require.NoError(f, err)
+		for _, tenant := range []uint64{1, 0} {
+			_, err = create(tenant, limit)
+			require.NoError(f, err)
+		}
+		safePoint := f.advanceFor(retention + 5*tick)
+		require.Len(f, safePoint.ExactHolds, limit+1)
+		require.Empty(f, safePoint.Holds)
+	})
+}

@@ -32,7 +32,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		}
 		stored := &wire.SnapshotRecord{
 			Snapshot: &wire.Snapshot{
-				Id: t.root.LastSnapshotId + 1, TenantId: request.TenantId,
+				Id: t.root.LastSnapshotId + 1, TenantId: request.TenantId, Exact: request.Exact,
 				// readAt is above lowerBound and above the safe point, however long the preparation took.
 				Timestamp: cmp.Or(request.At, uint64(t.readAt)),
 				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).
@@ -107,7 +107,12 @@ func (c *Catalog) checkDeletedTenant(ctx context.Context, origin Origin, request
 	}
 	// Without this bound, renewals by a token would keep a deleted tenant's data for ever.
 	earliestDeletion := now.Add(time.Duration(request.TtlMs)*time.Millisecond - maxTokenSnapshotTTL)
-	if item, _, err := c.readItem(ctx, tenantKey, max(at, earliestDeletion), 0); item == nil {
+	item, _, err := c.readItem(ctx, tenantKey, max(at, earliestDeletion), 0)
+	if wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK && earliestDeletion > at { // An exact snapshot does not hold the time of the deletion.
+		return wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
+			"tenant %d has been deleted, and an exact snapshot by its token must expire within %v of its timestamp", request.TenantId, maxTokenSnapshotTTL)
+	}
+	if item == nil {
 		return cmp.Or(err, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
 			"tenant %d has been deleted, and a snapshot by its token must expire within %v of the deletion", request.TenantId, maxTokenSnapshotTTL))
 	}
@@ -132,7 +137,8 @@ func (t *transaction) checkSnapshot(stored *wire.SnapshotRecord) error {
 	if snapshot.TenantId != 0 {
 		oldestPermitted = GetTenantSafePoint(safePoint, keyspace.TenantID(stored.HeldTenantId))
 	}
-	if hlc.Timestamp(snapshot.Timestamp) < oldestPermitted {
+	isHeld := snapshot.Exact && hasExactHold(safePoint, stored.HeldTenantId, snapshot.Timestamp)
+	if hlc.Timestamp(snapshot.Timestamp) < oldestPermitted && !isHeld {
 		return wire.Errorf(wire.Code_CODE_BELOW_WATERMARK, "snapshot timestamp %d is below the safe point %d", snapshot.Timestamp, oldestPermitted)
 	}
 	return nil

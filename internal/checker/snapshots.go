@@ -2,10 +2,12 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/history"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // snapshotIndex is read-only once resolveHeldTenants has run.
@@ -15,6 +17,8 @@ type snapshotIndex struct {
 	heldTenants map[*history.Record]*tenant
 	// releases holds the earliest invocation of a delete, by snapshot ID.
 	releases map[uint64]history.Time
+	// unknownExact are the exact snapshots whose creation has an unknown outcome.
+	unknownExact []*history.Record
 	// freshClusterSnapshots cover all tenants and named no timestamp.
 	freshClusterSnapshots []*history.Record
 }
@@ -33,6 +37,8 @@ func (s *snapshotIndex) add(r *history.Record) {
 		if released, isFound := s.releases[r.SnapshotID]; !isFound || r.Invoked < released {
 			s.releases[r.SnapshotID] = r.Invoked
 		}
+	case r.Kind == history.KindCreateSnapshot && r.IsExact && r.Outcome() == wire.Code_CODE_OUTCOME_UNKNOWN:
+		s.unknownExact = append(s.unknownExact, r)
 	case r.Kind == history.KindCreateSnapshot && r.IsServed():
 		s.byTimestamp[r.Timestamp] = append(s.byTimestamp[r.Timestamp], r)
 		if r.Tenant == keyspace.CatalogTenant && r.At == 0 {
@@ -53,20 +59,40 @@ func (s *snapshotIndex) resolveHeldTenants(tenants []*tenant) {
 }
 
 // findHolder returns a snapshot that certainly held target at timestamp at until r returned, or nil.
-// Only a cluster snapshot holds a nil target.
+// Only a cluster snapshot holds a nil target. An exact snapshot counts only if acceptsExact.
 // The snapshot may be younger than r: its creation shows that the safe point had not passed it.
-func (s *snapshotIndex) findHolder(r *history.Record, target *tenant, at hlc.Timestamp, options *Options) *history.Record {
+func (s *snapshotIndex) findHolder(r *history.Record, target *tenant, at hlc.Timestamp, acceptsExact bool, options *Options) *history.Record {
 	for _, snapshot := range s.byTimestamp[at] {
 		end := snapshot.Invoked.Add(snapshot.TTL - options.computeClockBound())
 		if released, isFound := s.releases[snapshot.SnapshotID]; isFound {
 			end = min(end, released)
 		}
 		holdsTarget := snapshot.Tenant == keyspace.CatalogTenant || (target != nil && s.heldTenants[snapshot] == target)
-		if holdsTarget && options.precedes(r.Returned, end) {
+		if holdsTarget && (acceptsExact || !snapshot.IsExact) && options.precedes(r.Returned, end) {
 			return snapshot
 		}
 	}
 	return nil
+}
+
+// mayHoldExactly reports whether an exact snapshot may have held target at timestamp at when its watermark passed that.
+// A snapshot that began later can only be a renewal. An ended one counts, because no deadline bounds when a shard learns of the end.
+func (s *snapshotIndex) mayHoldExactly(target *tenant, at hlc.Timestamp) bool {
+	mayHold := func(snapshot *history.Record) bool {
+		isInScope := snapshot.Tenant == keyspace.CatalogTenant
+		// A snapshot that is created through a successor holds the tenant that had the name (N3).
+		for t := target; t != nil; t = t.successor {
+			isInScope = isInScope || t.records[0].Tenant == snapshot.Tenant
+		}
+		return snapshot.IsExact && isInScope && target.watermarks.findHighestBefore(snapshot.Invoked, target.options).timestamp <= at
+	}
+	return slices.ContainsFunc(s.byTimestamp[at], mayHold) || slices.ContainsFunc(s.unknownExact, func(snapshot *history.Record) bool {
+		// Without At, the client may repeat the creation for one TTL, and no record has the timestamp.
+		bound := target.options.computeClockBound()
+		mayBeFresh := snapshot.At == 0 && at >= snapshot.Invoked.Add(-bound).Timestamp() &&
+			(snapshot.Returned == 0 || at <= snapshot.Returned.Add(snapshot.TTL+bound).Timestamp())
+		return (snapshot.At == at || mayBeFresh) && mayHold(snapshot)
+	})
 }
 
 // checkClusterSnapshots checks that each fresh cluster snapshot covers the completed writes of all tenants (T9).

@@ -78,7 +78,7 @@ func (t *tenant) checkAll(snapshots *snapshotIndex) {
 		case r.Outcome() == wire.Code_CODE_BELOW_WATERMARK:
 			t.checkRefusalBelowWatermark(r, snapshots)
 		case r.IsServed() && !r.Kind.IsWrite():
-			t.checkServedRead(r)
+			t.checkServedRead(r, snapshots)
 		}
 	}
 	if t.options.LinearizabilityTimeout != 0 {
@@ -132,9 +132,9 @@ func (t *tenant) checkKey(k *key) {
 }
 
 // checkServedRead checks the timestamp of a read or a snapshot.
-func (t *tenant) checkServedRead(r *history.Record) {
+func (t *tenant) checkServedRead(r *history.Record, snapshots *snapshotIndex) {
 	t.checkWithinLifetime(r, r.Timestamp)
-	t.checkAboveWatermark(r)
+	t.checkAboveWatermark(r, snapshots)
 	if r.At == 0 {
 		checkIssuedTimestamp(r, r.Timestamp, r.Returned, t.options, &t.results)
 		t.checkCurrentRead(r)

@@ -36,7 +36,7 @@ type Store interface {
 	Stats() store.Stats
 	GetReplica(keyspace.ShardID) (store.ReplicaStatus, bool)
 	ListReplicas() []store.ReplicaStatus
-	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold)
+	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold, exact store.ExactHolds)
 	HasCaughtUp() bool
 	ReadMonotonic() time.Duration
 	ConfirmSafePoint(askedAt, age time.Duration)

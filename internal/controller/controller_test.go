@@ -69,7 +69,7 @@ func (n *testNode) HasCaughtUp() bool { return true }
 
 func (n *testNode) ConfirmSafePoint(_, _ time.Duration) {}
 
-func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold) {
+func (n *testNode) SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold, _ store.ExactHolds) {
 	n.safePoint.Store(uint64(safePoint))
 	n.holds.Store(&holds)
 }

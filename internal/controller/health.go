@@ -31,7 +31,7 @@ type monitor struct {
 
 	mutex   sync.Mutex
 	history []*wire.Traffic
-	// oldestSnapshot is nil if there is no snapshot.
+	// oldestSnapshot is nil if no snapshot stops the watermark.
 	oldestSnapshot *wire.Snapshot
 	// watermark has been the lowest, and below its permitted value, since laggingSince.
 	watermark    uint64
@@ -279,6 +279,7 @@ func (s *session) refreshRecords(ctx context.Context) error {
 	}
 	s.monitor.mutex.Lock()
 	defer s.monitor.mutex.Unlock()
+	snapshots = slices.DeleteFunc(snapshots, (*wire.Snapshot).GetExact)
 	if s.monitor.oldestSnapshot = nil; len(snapshots) > 0 {
 		s.monitor.oldestSnapshot = slices.MinFunc(snapshots, func(a, b *wire.Snapshot) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	}

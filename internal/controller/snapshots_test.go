@@ -16,7 +16,7 @@ import (
 func TestSnapshotWithAnUnknownOutcomeIsReleased(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		session := kv.New(c.client, task.System{}).NewSession(0)
-		held, err := session.CreateSnapshot(c.Context(), 24*time.Hour, kv.OptionalTimestamp{})
+		held, err := session.CreateSnapshot(c.Context(), 24*time.Hour, kv.OptionalTimestamp{}, false)
 		require.NoError(c, err)
 		c.shards.Intercept(func(ctx context.Context, address string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
 			response, err := c.deliverCall(ctx, address, request, execute)
@@ -25,7 +25,7 @@ func TestSnapshotWithAnUnknownOutcomeIsReleased(t *testing.T) {
 			}
 			return response, err
 		})
-		_, err = session.CreateSnapshot(c.Context(), 24*time.Hour, kv.OptionalTimestamp{})
+		_, err = session.CreateSnapshot(c.Context(), 24*time.Hour, kv.OptionalTimestamp{}, false)
 		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
 		time.Sleep(20 * time.Second)
 		c.shards.Intercept(c.deliverCall)
@@ -42,7 +42,7 @@ func TestSessionsFreshSnapshotIsAboveEveryShard(t *testing.T) {
 			time.Sleep(time.Second)
 			acknowledged := c.clock.Read().Timestamp().Add(700 * time.Millisecond)
 			c.shards.Update(func(shards []*catalogtest.Shard) { shards[index].HighWater = acknowledged })
-			snapshot, err := kv.New(c.client, task.System{}).NewSession(0).CreateSnapshot(c.Context(), time.Hour, kv.OptionalTimestamp{})
+			snapshot, err := kv.New(c.client, task.System{}).NewSession(0).CreateSnapshot(c.Context(), time.Hour, kv.OptionalTimestamp{}, false)
 			require.NoError(c, err)
 			require.GreaterOrEqual(c, snapshot.Timestamp, acknowledged, "T9")
 		}

@@ -68,7 +68,7 @@ func (c *codec) codeDetail(d *Detail) {
 	c.codeString(&d.Name)
 	c.codeString(&d.End)
 	codeDelta(c, &d.Before, c.base)
-	c.codeFlags(&d.HasMore, &d.IsReverse, &d.IsKeysOnly)
+	c.codeFlags(&d.HasMore, &d.IsReverse, &d.IsKeysOnly, &d.IsExact)
 	codeInteger(c, &d.SnapshotID)
 	codeInteger(c, &d.TTL)
 	codeDelta(c, &d.SafePoint, c.base)

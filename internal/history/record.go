@@ -34,7 +34,7 @@ const (
 	KindResolveTenant
 	// KindDeleteTenant is Name, Tenant -> Timestamp (deleted_at).
 	KindDeleteTenant
-	// KindCreateSnapshot is Tenant (0 for the whole cluster), TTL, At, After -> SnapshotID, Timestamp.
+	// KindCreateSnapshot is Tenant (0 for the whole cluster), TTL, IsExact, At, After -> SnapshotID, Timestamp.
 	KindCreateSnapshot
 	// KindDeleteSnapshot is Tenant, SnapshotID.
 	KindDeleteSnapshot
@@ -132,7 +132,9 @@ type Detail struct {
 	// IsKeysOnly marks a scan whose Items have no meaningful Digest.
 	IsKeysOnly bool
 	// HasMore means that the page says nothing about what follows its last item.
-	HasMore    bool
+	HasMore bool
+	// IsExact marks a snapshot that holds only its own timestamp.
+	IsExact    bool
 	SnapshotID uint64
 	TTL        time.Duration
 	SafePoint  hlc.Timestamp
@@ -189,6 +191,7 @@ func (r *Record) String() string {
 	writeField(&text, "keys_only=%t", detail.IsKeysOnly)
 	writeField(&text, "before=%d", detail.Before)
 	writeField(&text, "ttl=%s", detail.TTL)
+	writeField(&text, "exact=%t", detail.IsExact)
 	fmt.Fprintf(&text, " -> %s", r.Outcome().Name())
 	writeField(&text, "timestamp=%d", r.Timestamp)
 	writeField(&text, "version=%d", r.Version)

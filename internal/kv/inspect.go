@@ -10,7 +10,7 @@ import (
 
 // Watermark bounds the timestamps that a tenant can be read at.
 type Watermark struct {
-	// Watermark is the minimum over the tenant's shards. Reads below it are always refused.
+	// Watermark is the minimum over the tenant's shards. Reads below it are refused, except at an exact snapshot.
 	Watermark hlc.Timestamp
 	// SafePoint is at or above Watermark. Reads at or above it are permitted.
 	SafePoint hlc.Timestamp

@@ -19,6 +19,8 @@ type Snapshot struct {
 	TenantID  keyspace.TenantID
 	Timestamp hlc.Timestamp
 	ExpiresAt hlc.Timestamp
+	// IsExact is set if it holds no timestamp above Timestamp.
+	IsExact bool
 }
 
 func decodeSnapshot(snapshot *wire.Snapshot) Snapshot {
@@ -27,12 +29,13 @@ func decodeSnapshot(snapshot *wire.Snapshot) Snapshot {
 		TenantID:  keyspace.TenantID(snapshot.GetTenantId()),
 		Timestamp: hlc.Timestamp(snapshot.GetTimestamp()),
 		ExpiresAt: hlc.Timestamp(snapshot.GetExpiresAt()),
+		IsExact:   snapshot.GetExact(),
 	}
 }
 
 // CreateSnapshot holds all tenants at timestamp at, or at a fresh one (T9), for ttl.
-func (s *Session) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
-	return s.createSnapshot(ctx, allTenants, ttl, at)
+func (s *Session) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {
+	return s.createSnapshot(ctx, allTenants, ttl, at, isExact)
 }
 
 // DeleteSnapshot releases a snapshot of the whole cluster or of any tenant, a deleted one too.
@@ -46,7 +49,7 @@ func (s *Session) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 }
 
 // CreateSnapshot holds the tenant at timestamp at, or at a fresh one (T9), for ttl. It may have been deleted since at.
-func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
+func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {
 	tenant, err := t.resolveID(ctx)
 	if at.IsSet && wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND {
 		var deleted TenantInfo
@@ -56,7 +59,7 @@ func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at Optio
 	if err != nil {
 		return Snapshot{}, at.CorrectError(err)
 	}
-	return t.session.createSnapshot(ctx, tenant, ttl, at)
+	return t.session.createSnapshot(ctx, tenant, ttl, at, isExact)
 }
 
 // DeleteSnapshot releases one of the tenant's snapshots.
@@ -77,13 +80,13 @@ func (t *Tenant) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 	return t.session.listSnapshots(ctx, tenant)
 }
 
-func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp) (Snapshot, error) {
+func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {
 	if ttl <= 0 {
 		return Snapshot{}, wire.InvalidArgumentf("ttl is %v, expected a positive duration", ttl)
 	}
 	ctx, cancel := s.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
-	creation := &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode())}
+	creation := &wire.CreateSnapshotRequest{TenantId: uint64(tenant), TtlMs: (ttl - 1).Milliseconds() + 1, At: uint64(at.Encode()), Exact: isExact}
 	// A request to every shard is too large a burst for the catalog's leader.
 	if tenant == allTenants && !at.IsSet {
 		fresh, err := s.db.router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), s.Timestamp())

@@ -161,7 +161,7 @@ func TestInvalidInputIsRefusedBeforeAnyRequest(t *testing.T) {
 		keepError(tenant.MultiGet(ctx, nil, ReadOptions{})),
 		keepError(tenant.MultiGet(ctx, [][]byte{key, nil}, ReadOptions{})),
 		keepError(tenant.ScanPage(ctx, ScanQuery{Limit: -1}, ReadOptions{})),
-		keepError(tenant.CreateSnapshot(ctx, 0, OptionalTimestamp{})),
+		keepError(tenant.CreateSnapshot(ctx, 0, OptionalTimestamp{}, false)),
 		keepError(session.CreateTenant(ctx, strings.Repeat("a", 129))),
 		keepError(session.Tenant("a/b", 0).Get(ctx, key, ReadOptions{})),
 		keepError(session.DeleteTenant(ctx, "acme", 0)),

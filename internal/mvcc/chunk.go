@@ -26,7 +26,7 @@ type chunkHeader struct {
 
 // makeSnapshotRanges returns the keys that the chunks of a shard carry, in order.
 func makeSnapshotRanges(shard *wire.Descriptor) []keyRange {
-	return append([]keyRange{makeShardRange(tagGarbage, shard.ID())}, makeDataRanges(shard.Span())...)
+	return append([]keyRange{makeShardRange(tagGarbage, shard.ID()), makeShardRange(tagHeld, shard.ID())}, makeDataRanges(shard.Span())...)
 }
 
 // sealChunk fills in the chunkHeaderBytes reserved at the start of chunk, and appends the checksum.

@@ -6,7 +6,7 @@
 // The engine is safe for concurrent use, but the calls that change one shard (Batch.Commit,
 // Import.Install, DestroyShard) must not overlap each other, and Sweep.Commit must not overlap
 // Install or DestroyShard. The timestamps of one key's versions must rise. Reads are exact at or
-// above the highest watermark passed to PlanSweep; the caller refuses the others.
+// above the highest watermark passed to PlanSweep, and at the holds passed with it; the caller refuses the others.
 package mvcc
 
 import (

@@ -19,7 +19,8 @@ import (
 //	key    'g' shard, sequence number of the first write
 //	value  highest timestamp, then for each write its length-prefixed seek key and predecessor
 //
-// A rescan record replaces the writes that a split or merge left in another shard's queue. It counts as one write:
+// A rescan record replaces the writes that a split or merge left in another shard's queue, or covers the held index
+// of a hold that has ended. It counts as one write:
 //
 //	value  highest timestamp, rescanMarker, length-prefixed start and end of the stored keys still to visit
 const (
@@ -135,7 +136,7 @@ func decodeRecord(value []byte, writes []indexedWrite) (garbageRecord, error) {
 	if rest[0] == rescanMarker {
 		start, afterStart, _ := cutField(rest[1:])
 		end, _, _ := cutField(afterStart)
-		if len(start) == 0 || (start[0] != tagRetry && start[0] != tagVersion) || len(end) == 0 {
+		if len(start) == 0 || (start[0] != tagRetry && start[0] != tagVersion && start[0] != tagHeld) || len(end) == 0 {
 			return garbageRecord{}, fmt.Errorf("garbage index record has the malformed range [%.64q, %.64q)", start, end)
 		}
 		record.rescan = &keyRange{start, end}
@@ -159,7 +160,7 @@ func (w indexedWrite) isValid(highest hlc.Timestamp) bool {
 	if len(w.seekKey)-len(prefix) != seekSuffixBytes || !isValidPrefix(prefix) {
 		return false
 	}
-	timestamp := hlc.Timestamp(^binary.BigEndian.Uint64(w.seekKey[len(prefix):]))
+	timestamp := decodeTimestamp(w.seekKey)
 	return timestamp <= highest && (w.previous.timestamp == 0 || w.previous.timestamp < timestamp)
 }
 

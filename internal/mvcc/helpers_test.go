@@ -111,9 +111,9 @@ func (f *fixture) commitSweep(sweep *Sweep) int {
 	return removedCount
 }
 
-func (f *fixture) sweepAll(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp) (removedCount int) {
+func (f *fixture) sweepAll(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp, holds ...Hold) (removedCount int) {
 	for {
-		sweep, err := f.PlanSweep(shard, span, watermark)
+		sweep, err := f.PlanSweep(shard, span, watermark, holds...)
 		require.NoError(f.t, err)
 		if sweep == nil {
 			return removedCount

@@ -74,6 +74,14 @@ func (i *Import) runStep(expected importPhase, step func() error) error {
 }
 
 func (i *Import) stageMetadata(shard StoredShard) error {
+	if err := i.tables.startRange(makeShardRange(tagHold, i.shard.ID())); err != nil {
+		return err
+	}
+	for _, hold := range shard.Holds {
+		if err := i.tables.add(makeHoldKey(i.shard.ID(), hold), nil); err != nil {
+			return err
+		}
+	}
 	if err := i.tables.startRange(makeShardRange(tagFence, i.shard.ID())); err != nil {
 		return err
 	}
@@ -155,6 +163,9 @@ func (i *Import) stageEntry(key, value []byte) error {
 }
 
 func (i *Import) validateEntry(key, value []byte) error {
+	if key[0] == tagHeld {
+		return validateHeldKey(key)
+	}
 	if expected := int(getSeparatedBytes(key)); expected > 0 && len(value) != expected {
 		return fmt.Errorf("the value of key %.64q has %d bytes, expected %d", key, len(value), expected)
 	}
@@ -190,11 +201,11 @@ func (i *Import) Finish() error {
 	})
 }
 
-// Install atomically and durably replaces the data in the shard's span, and its state, fences and garbage index.
+// Install atomically and durably replaces the data in the shard's span, and its state, fences, holds and indexes.
 // It also clears the part of replaced, a span with the same start, that lies beyond the shard's end.
 //
 // The staged tables clear the old data with range deletions. An excise would cover only one of the
-// five ranges, and would take effect for a new Reader before the ingested keys do.
+// seven ranges, and would take effect for a new Reader before the ingested keys do.
 func (i *Import) Install(replaced keyspace.Span) error {
 	return i.runStep(phaseStaged, func() error {
 		e := i.engine

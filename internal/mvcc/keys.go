@@ -17,6 +17,8 @@ import (
 //	version       'v' tenant escaped(key) 00 00              | ^timestamp kind [request] [value length] length
 //	retry record  'r' tenant escaped(key) 00 00 request 00   | ^timestamp kind length
 //	garbage index 'g' shard sequence 00
+//	held index    'h' shard timestamp, prefix of a version
+//	hold          'e' shard tenant timestamp 00
 //	fence         'f' shard tenant 00
 //	shard state   's' shard 00
 //	tombstone     't' shard 00
@@ -27,8 +29,10 @@ import (
 // once, and only a pointer to the same value replaces one, so a planned deletion cannot remove a later write.
 const (
 	tagFormat    byte = 'a'
+	tagHold      byte = 'e'
 	tagFence     byte = 'f'
 	tagGarbage   byte = 'g'
+	tagHeld      byte = 'h'
 	tagRetry     byte = 'r'
 	tagState     byte = 's'
 	tagTombstone byte = 't'
@@ -132,6 +136,11 @@ func appendUserKey(buffer, prefix []byte) []byte {
 // appendSeekSuffix turns a prefix into a key that sorts after its entries above at, and before all others.
 func appendSeekSuffix(prefix []byte, at hlc.Timestamp) []byte {
 	return append(binary.BigEndian.AppendUint64(prefix, ^uint64(at)), seekSuffixBytes)
+}
+
+// decodeTimestamp takes the key of a version or retry record, or a seek key.
+func decodeTimestamp(key []byte) hlc.Timestamp {
+	return hlc.Timestamp(^binary.BigEndian.Uint64(key[splitKey(key):]))
 }
 
 // appendPrefixEnd appends a key above all entries with prefix, and below the next prefix of that tag.

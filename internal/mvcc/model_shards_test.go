@@ -38,11 +38,15 @@ func (n *modelNode) split(batch *Batch, boundary keyspace.Key, stamp hlc.Timesta
 		state.writes = slices.DeleteFunc(slices.Clone(state.writes), func(write modelWrite) bool { return !write.isIn(state.span) })
 		n.putState(batch, shard)
 	}
+	batch.AddHolds(1, n.current[1].holds)
 	batch.SplitShard(0, makeState(1, n.current[1].span, 0).Shard, stamp)
 }
 
 func (n *modelNode) merge(batch *Batch, stamp hlc.Timestamp) {
 	left, right := &n.current[0], n.current[1]
+	released := left.holds.Subtract(right.holds)
+	left.holds = left.holds.Subtract(released)
+	batch.ReleaseHolds(0, released, stamp)
 	left.span.End, left.writes, left.watermark = nil, slices.Concat(left.writes, right.writes), max(left.watermark, right.watermark)
 	n.current[1] = modelShard{}
 	n.putState(batch, 0)

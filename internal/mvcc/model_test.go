@@ -42,6 +42,7 @@ type modelShard struct {
 	span         keyspace.Span
 	writes       []modelWrite
 	watermark    hlc.Timestamp
+	holds        Holds
 	appliedIndex uint64
 }
 
@@ -135,7 +136,7 @@ func (m *modelMachine) planSweep(t *rapid.T) {
 	node, shard := m.drawShard(t)
 	state := &node.current[shard]
 	state.watermark = hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "watermark"))
-	sweep, err := node.PlanSweep(keyspace.ShardID(shard), state.span, state.watermark)
+	sweep, err := node.PlanSweep(keyspace.ShardID(shard), state.span, state.watermark, state.holds...)
 	require.NoError(t, err)
 	if previous := node.plannedSweeps[shard]; previous != nil {
 		node.commitSweep(previous)
@@ -149,7 +150,7 @@ func (m *modelMachine) commitSweeps(t *rapid.T) {
 		node.commitSweep(sweep)
 		delete(node.plannedSweeps, shard)
 	}
-	node.sweepAll(keyspace.ShardID(shard), node.current[shard].span, node.current[shard].watermark)
+	node.sweepAll(keyspace.ShardID(shard), node.current[shard].span, node.current[shard].watermark, node.current[shard].holds...)
 }
 
 func (m *modelMachine) purgeTenant(t *rapid.T) {
@@ -226,8 +227,7 @@ func checkKey(t *rapid.T, reader *Reader, state modelShard, tenant keyspace.Tena
 	}
 }
 
-func (m *modelMachine) checkShard(t *rapid.T, reader *Reader, state modelShard, span keyspace.Span) {
-	at := hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "at"))
+func (m *modelMachine) checkShard(t *rapid.T, reader *Reader, state modelShard, span keyspace.Span, at hlc.Timestamp) {
 	limit := rapid.IntRange(1, 5).Draw(t, "limit")
 	var expectedCount uint64
 	for _, tenant := range modelTenants {
@@ -268,16 +268,20 @@ func (m *modelMachine) check(t *rapid.T) {
 			for shard, state := range node.listShards() {
 				require.Equal(t, state.appliedIndex, shards[shard].State.AppliedIndex)
 				require.Equal(t, node.durable[shard].appliedIndex, durableIndexes[keyspace.ShardID(shard)])
-				m.checkShard(t, reader, state, state.span)
+				require.True(t, slices.Equal(state.holds, shards[shard].Holds), "the stored holds are %v, expected %v", shards[shard].Holds, state.holds)
+				m.checkShard(t, reader, state, state.span, hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "at")))
+				m.checkHolds(t, reader, state)
 			}
 		})
 	}
 }
 
-// checkNoGarbageRemains sweeps everything, after which only the live values may be stored.
-func (n *modelNode) checkNoGarbageRemains() {
+// checkNoGarbageRemains releases all holds and sweeps everything, after which only the live values may be stored.
+func (n *modelNode) checkNoGarbageRemains(stamp hlc.Timestamp) {
 	var liveCount int
 	for shard, state := range n.listShards() {
+		n.sweepAll(keyspace.ShardID(shard), state.span, stamp-1, state.holds...)
+		n.replaceHolds(shard, nil, stamp)
 		n.sweepAll(keyspace.ShardID(shard), state.span, hlc.Max)
 		require.Zero(n.t, n.EstimateBacklog(keyspace.ShardID(shard)))
 		for _, tenant := range modelTenants {
@@ -291,6 +295,7 @@ func (n *modelNode) checkNoGarbageRemains() {
 	require.Equal(n.t, liveCount, n.countKeys(makeTagRange(tagVersion)))
 	require.Zero(n.t, n.countKeys(makeTagRange(tagRetry)))
 	require.Zero(n.t, n.countKeys(makeTagRange(tagGarbage)))
+	require.Zero(n.t, n.countKeys(makeTagRange(tagHeld)))
 }
 
 // TestMain lowers the default of -rapid.checks, since each check takes about 2 s under the race detector.
@@ -313,22 +318,24 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			m.nodes[i] = node
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"":             m.check,
-			"addBatch":     m.writeBatch,
-			"addBatches":   func(t *rapid.T) { m.writeBatch(t); m.writeBatch(t); m.writeBatch(t) },
-			"beginSweep":   m.planSweep,
-			"cleanValues":  func(t *rapid.T) { node, _ := m.drawShard(t); node.cleanValues(); node.flush() },
-			"commitSweeps": m.commitSweeps,
-			"compact":      m.compact,
-			"crash":        func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },
-			"flush":        func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
-			"purgeTenant":  m.purgeTenant,
-			"removeShard":  m.destroyShard,
-			"splitOrMerge": m.splitOrMerge,
-			"transfer":     m.transferShard,
+			"":                 m.check,
+			"addBatch":         m.writeBatch,
+			"addBatches":       func(t *rapid.T) { m.writeBatch(t); m.writeBatch(t); m.writeBatch(t) },
+			"beginSweep":       m.planSweep,
+			"changeHolds":      m.changeHolds,
+			"addHoldsAndSweep": func(t *rapid.T) { m.changeHolds(t); m.writeBatch(t); m.planSweep(t); m.commitSweeps(t) },
+			"cleanValues":      func(t *rapid.T) { node, _ := m.drawShard(t); node.cleanValues(); node.flush() },
+			"commitSweeps":     m.commitSweeps,
+			"compact":          m.compact,
+			"crash":            func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },
+			"flush":            func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
+			"purgeTenant":      m.purgeTenant,
+			"removeShard":      m.destroyShard,
+			"splitOrMerge":     m.splitOrMerge,
+			"transfer":         m.transferShard,
 		})
 		for _, node := range m.nodes {
-			node.checkNoGarbageRemains()
+			node.checkNoGarbageRemains(m.clock + 1)
 		}
 	})
 }

@@ -29,10 +29,14 @@ func (b *Batch) MergeShard(left keyspace.ShardID, right *wire.Descriptor, stamp 
 // addRescan queues records that stand for all writes in span at or below stamp.
 func (g *garbageBuilder) addRescan(shard keyspace.ShardID, span keyspace.Span, stamp hlc.Timestamp) {
 	for _, keys := range makeDataRanges(span) {
-		start := len(g.values)
-		g.values = appendRescanRecord(g.values, keys, stamp)
-		g.records = append(g.records, pendingRecord{shard: shard, start: start, end: len(g.values), writeCount: 1, isRescan: true})
+		g.addRange(shard, keys, stamp)
 	}
+}
+
+func (g *garbageBuilder) addRange(shard keyspace.ShardID, keys keyRange, stamp hlc.Timestamp) {
+	start := len(g.values)
+	g.values = appendRescanRecord(g.values, keys, stamp)
+	g.records = append(g.records, pendingRecord{shard: shard, start: start, end: len(g.values), writeCount: 1, isRescan: true})
 }
 
 func appendRescanRecord(buffer []byte, keys keyRange, stamp hlc.Timestamp) []byte {
@@ -43,9 +47,12 @@ func appendRescanRecord(buffer []byte, keys keyRange, stamp hlc.Timestamp) []byt
 // planRescan plans one step of the rescan record at the head of the queue, and rewrites or consumes the record.
 func (s *Sweep) planRescan(iterator *pebble.Iterator, record garbageRecord) error {
 	recordKey := bytes.Clone(iterator.Key())
-	keys := record.rescan.intersect(makeSpanRange(record.rescan.start[0], s.span))
+	keys, rescan := *record.rescan, s.rescanHeldKeys
+	if tag := keys.start[0]; tag != tagHeld {
+		keys, rescan = keys.intersect(makeSpanRange(tag, s.span)), s.rescanRange
+	}
 	if !keys.isEmpty() {
-		resumeKey, err := s.rescanRange(iterator, keys, record.highest)
+		resumeKey, err := rescan(iterator, keys, record.highest)
 		if err != nil {
 			return err
 		}
@@ -57,7 +64,7 @@ func (s *Sweep) planRescan(iterator *pebble.Iterator, record garbageRecord) erro
 	return s.deletions.Delete(recordKey, nil)
 }
 
-// rescanRange deletes the entries in keys that no read at or above stamp needs. It returns the key
+// rescanRange deletes the entries in keys that no read at a hold, or at or above stamp, needs. It returns the key
 // at which the next step starts, which may be among the versions of one user key, or nil at the end.
 func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.Timestamp) ([]byte, error) {
 	iterator.SetBounds(getPrefix(keys.start), keys.end)
@@ -74,23 +81,36 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 			continue
 		}
 		newest = append(newest[:0], iterator.Key()...)
+		walk, isResumed := versionWalk{newer: decodeTimestamp(newest)}, false
 		if bytes.Compare(newest, keys.start) < 0 {
+			walk.newer, isResumed = decodeTimestamp(keys.start)+1, true
 			iterator.SeekGE(keys.start)
 		} else {
 			iterator.Next()
 		}
 		for ; iterator.Valid() && bytes.HasPrefix(iterator.Key(), getPrefix(newest)); iterator.Next() {
 			if visitCount++; visitCount > maxRescanEntries {
-				return bytes.Clone(iterator.Key()), nil
+				return appendSeekSuffix(getPrefix(newest), walk.newer-1), nil
 			}
-			if err := s.deleteEntry(iterator); err != nil {
+			if err := s.sweepEntry(iterator, &walk); err != nil {
 				return nil, err
 			}
 		}
 		if err := iterator.Error(); err != nil {
 			return nil, err
 		}
-		if decodeSuffix(newest).kind != kindValue {
+		if walk.hasHeld || decodeSuffix(newest).kind == kindValue {
+			continue
+		}
+		// An earlier step may have kept a version, even for a hold that has ended since.
+		if isResumed {
+			walk.hasHeld = iterator.SeekLT(keys.start) && !bytes.Equal(iterator.Key(), newest)
+			if err := iterator.Error(); err != nil {
+				return nil, err
+			}
+			iterator.SeekGE(appendPrefixEnd(nil, getPrefix(newest)))
+		}
+		if !walk.hasHeld {
 			if err := s.deleteKey(newest, 0); err != nil {
 				return nil, err
 			}

@@ -15,6 +15,7 @@ type StoredShard struct {
 	State *wire.ShardState
 	// Fences are loaded in tenant ID order.
 	Fences []*wire.Fence
+	Holds  Holds
 }
 
 func makeStateKey(state *wire.ShardState) []byte {
@@ -62,6 +63,13 @@ func readShards(iterator *pebble.Iterator, stateKeys keyRange) ([]StoredShard, e
 		if err != nil {
 			return nil, fmt.Errorf("read the fences of shard %d: %w", state.Shard.ID(), err)
 		}
+		err = visitRange(iterator, makeShardRange(tagHold, state.Shard.ID()), func(key, _ []byte) error {
+			shards[i].Holds = append(shards[i].Holds, decodeHoldKey(key))
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the holds of shard %d: %w", state.Shard.ID(), err)
+		}
 	}
 	return shards, nil
 }
@@ -96,8 +104,8 @@ func (e *Engine) readTombstones(keys keyRange) (map[keyspace.ShardID]keyspace.Re
 	return tombstones, err
 }
 
-// DestroyShard atomically and durably removes the data in span and shard's state, fences and garbage
-// index, and raises its tombstone to minReplica. A span without Start, that of a replica that never
+// DestroyShard atomically and durably removes the data in span and shard's state, fences, holds and
+// indexes, and raises its tombstone to minReplica. A span without Start, that of a replica that never
 // had a descriptor, holds no data.
 func (e *Engine) DestroyShard(shard keyspace.ShardID, span keyspace.Span, minReplica keyspace.ReplicaID) error {
 	tombstoneKeys := makeShardRange(tagTombstone, shard)
@@ -110,6 +118,7 @@ func (e *Engine) DestroyShard(shard keyspace.ShardID, span keyspace.Span, minRep
 		batch.PurgeSpan(span)
 	}
 	batch.deleteRanges(makeShardRange(tagFence, shard), makeShardRange(tagGarbage, shard), makeShardRange(tagState, shard))
+	batch.deleteRanges(makeShardRange(tagHold, shard), makeShardRange(tagHeld, shard))
 	batch.set(tombstoneKeys.start, binary.BigEndian.AppendUint64(nil, uint64(max(minReplica, tombstones[shard]))))
 	e.garbage.remove(shard)
 	if err := batch.Commit(); err != nil {

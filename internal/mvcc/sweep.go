@@ -20,7 +20,7 @@ const maxPointTombstones = 1000
 // Sweep is one atomic step of garbage collection. It ends with one call of Commit or Discard.
 //
 // Sweeps consume a shard's garbage index in order, which maintains this invariant: a key keeps at
-// most one of the versions whose records were consumed. If a Sweep consumes n writes of a key, the
+// most one of the versions whose records were consumed, besides those in the held index. If a Sweep consumes n writes of a key, the
 // garbage is therefore the next n versions below the newest of them. Stopping there avoids the Pebble
 // tombstones of earlier sweeps, and bounds the step for a key with any number of versions. A rescan
 // record restores the invariant for a span that came from another shard, before its later writes are consumed.
@@ -28,11 +28,12 @@ const maxPointTombstones = 1000
 // The seek is skipped if the index names the value that each of the n writes has overwritten.
 //
 // Safety does not depend on that invariant. A version is deleted only below one that is at or below
-// the watermark, and a tombstone only together with all older versions (G3).
+// the watermark, and only if no hold sees it. A tombstone without such a successor goes only together with all older versions (G3).
 type Sweep struct {
 	engine    *Engine
 	shard     keyspace.ShardID
 	span      keyspace.Span
+	holds     Holds
 	deletions *pebble.Batch
 	// The sweep consumes the records of index in [head, newHead).
 	index         *garbageIndex
@@ -46,8 +47,8 @@ type Sweep struct {
 }
 
 // PlanSweep reads the next bounded step of shard's sweep at watermark, and changes nothing. It
-// deletes only keys in span. It returns nil if no step is left at this watermark.
-func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp) (*Sweep, error) {
+// deletes only keys in span. holds are the shard's Holds at that watermark. It returns nil if no step is left.
+func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp, holds ...Hold) (*Sweep, error) {
 	index := e.garbage.find(shard)
 	if index == nil {
 		return nil, nil
@@ -56,7 +57,7 @@ func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark
 	if head >= tail {
 		return nil, nil
 	}
-	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), deletions: e.db.NewBatch(), index: index, head: head, newHead: head}
+	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), holds: holds, deletions: e.db.NewBatch(), index: index, head: head, newHead: head}
 	records := keyRange{makeRecordKey(shard, head), makeRecordKey(shard, tail)}
 	err := e.withIterator(records.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
 		return s.planRecords(iterator, watermark)
@@ -130,7 +131,7 @@ func (s *Sweep) deletePredecessors(writes []indexedWrite) error {
 	for _, write := range writes {
 		entry, storedBytes := write.previous.describeEntry()
 		s.key = entry.appendTo(append(s.key[:0], getPrefix(write.seekKey)...))
-		if err := s.deleteKey(s.key, storedBytes); err != nil {
+		if _, err := s.deleteUnlessHeld(s.key, storedBytes, decodeTimestamp(write.seekKey)); err != nil {
 			return err
 		}
 	}
@@ -155,27 +156,33 @@ func (s *Sweep) planKey(iterator *pebble.Iterator, seekKey []byte, writeCount in
 			return iterator.Error()
 		}
 	}
-	for ; writeCount > 0 && iterator.Next(); writeCount-- {
-		if err := s.deleteEntry(iterator); err != nil {
+	for walk := (versionWalk{newer: decodeTimestamp(iterator.Key())}); writeCount > 0 && iterator.Next(); writeCount-- {
+		if err := s.sweepEntry(iterator, &walk); err != nil {
 			return err
 		}
 	}
 	return iterator.Error()
 }
 
-// deleteRemainingEntries deletes the current entry and all older ones of its key.
+// deleteRemainingEntries deletes the entries of the current key that are older than the current one, except those
+// that a hold sees. If none remains, it also deletes the current one, unless that is a value.
 //
 // Reads of the key would then step over all of its Pebble tombstones until a compaction drops them.
 // If there are many, a range deletion lets reads skip them from the next flush on.
 func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
 	s.key = append(s.key[:0], iterator.Key()...)
 	iterator.ResetStats()
-	for ; iterator.Valid(); iterator.Next() {
-		if err := s.deleteEntry(iterator); err != nil {
+	value := iterator.LazyValue()
+	walk, valueBytes := versionWalk{newer: decodeTimestamp(s.key)}, value.Len()
+	for iterator.Next() {
+		if err := s.sweepEntry(iterator, &walk); err != nil {
 			return err
 		}
 	}
-	if err := iterator.Error(); err != nil || iterator.Stats().InternalStats.PointCount <= maxPointTombstones {
+	if err := iterator.Error(); err != nil || walk.hasHeld || decodeSuffix(s.key).kind == kindValue {
+		return err
+	}
+	if err := s.deleteKey(s.key, valueBytes); err != nil || iterator.Stats().InternalStats.PointCount <= maxPointTombstones {
 		return err
 	}
 	s.needsFlush = true

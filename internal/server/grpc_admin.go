@@ -56,12 +56,13 @@ func openSnapshotScope(session *kv.Session, request tenantRequest) snapshotScope
 func encodeSnapshot(snapshot kv.Snapshot) *pb.Snapshot {
 	return &pb.Snapshot{
 		Id: snapshot.ID, Timestamp: uint64(snapshot.Timestamp), ExpiresAt: uint64(snapshot.ExpiresAt), TenantId: uint64(snapshot.TenantID),
+		Exact: snapshot.IsExact,
 	}
 }
 
 func (s *grpcService) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.Snapshot, error) {
 	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.Snapshot, error) {
-		snapshot, err := createSnapshot(ctx, openSnapshotScope(session, request), request.Ttl, decodeOptionalTimestamp(request.At))
+		snapshot, err := createSnapshot(ctx, openSnapshotScope(session, request), request.Ttl, decodeOptionalTimestamp(request.At), request.Exact)
 		return encodeSnapshot(snapshot), err
 	})
 }

@@ -116,7 +116,7 @@ func writeBatch(ctx context.Context, tenant *kv.Tenant, writes []kv.Write) (apij
 
 // snapshotScope is one tenant or the whole cluster.
 type snapshotScope interface {
-	CreateSnapshot(ctx context.Context, ttl time.Duration, at kv.OptionalTimestamp) (kv.Snapshot, error)
+	CreateSnapshot(ctx context.Context, ttl time.Duration, at kv.OptionalTimestamp, isExact bool) (kv.Snapshot, error)
 	DeleteSnapshot(ctx context.Context, id uint64) error
 	ListSnapshots(ctx context.Context) ([]kv.Snapshot, error)
 }
@@ -129,10 +129,10 @@ func selectSnapshotScope(session *kv.Session, name string, id keyspace.TenantID)
 	return session.Tenant(name, id)
 }
 
-func createSnapshot(ctx context.Context, scope snapshotScope, ttl string, at kv.OptionalTimestamp) (kv.Snapshot, error) {
+func createSnapshot(ctx context.Context, scope snapshotScope, ttl string, at kv.OptionalTimestamp, isExact bool) (kv.Snapshot, error) {
 	duration, err := time.ParseDuration(ttl)
 	if err != nil {
 		return kv.Snapshot{}, wire.InvalidArgumentf("ttl is %.64q, expected a positive duration such as 90s or 1h", ttl)
 	}
-	return scope.CreateSnapshot(ctx, duration, at)
+	return scope.CreateSnapshot(ctx, duration, at, isExact)
 }

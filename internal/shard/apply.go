@@ -70,7 +70,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		r.applyFence(command.Fence)
 	}
 	if command.Generation == r.state.Shard.Generation {
-		r.applyWatermark(command.Watermark)
+		r.applyWatermark(command.Watermark, command.HoldChange)
 		if command.Reshape != nil {
 			if command.Reshape.Created != nil {
 				r.recordSplit(entry)
@@ -119,24 +119,25 @@ func (r *Replica) putFence(fence *wire.Fence) {
 
 func (r *Replica) applyFence(fence *wire.Fence) {
 	r.putFence(fence)
-	if fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark {
+	if isPurgeable(fence, r.state.Watermark, r.holds) {
 		r.host.Batch().PurgeTenant(r.view.Span, keyspace.TenantID(fence.TenantId))
 	}
 }
 
-func (r *Replica) applyWatermark(watermark uint64) {
-	if previous := r.state.Watermark; watermark > previous {
-		r.state.Watermark = watermark
-		r.view.watermark.Store(watermark)
-		r.purgeTenants(previous)
+func (r *Replica) applyWatermark(watermark uint64, change *wire.HoldChange) {
+	if previous, previousHolds := r.state.Watermark, r.holds; watermark > previous || change != nil {
+		r.applyHoldChange(change)
+		r.state.Watermark = max(previous, watermark)
+		r.view.watermark.Store(r.state.Watermark)
+		r.purgeTenants(previous, previousHolds)
 	}
 }
 
-// purgeTenants removes the tenants whose deletion the watermark has passed since it was previous (N4).
-func (r *Replica) purgeTenants(previous uint64) {
+// purgeTenants removes the tenants that have become purgeable since the shard had previousWatermark and previousHolds (N4).
+func (r *Replica) purgeTenants(previousWatermark uint64, previousHolds mvcc.Holds) {
 	var passed []keyspace.TenantID
 	for tenant, fence := range r.fences {
-		if previous < fence.DeletedAt && fence.DeletedAt <= r.state.Watermark {
+		if !isPurgeable(fence, previousWatermark, previousHolds) && isPurgeable(fence, r.state.Watermark, r.holds) {
 			passed = append(passed, tenant)
 		}
 	}

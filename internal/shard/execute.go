@@ -35,8 +35,8 @@ func (read Read) Execute(reader *mvcc.Reader) error {
 		response = wire.ErrorResponse(err)
 	case !read.view.IsValid():
 		response = &wire.Response{Code: wire.Code_CODE_REDIRECT}
-	case read.getOldestTimestamp() < read.view.watermark.Load():
-		response = read.describeWatermark(read.view.watermark.Load())
+	case read.isRefused():
+		response = read.describeWatermark(read.view.watermark.Load(), read.view.getHolds())
 	default:
 		response.Timestamp, response.Route = uint64(read.Timestamp), read.route
 	}
@@ -149,12 +149,16 @@ func (read Read) computeChecksum(reader *mvcc.Reader) (checksum, itemCount uint6
 	return checksum, itemCount, nil
 }
 
-func (read Read) describeWatermark(watermark uint64) *wire.Response {
-	code := wire.Code_CODE_BELOW_WATERMARK
-	if read.Call.Request.At == 0 && read.Call.Request.Since == 0 {
+// describeWatermark refuses the read. It names the oldest of the read's timestamps that holds do not cover.
+func (read Read) describeWatermark(watermark uint64, holds mvcc.Holds) *wire.Response {
+	code, refused := wire.Code_CODE_BELOW_WATERMARK, hlc.Timestamp(read.getOldestTimestamp())
+	if holds.Covers(read.Call.tenant(), refused) {
+		refused = read.Timestamp
+	}
+	if read.Call.Request.At == 0 && refused == read.Timestamp {
 		code = wire.Code_CODE_UNAVAILABLE // A current read that cleanup overtook succeeds when it is retried.
 	}
-	response := wire.Refusef(code, "timestamp %d is below shard %d's watermark %d", read.getOldestTimestamp(), read.view.Shard, watermark)
+	response := wire.Refusef(code, "timestamp %d is below shard %d's watermark %d", refused, read.view.Shard, watermark)
 	response.Watermark = watermark
 	return response
 }

@@ -45,7 +45,12 @@ type Host interface {
 	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
 	GetWatermarkLimit(span keyspace.Span) hlc.Timestamp
 	// GetWatermarkBound returns a timestamp that no replica's watermark for span is above. It may be hlc.Max.
-	GetWatermarkBound(span keyspace.Span) hlc.Timestamp
+	// No replica has released one of the returned holds.
+	GetWatermarkBound(span keyspace.Span) (hlc.Timestamp, mvcc.Holds)
+	// ListHolds returns span's holds and their safe point's version, which is not older than that of an earlier GetWatermarkLimit.
+	ListHolds(span keyspace.Span) (holds mvcc.Holds, safePointVersion uint64)
+	// GetSafePointVersion returns the version that ListHolds would.
+	GetSafePointVersion() uint64
 	// Redirect answers a call whose key is not in the replica's span.
 	Redirect(call *Call)
 	// FindDescriptor returns the descriptor of this node's replica of a shard, or nil.

@@ -13,7 +13,7 @@ import (
 
 // A merge is a two-phase commit whose decision is in the right shard's log:
 //
-//  1. The left shard locks: it promises to keep its descriptor and watermark.
+//  1. The left shard locks: it promises to keep its descriptor, watermark and holds.
 //  2. The right shard freezes, and serves nothing.
 //  3. Once every node has flushed both steps, the right shard seals. If that
 //     takes too long, or anything else is amiss, it aborts by raising its generation.
@@ -72,9 +72,9 @@ func (r *Replica) proposeMergePhase(phase wire.MergePhase, left *wire.Descriptor
 // proposeMergeEnd aborts a right shard, or unlocks a left one.
 func (r *Replica) proposeMergeEnd() { r.proposeReshape(&wire.Reshape{Shard: r.cloneForChange()}) }
 
-// ObserveLock tells a right replica that this node's replica of left has locked for it at generation.
-func (r *Replica) ObserveLock(left *wire.Descriptor, leftWatermark hlc.Timestamp, generation uint64) MergeOutcome {
-	switch merge := r.state.Merge; {
+// ObserveLock tells a right replica that this node's replica of the left shard has locked for it at generation.
+func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
+	switch merge, left := r.state.Merge, locked.Descriptor; {
 	case r.state.Shard.Generation > generation:
 		return MergeOutcome{IsAborted: true}
 	case r.state.Shard.Generation < generation:
@@ -90,16 +90,26 @@ func (r *Replica) ObserveLock(left *wire.Descriptor, leftWatermark hlc.Timestamp
 		}
 	case merge != nil:
 		// This shard is locked for its own right neighbour. That merge ends by raising the generation.
-	case r.mayProposeReshape() && !slices.ContainsFunc(r.leader.proposals, func(p *proposal) bool { return p.command.Watermark != 0 }):
-		// The merged shard takes the higher watermark, which no snapshot of either side may be below.
-		limit := r.host.GetWatermarkLimit(keyspace.Span{Start: left.StartKey, End: r.state.Shard.EndKey})
-		if own := hlc.Timestamp(r.state.Watermark); own == leftWatermark || max(own, leftWatermark) <= limit {
-			r.proposeMergePhase(wire.MergePhase_MERGE_PHASE_FROZEN, left)
-		} else {
-			r.proposeMergeEnd()
-		}
+	case r.mayProposeReshape() && !r.leader.hasPendingWatermark():
+		r.proposeFreeze(locked)
 	}
 	return MergeOutcome{}
+}
+
+// proposeFreeze freezes the right shard, or aborts. The merged shard takes the higher watermark, which no ordinary snapshot
+// of either side may be below. The freeze gives this shard the holds that the merged one needs below that watermark.
+func (r *Replica) proposeFreeze(left *Status) {
+	span, own := keyspace.Span{Start: left.Descriptor.StartKey, End: r.state.Shard.EndKey}, hlc.Timestamp(r.state.Watermark)
+	watermark := max(own, left.Watermark)
+	isPermitted := own == left.Watermark || watermark <= r.host.GetWatermarkLimit(span)
+	change := r.planHoldChange(span, watermark, max(r.state.SafePointVersion, left.SafePointVersion))
+	needsChange := own != left.Watermark || len(r.holds)+len(*left.Holds) > 0
+	if !isPermitted || (needsChange && change == nil) {
+		r.proposeMergeEnd()
+		return
+	}
+	freeze := &wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN, Partner: left.Descriptor}}
+	r.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: freeze, HoldChange: change}})
 }
 
 // ReportFlush completes Host.FlushEngine, which was called at generation.
@@ -140,7 +150,7 @@ func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
 		right, merged := outcome.Sealed.State, r.cloneForChange()
 		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
 		r.leader.HighWater = max(r.leader.HighWater, hlc.Timestamp(right.Stamp)) + 1
-		r.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences})
+		r.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -153,11 +152,8 @@ func (r *Replica) submitReplicaRead(call *Call) {
 	read := r.newRead(call, hlc.Timestamp(call.Request.At))
 	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
 	// Only a leader with a lease knows the shard's watermark; others need a bound on it, above or below.
-	// Only the tenant's own snapshots lower that bound, because the shard may have split from the others.
 	// A checksum is about this replica alone.
-	knowsWatermark := isChecksum || read.getOldestTimestamp() < r.state.Watermark ||
-		hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkBound(keyspace.TenantSpan(call.tenant())) ||
-		(r.leader.isServing() && r.leader.HasLease())
+	knowsWatermark := isChecksum || read.isRefused() || r.isPermittedEverywhere(read) || (r.leader.isServing() && r.leader.HasLease())
 	switch at := call.Request.At; {
 	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
 		r.startRead(read)
@@ -186,10 +182,11 @@ func (r *Replica) startRead(read Read) {
 	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
 		call.Finish(describeFence(fence))
-	case read.getOldestTimestamp() < r.state.Watermark:
-		call.Finish(read.describeWatermark(r.state.Watermark))
+	case read.isRefused():
+		call.Finish(read.describeWatermark(read.view.watermark.Load(), read.view.getHolds()))
 	case r.isBelowImplicitWatermark(read):
-		call.Finish(read.describeWatermark(uint64(r.host.GetWatermarkLimit(r.view.Span))))
+		watermark, holds := r.getImplicitWatermark()
+		call.Finish(read.describeWatermark(uint64(watermark), holds))
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route, read.fences = r.currentRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)

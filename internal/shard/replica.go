@@ -20,9 +20,10 @@ type Replica struct {
 	host   Host
 	log    *raftlog.Group
 
-	// state and fences equal the engine's, except between Advance and Finish, when they include the open batch.
+	// state, fences and holds equal the engine's, except between Advance and Finish, when they include the open batch.
 	state  *wire.ShardState
 	fences map[keyspace.TenantID]*wire.Fence
+	holds  mvcc.Holds
 	view   *View
 
 	// leader is non-nil exactly while Member leads.
@@ -39,7 +40,7 @@ type Replica struct {
 // Open starts the replica that stored describes. log is its group in the node's Raft log.
 func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group, promise *consensus.Promise) (r *Replica, err error) {
 	r = &Replica{
-		config: config, host: host, log: log, state: stored.State, view: newView(stored.State),
+		config: config, host: host, log: log, state: stored.State, holds: stored.Holds, view: newView(stored.State, stored.Holds...),
 		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)),
 	}
 	for _, fence := range stored.Fences {
@@ -58,9 +59,9 @@ func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group
 // State returns the applied state, which the caller must neither keep nor modify.
 func (r *Replica) State() *wire.ShardState { return r.state }
 
-// CloneStored returns the applied state and fences, from which Open can reopen the replica.
+// CloneStored returns the applied state, fences and holds, from which Open can reopen the replica.
 func (r *Replica) CloneStored() mvcc.StoredShard {
-	return mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.state.Shard.Span())}
+	return mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.state.Shard.Span()), Holds: r.holds}
 }
 
 // IsRemoved reports whether the host must now close and destroy the replica. One that learns of its

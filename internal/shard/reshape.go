@@ -79,7 +79,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	batch, stamp := r.host.Batch(), hlc.Timestamp(r.state.Stamp)
 	previous := r.view
 	r.state.Shard, r.state.Merge = reshape.Shard, reshape.Merge
-	r.view = newView(r.state)
+	r.view = newView(r.state, r.holds...)
 	// Reads and sweeps in progress are dropped unless the step changes neither the span nor its owner (G4).
 	if reshape.Created != nil || reshape.Absorbed != nil || previous.IsFrozen != r.view.IsFrozen {
 		previous.invalidate()
@@ -93,7 +93,9 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 		right := mvcc.StoredShard{State: consensus.NewState(reshape.Created), Fences: r.listFences(reshape.Created.Span())}
 		right.State.Stamp, right.State.Watermark = r.state.Stamp, r.state.Watermark
 		right.State.MemberRuns = r.state.MemberRuns
+		right.State.SafePointVersion, right.Holds = r.state.SafePointVersion, r.holds.SelectSpan(reshape.Created.Span())
 		batch.PutState(right.State)
+		batch.AddHolds(reshape.Created.ID(), right.Holds)
 		for _, fence := range right.Fences {
 			batch.PutFence(reshape.Created.ID(), fence)
 		}
@@ -102,7 +104,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 		r.state.SplitOffShardId = reshape.Created.ShardId
 		r.load.reset()
 	case reshape.Absorbed != nil:
-		r.absorb(reshape.Absorbed, reshape.AbsorbedFences)
+		r.absorb(previous.Span, reshape.Absorbed, reshape.AbsorbedFences, mvcc.DecodeHolds(reshape.AbsorbedHolds))
 		batch.MergeShard(r.state.Shard.ID(), reshape.Absorbed.Shard, stamp)
 		r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, reshape.Absorbed.MemberRuns)
 		r.Member.ObserveMerge()
@@ -128,9 +130,11 @@ func (r *Replica) listFences(span keyspace.Span) []*wire.Fence {
 	return fences
 }
 
-// absorb takes the higher watermark and the fences of both shards.
-func (r *Replica) absorb(right *wire.ShardState, rightFences []*wire.Fence) {
-	lowerWatermark := min(r.state.Watermark, right.Watermark)
+// absorb takes the higher watermark, the fences of both shards, and the holds that the right shard got by its freeze.
+func (r *Replica) absorb(leftSpan keyspace.Span, right *wire.ShardState, rightFences []*wire.Fence, rightHolds mvcc.Holds) {
+	lowerWatermark, previousHolds := min(r.state.Watermark, right.Watermark), mvcc.MakeHolds(slices.Concat(r.holds, rightHolds))
+	r.replaceHolds(rightHolds, leftSpan)
+	r.state.SafePointVersion = max(r.state.SafePointVersion, right.SafePointVersion)
 	r.state.Watermark = max(r.state.Watermark, right.Watermark)
 	r.view.watermark.Store(r.state.Watermark)
 	// One tenant can have keys on both sides of the boundary, and so two fences.
@@ -152,8 +156,9 @@ func (r *Replica) absorb(right *wire.ShardState, rightFences []*wire.Fence) {
 		fence := &wire.Fence{TenantId: shared[0].TenantId, Timestamp: r.state.Stamp}
 		if len(shared) == 2 {
 			fence.Timestamp, fence.DeletedAt = max(shared[0].Timestamp, shared[1].Timestamp), max(shared[0].DeletedAt, shared[1].DeletedAt)
+			fence.CreatedAt = max(shared[0].CreatedAt, shared[1].CreatedAt)
 		}
 		r.applyFence(fence)
 	}
-	r.purgeTenants(lowerWatermark)
+	r.purgeTenants(lowerWatermark, previousHolds)
 }

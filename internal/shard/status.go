@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -19,9 +20,11 @@ type Status struct {
 	Replica    keyspace.ReplicaID
 	// HasCommitted is set once the replica has applied any entry of its shard.
 	HasCommitted bool
-	// Watermark is in the engine already, so a sweep may rely on it (G3).
-	Watermark hlc.Timestamp
-	View      *View
+	// Watermark and Holds are in the engine already, so a sweep may rely on them (G3). Both are from SafePointVersion.
+	Watermark        hlc.Timestamp
+	Holds            *mvcc.Holds
+	SafePointVersion uint64
+	View             *View
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
 	// ImplicitWatermarkAt is the monotonic time from which a leader refuses reads below Host.GetWatermarkLimit.
@@ -42,6 +45,7 @@ func (r *Replica) GetLoggedTerm() uint64 { return r.log.HardState().Term }
 func (r *Replica) currentStatus() Status {
 	return Status{
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
+		Holds: r.view.holds.Load(), SafePointVersion: r.state.SafePointVersion,
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
 		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.cleanup.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
@@ -70,15 +74,25 @@ type View struct {
 	// watermark is raised before the engine holds any effect of the new value.
 	// A read that finishes and then finds it at or below its timestamp saw no cleanup.
 	watermark atomic.Uint64
+	// holds is stored before watermark and loaded after it, so it lacks no hold below the loaded watermark.
+	holds atomic.Pointer[mvcc.Holds]
 	// mutex orders invalidation against RunIfValid.
 	mutex     sync.Mutex
 	isInvalid atomic.Bool
 }
 
-func newView(state *wire.ShardState) *View {
+func newView(state *wire.ShardState, holds ...mvcc.Hold) *View {
 	view := &View{Shard: state.Shard.ID(), Span: state.Shard.Span(), IsFrozen: state.Merge.IsFrozen()}
+	view.holds.Store(new(mvcc.Holds(holds)))
 	view.watermark.Store(state.Watermark)
 	return view
+}
+
+func (v *View) getHolds() mvcc.Holds {
+	if holds := v.holds.Load(); holds != nil {
+		return *holds
+	}
+	return nil
 }
 
 func (v *View) invalidate() {

@@ -203,9 +203,10 @@ func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.
 
 // evaluateFence keeps the timestamp of an existing fence, so repeating the request changes nothing (N2).
 func (r *Replica) evaluateFence(call *Call, p *proposal, timestamp hlc.Timestamp) {
-	fence := &wire.Fence{TenantId: call.Request.TenantId, Timestamp: uint64(timestamp), DeletedAt: call.Request.DeletedAt}
+	fence := &wire.Fence{TenantId: call.Request.TenantId, Timestamp: uint64(timestamp), DeletedAt: call.Request.DeletedAt, CreatedAt: call.Request.Since}
 	if existing := r.findFence(call.tenant()); existing != nil {
 		fence.Timestamp, fence.DeletedAt = existing.Timestamp, max(existing.DeletedAt, fence.DeletedAt)
+		fence.CreatedAt = max(existing.CreatedAt, fence.CreatedAt)
 	}
 	p.command.Fence = fence
 	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp, Route: r.currentRoute()})

@@ -53,13 +53,22 @@ func (c *Client) DeleteTenant(tenant kv.TenantInfo) *history.Record {
 
 // CreateSnapshot holds tenant, or the whole cluster if its ID is 0, at timestamp at, or at a fresh one if that is 0.
 func (c *Client) CreateSnapshot(tenant kv.TenantInfo, ttl time.Duration, at hlc.Timestamp) *history.Record {
+	return c.createSnapshot(tenant, ttl, at, false)
+}
+
+// CreateExactSnapshot is CreateSnapshot for a snapshot that holds only its own timestamp.
+func (c *Client) CreateExactSnapshot(tenant kv.TenantInfo, ttl time.Duration, at hlc.Timestamp) *history.Record {
+	return c.createSnapshot(tenant, ttl, at, true)
+}
+
+func (c *Client) createSnapshot(tenant kv.TenantInfo, ttl time.Duration, at hlc.Timestamp, isExact bool) *history.Record {
 	create := c.session.CreateSnapshot
 	if tenant.ID != 0 {
 		create = c.session.PinTenant(tenant).CreateSnapshot
 	}
-	r := &history.Record{Kind: history.KindCreateSnapshot, Tenant: tenant.ID, At: at, Detail: &history.Detail{TTL: ttl}}
+	r := &history.Record{Kind: history.KindCreateSnapshot, Tenant: tenant.ID, At: at, Detail: &history.Detail{TTL: ttl, IsExact: isExact}}
 	c.execute(r, func(ctx context.Context) error {
-		snapshot, err := create(ctx, ttl, Read{At: at}.getOptions().At)
+		snapshot, err := create(ctx, ttl, Read{At: at}.getOptions().At, isExact)
 		if r.SnapshotID, r.Timestamp = snapshot.ID, snapshot.Timestamp; err == nil {
 			c.cluster.counts["snapshot created"]++
 		}

@@ -59,7 +59,9 @@ type swarm struct {
 	tenants []kv.TenantInfo
 	// timestamps holds the timestamp of every served read and write, in order of completion.
 	timestamps []hlc.Timestamp
-	faults     faultState
+	// heldTimestamps holds the timestamp of every exact snapshot.
+	heldTimestamps []hlc.Timestamp
+	faults         faultState
 }
 
 // RunSeed runs a random cluster, workload and fault mix. trace may be nil.

@@ -43,6 +43,7 @@ var allOperations = []action[*worker]{
 	{weight: 1, run: (*worker).recreateTenant},
 	{weight: 1, run: (*worker).useStaleName},
 	{weight: 3, run: (*worker).scanChanges},
+	{weight: 2, run: (*worker).holdExactSnapshot},
 }
 
 func (w *worker) prepare() {

@@ -73,7 +73,16 @@ func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
 	return w.store.safePoints.effective.Load().getLimit(span)
 }
 
-func (w *worker) GetWatermarkBound(span keyspace.Span) hlc.Timestamp {
+func (w *worker) ListHolds(span keyspace.Span) (holds mvcc.Holds, safePointVersion uint64) {
+	effective := w.store.safePoints.effective.Load()
+	return effective.getExactHolds(span).SelectSpan(span), effective.getVersion()
+}
+
+func (w *worker) GetSafePointVersion() uint64 {
+	return w.store.safePoints.effective.Load().getVersion()
+}
+
+func (w *worker) GetWatermarkBound(span keyspace.Span) (hlc.Timestamp, mvcc.Holds) {
 	return w.store.safePoints.getWatermarkBound(span, w.conditions.Now.Monotonic)
 }
 

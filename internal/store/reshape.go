@@ -99,7 +99,7 @@ func (w *worker) QueryMergeOutcome(left *shard.Status, right *wire.Descriptor) {
 	owner.post(input{action: func() {
 		var outcome shard.MergeOutcome
 		if slot := owner.getSlot(right.ID()); slot.replica != nil {
-			outcome = slot.replica.ObserveLock(left.Descriptor, left.Watermark, right.Generation)
+			outcome = slot.replica.ObserveLock(left, right.Generation)
 			owner.activate(slot)
 		} else {
 			// A removal raised the right shard's generation. After a merge the left shard ignores this.

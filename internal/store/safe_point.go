@@ -9,6 +9,8 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A follower's watermark can trail its leader's by any amount, yet it must not answer a read
@@ -28,13 +30,22 @@ type Hold struct {
 	Timestamp hlc.Timestamp
 }
 
-// safePoint is immutable. An outdated one is safe: a hold is never created below the safe point of its time (G1).
+// ExactHolds are the holds of exact snapshots in one version of the safe point.
+type ExactHolds struct {
+	Version uint64
+	Holds   []*wire.Hold
+}
+
+// safePoint is immutable. An outdated one is safe: a hold is created only where the safe point of its time permits reads (G1).
 type safePoint struct {
 	// catalogLimit is the lowest of timestamp and all holds.
 	timestamp, catalogLimit hlc.Timestamp
 	// holds are in key order.
 	holds      []tenantHold
 	receivedAt time.Duration
+	version    uint64
+	// catalogHolds has each timestamp of exactHolds, because a read at it resolves its tenant there (N3).
+	exactHolds, catalogHolds mvcc.Holds
 }
 
 // tenantHold is a Hold under the first key of its tenant.
@@ -75,6 +86,34 @@ func (p *safePoint) getLimit(span keyspace.Span) hlc.Timestamp {
 	return limit
 }
 
+func (p *safePoint) setExactHolds(exact ExactHolds) {
+	p.version, p.exactHolds = exact.Version, mvcc.DecodeHolds(exact.Holds)
+	timestamps := make([]mvcc.Hold, len(p.exactHolds))
+	for index, hold := range p.exactHolds {
+		timestamps[index] = mvcc.Hold{Tenant: mvcc.AllTenants, Timestamp: hold.Timestamp}
+	}
+	p.catalogHolds = mvcc.MakeHolds(timestamps)
+}
+
+// getExactHolds returns a superset of those that apply to span. p may be nil.
+func (p *safePoint) getExactHolds(span keyspace.Span) mvcc.Holds {
+	switch {
+	case p == nil:
+		return nil
+	case span.Contains(keyspace.CatalogTenant, nil):
+		return p.catalogHolds
+	}
+	return p.exactHolds
+}
+
+// getVersion returns 0 for a nil p.
+func (p *safePoint) getVersion() uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.version
+}
+
 type safePoints struct {
 	// effective is the newest one that was received at least safePointDelay ago.
 	newest, effective atomic.Pointer[safePoint]
@@ -86,9 +125,10 @@ type safePoints struct {
 	delayed []*safePoint
 }
 
-// SetSafePoint takes one consistent pair from the catalog. Leaders raise their watermarks toward it.
-func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold) {
+// SetSafePoint takes one version from the catalog. Leaders raise their watermarks toward it.
+func (s *Store) SetSafePoint(timestamp hlc.Timestamp, holds []Hold, exact ExactHolds) {
 	p, received := &s.safePoints, newSafePoint(timestamp, holds, s.config.Clock.Read().Monotonic)
+	received.setExactHolds(exact)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.delayed = append(p.delayed, received)
@@ -114,10 +154,11 @@ func (p *safePoints) advance(now time.Duration) {
 	}
 }
 
-// getWatermarkBound returns a timestamp that no leader's watermark for span is above.
-func (p *safePoints) getWatermarkBound(span keyspace.Span, now time.Duration) hlc.Timestamp {
+// getWatermarkBound returns a timestamp that no leader's watermark for span is above, and holds that no leader has released.
+func (p *safePoints) getWatermarkBound(span keyspace.Span, now time.Duration) (hlc.Timestamp, mvcc.Holds) {
 	if int64(now) >= p.confirmedUntil.Load() {
-		return hlc.Max
+		return hlc.Max, nil
 	}
-	return p.newest.Load().getLimit(span)
+	newest := p.newest.Load()
+	return newest.getLimit(span), newest.getExactHolds(span)
 }

@@ -22,9 +22,11 @@ func TestSuspendDuringReportExpiresTheConfirmation(t *testing.T) {
 	s := &Store{config: Config{Clock: clustertime.New(clustertime.Config{Source: clock}), Runtime: task.System{}}}
 	askedAt := s.ReadMonotonic()
 	clock.monotonic += time.Minute
-	s.SetSafePoint(100, nil)
+	s.SetSafePoint(100, nil, ExactHolds{})
 	s.ConfirmSafePoint(askedAt, 0)
-	require.Equal(t, hlc.Max, s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic))
+	bound, _ := s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic)
+	require.Equal(t, hlc.Max, bound)
 	s.ConfirmSafePoint(s.ReadMonotonic(), 0)
-	require.EqualValues(t, 100, s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic))
+	bound, _ = s.safePoints.getWatermarkBound(keyspace.TenantSpan(7), clock.monotonic)
+	require.EqualValues(t, 100, bound)
 }

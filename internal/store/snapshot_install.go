@@ -43,7 +43,7 @@ func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *tran
 	w.post(input{action: func() {
 		if plan.slot != nil {
 			plan.slot.isBusy, plan.slot.early = false, nil
-			s.check(w.openReplica(plan.slot, mvcc.StoredShard{State: state, Fences: header.Fences}))
+			s.check(w.openReplica(plan.slot, mvcc.StoredShard{State: state, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)}))
 		}
 		if header.Term != 0 {
 			probe := consensus.NewRaftMessage(raftpb.MsgApp, keyspace.ReplicaID(header.FromReplicaId), to, header.Term)

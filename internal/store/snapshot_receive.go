@@ -146,7 +146,7 @@ func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {
 	if remainingCount >= maxSnapshotReceives || s.config.IsDiskFull() {
 		return fmt.Errorf("node %d is receiving %d snapshots, or its disk is nearly full", s.config.Node, remainingCount)
 	}
-	staged, err := s.config.Engine.NewImport(mvcc.StoredShard{State: header.State, Fences: header.Fences})
+	staged, err := s.config.Engine.NewImport(mvcc.StoredShard{State: header.State, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)})
 	if err == nil {
 		s.receiver.put(&transfer{id: id, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
 	}

@@ -35,7 +35,7 @@ func (s *Store) sweepReplicas() {
 // sweepBatch reports whether the replica may have more garbage.
 func (s *Store) sweepBatch(status *shard.Status) bool {
 	view := status.View
-	sweep, err := s.config.Engine.PlanSweep(view.Shard, view.Span, status.Watermark)
+	sweep, err := s.config.Engine.PlanSweep(view.Shard, view.Span, status.Watermark, *status.Holds...)
 	if !s.check(err) || sweep == nil {
 		return false
 	}

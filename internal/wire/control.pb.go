@@ -1123,7 +1123,9 @@ type Snapshot struct {
 	TenantId  uint64 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// An hlc.Timestamp. The snapshot expires no earlier.
-	ExpiresAt     uint64 `protobuf:"fixed64,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt uint64 `protobuf:"fixed64,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// It permits reads at timestamp alone, and no later one.
+	Exact         bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1188,13 @@ func (x *Snapshot) GetExpiresAt() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for the whole cluster.
@@ -1195,6 +1204,7 @@ type CreateSnapshotRequest struct {
 	At uint64 `protobuf:"fixed64,3,opt,name=at,proto3" json:"at,omitempty"`
 	// ControlRequest.after is a fresh timestamp of the whole cluster (T9), so the controller calls no shard.
 	AfterIsFresh  bool `protobuf:"varint,4,opt,name=after_is_fresh,json=afterIsFresh,proto3" json:"after_is_fresh,omitempty"`
+	Exact         bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1263,13 @@ func (x *CreateSnapshotRequest) GetAt() uint64 {
 func (x *CreateSnapshotRequest) GetAfterIsFresh() bool {
 	if x != nil {
 		return x.AfterIsFresh
+	}
+	return false
+}
+
+func (x *CreateSnapshotRequest) GetExact() bool {
+	if x != nil {
+		return x.Exact
 	}
 	return false
 }
@@ -2373,74 +2390,25 @@ func (x *NodeReport) GetDemands() []*TenantRate {
 	return nil
 }
 
-// Hold keeps one tenant's data, and the catalog, readable at timestamp and above.
-type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Hold) Reset() {
-	*x = Hold{}
-	mi := &file_internal_wire_control_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hold) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hold) ProtoMessage() {}
-
-func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
-func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Hold) GetTenantId() uint64 {
-	if x != nil {
-		return x.TenantId
-	}
-	return 0
-}
-
-func (x *Hold) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 // SafePoint is one committed state of garbage collection. No watermark may pass timestamp, or a hold that applies to its shard.
 type SafePoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change.
 	Version   uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Each keeps its tenant, and the catalog, readable at its timestamp and above.
 	// At most one per tenant, each below timestamp, in tenant_id order. Tenant 0 holds only the catalog.
-	Holds         []*Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Each keeps its tenant, or all for 0, and the catalog readable at exactly its timestamp. Watermarks pass them.
+	// They are distinct, each below timestamp, in tenant_id and then timestamp order.
+	ExactHolds    []*Hold `protobuf:"bytes,4,rep,name=exact_holds,json=exactHolds,proto3" json:"exact_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SafePoint) Reset() {
 	*x = SafePoint{}
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2420,7 @@ func (x *SafePoint) String() string {
 func (*SafePoint) ProtoMessage() {}
 
 func (x *SafePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2433,7 @@ func (x *SafePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePoint.ProtoReflect.Descriptor instead.
 func (*SafePoint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SafePoint) GetVersion() uint64 {
@@ -2485,6 +2453,13 @@ func (x *SafePoint) GetTimestamp() uint64 {
 func (x *SafePoint) GetHolds() []*Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *SafePoint) GetExactHolds() []*Hold {
+	if x != nil {
+		return x.ExactHolds
 	}
 	return nil
 }
@@ -2526,7 +2501,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2513,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2526,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReportResponse) GetSafePoint() *SafePoint {
@@ -2676,7 +2651,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2663,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2676,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportBatch) GetReports() []*NodeReport {
@@ -2723,7 +2698,7 @@ type ReportBatchResponse struct {
 
 func (x *ReportBatchResponse) Reset() {
 	*x = ReportBatchResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2710,7 @@ func (x *ReportBatchResponse) String() string {
 func (*ReportBatchResponse) ProtoMessage() {}
 
 func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2723,7 @@ func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportBatchResponse) GetResults() []*ReportBatchResponse_Result {
@@ -2779,7 +2754,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2766,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2779,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BootstrapPlan) GetClusterId() string {
@@ -2867,7 +2842,7 @@ type CatalogRoot struct {
 
 func (x *CatalogRoot) Reset() {
 	*x = CatalogRoot{}
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2854,7 @@ func (x *CatalogRoot) String() string {
 func (*CatalogRoot) ProtoMessage() {}
 
 func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2867,7 @@ func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoot.ProtoReflect.Descriptor instead.
 func (*CatalogRoot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatalogRoot) GetFormatVersion() uint32 {
@@ -3009,14 +2984,16 @@ type DeletionRecord struct {
 	// The name is free. The timestamp of this version of the record is deleted_at.
 	Committed bool `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
 	// If not 0, the deletion has not begun: the ID is reserved, without a name, until this CatalogRoot.running_ns.
-	DueRunningNs  int64 `protobuf:"varint,40,opt,name=due_running_ns,json=dueRunningNs,proto3" json:"due_running_ns,omitempty"`
+	DueRunningNs int64 `protobuf:"varint,40,opt,name=due_running_ns,json=dueRunningNs,proto3" json:"due_running_ns,omitempty"`
+	// The tenant's created_at, or 0 if it is unknown.
+	CreatedAt     uint64 `protobuf:"fixed64,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3005,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3018,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeletionRecord) GetTenantId() uint64 {
@@ -3079,6 +3056,13 @@ func (x *DeletionRecord) GetDueRunningNs() int64 {
 	return 0
 }
 
+func (x *DeletionRecord) GetCreatedAt() uint64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
 // ResultRecord answers the repeats of one request. The timestamp of its version is the commit's.
 type ResultRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3091,7 +3075,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3087,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3100,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResultRecord) GetTenant() *Tenant {
@@ -3148,7 +3132,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3144,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3157,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -3214,7 +3198,7 @@ type RetentionSamples struct {
 
 func (x *RetentionSamples) Reset() {
 	*x = RetentionSamples{}
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3210,7 @@ func (x *RetentionSamples) String() string {
 func (*RetentionSamples) ProtoMessage() {}
 
 func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3223,7 @@ func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples.ProtoReflect.Descriptor instead.
 func (*RetentionSamples) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
@@ -3269,7 +3253,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3265,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3278,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -3359,7 +3343,7 @@ type NodeSilences struct {
 
 func (x *NodeSilences) Reset() {
 	*x = NodeSilences{}
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3355,7 @@ func (x *NodeSilences) String() string {
 func (*NodeSilences) ProtoMessage() {}
 
 func (x *NodeSilences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3368,7 @@ func (x *NodeSilences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences.ProtoReflect.Descriptor instead.
 func (*NodeSilences) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeSilences) GetSilences() []*NodeSilences_Silence {
@@ -3413,7 +3397,7 @@ type ReportBatchResponse_Result struct {
 
 func (x *ReportBatchResponse_Result) Reset() {
 	*x = ReportBatchResponse_Result{}
-	mi := &file_internal_wire_control_proto_msgTypes[37]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3409,7 @@ func (x *ReportBatchResponse_Result) String() string {
 func (*ReportBatchResponse_Result) ProtoMessage() {}
 
 func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[37]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3422,7 @@ func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*ReportBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *ReportBatchResponse_Result) GetCode() Code {
@@ -3473,7 +3457,7 @@ type RetentionSamples_Sample struct {
 
 func (x *RetentionSamples_Sample) Reset() {
 	*x = RetentionSamples_Sample{}
-	mi := &file_internal_wire_control_proto_msgTypes[38]
+	mi := &file_internal_wire_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3469,7 @@ func (x *RetentionSamples_Sample) String() string {
 func (*RetentionSamples_Sample) ProtoMessage() {}
 
 func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[38]
+	mi := &file_internal_wire_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3482,7 @@ func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples_Sample.ProtoReflect.Descriptor instead.
 func (*RetentionSamples_Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *RetentionSamples_Sample) GetTimestamp() uint64 {
@@ -3525,7 +3509,7 @@ type NodeSilences_Silence struct {
 
 func (x *NodeSilences_Silence) Reset() {
 	*x = NodeSilences_Silence{}
-	mi := &file_internal_wire_control_proto_msgTypes[39]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3521,7 @@ func (x *NodeSilences_Silence) String() string {
 func (*NodeSilences_Silence) ProtoMessage() {}
 
 func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[39]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3534,7 @@ func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences_Silence.ProtoReflect.Descriptor instead.
 func (*NodeSilences_Silence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *NodeSilences_Silence) GetNodeId() uint64 {
@@ -3663,18 +3647,20 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x12ListTenantsRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x06R\x02at\"t\n" +
+	"\x02at\x18\x02 \x01(\x06R\x02at\"\x8a\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x06R\texpiresAt\"\x81\x01\n" +
+	"expires_at\x18\x04 \x01(\x06R\texpiresAt\x12\x14\n" +
+	"\x05exact\x18\x05 \x01(\bR\x05exact\"\x97\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x06R\x02at\x12$\n" +
-	"\x0eafter_is_fresh\x18\x04 \x01(\bR\fafterIsFresh\"D\n" +
+	"\x0eafter_is_fresh\x18\x04 \x01(\bR\fafterIsFresh\x12\x14\n" +
+	"\x05exact\x18\x05 \x01(\bR\x05exact\"D\n" +
 	"\x15DeleteSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\"3\n" +
@@ -3766,14 +3752,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12=\n" +
 	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
 	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
-	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"A\n" +
-	"\x04Hold\x12\x1b\n" +
-	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"w\n" +
+	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"\xb6\x01\n" +
 	"\tSafePoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
-	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xa5\a\n" +
+	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\x12=\n" +
+	"\vexact_holds\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.HoldR\n" +
+	"exactHolds\"\xa5\a\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3831,14 +3816,16 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x10last_snapshot_id\x18\v \x01(\x04R\x0elastSnapshotId\x12>\n" +
 	"\arestore\x18( \x01(\v2$.driftproof.internal.v1.RestoreStateR\arestore\x12\"\n" +
 	"\rlast_shard_id\x18\r \x01(\x04R\vlastShardId\x121\n" +
-	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardIdJ\x04\b\f\x10\r\"\xa4\x01\n" +
+	"\x15last_initial_shard_id\x18\x0e \x01(\x04R\x12lastInitialShardIdJ\x04\b\f\x10\r\"\xc3\x01\n" +
 	"\x0eDeletionRecord\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1c\n" +
 	"\tcommitted\x18\x04 \x01(\bR\tcommitted\x12$\n" +
-	"\x0edue_running_ns\x18( \x01(\x03R\fdueRunningNs\"\x84\x01\n" +
+	"\x0edue_running_ns\x18( \x01(\x03R\fdueRunningNs\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x05 \x01(\x06R\tcreatedAt\"\x84\x01\n" +
 	"\fResultRecord\x126\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x12<\n" +
 	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\"\xd3\x01\n" +
@@ -3888,7 +3875,7 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_wire_control_proto_goTypes = []any{
 	(NodeMode)(0),                      // 0: driftproof.internal.v1.NodeMode
 	(*ControlRequest)(nil),             // 1: driftproof.internal.v1.ControlRequest
@@ -3915,46 +3902,46 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*ShardLoad)(nil),                  // 22: driftproof.internal.v1.ShardLoad
 	(*ShardReport)(nil),                // 23: driftproof.internal.v1.ShardReport
 	(*NodeReport)(nil),                 // 24: driftproof.internal.v1.NodeReport
-	(*Hold)(nil),                       // 25: driftproof.internal.v1.Hold
-	(*SafePoint)(nil),                  // 26: driftproof.internal.v1.SafePoint
-	(*ReportResponse)(nil),             // 27: driftproof.internal.v1.ReportResponse
-	(*ReportBatch)(nil),                // 28: driftproof.internal.v1.ReportBatch
-	(*ReportBatchResponse)(nil),        // 29: driftproof.internal.v1.ReportBatchResponse
-	(*BootstrapPlan)(nil),              // 30: driftproof.internal.v1.BootstrapPlan
-	(*CatalogRoot)(nil),                // 31: driftproof.internal.v1.CatalogRoot
-	(*DeletionRecord)(nil),             // 32: driftproof.internal.v1.DeletionRecord
-	(*ResultRecord)(nil),               // 33: driftproof.internal.v1.ResultRecord
-	(*SnapshotRecord)(nil),             // 34: driftproof.internal.v1.SnapshotRecord
-	(*RetentionSamples)(nil),           // 35: driftproof.internal.v1.RetentionSamples
-	(*NodeRecord)(nil),                 // 36: driftproof.internal.v1.NodeRecord
-	(*NodeSilences)(nil),               // 37: driftproof.internal.v1.NodeSilences
-	(*ReportBatchResponse_Result)(nil), // 38: driftproof.internal.v1.ReportBatchResponse.Result
-	(*RetentionSamples_Sample)(nil),    // 39: driftproof.internal.v1.RetentionSamples.Sample
-	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
-	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
-	(*CheckpointRequest)(nil),          // 42: driftproof.internal.v1.CheckpointRequest
-	(*PrepareRebuildRequest)(nil),      // 43: driftproof.internal.v1.PrepareRebuildRequest
-	(*GetCatalogInfoRequest)(nil),      // 44: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),             // 45: driftproof.internal.v1.RestoreRequest
-	(*TenantReservationRequest)(nil),   // 46: driftproof.internal.v1.TenantReservationRequest
-	(*GetSettingsRequest)(nil),         // 47: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 48: driftproof.internal.v1.ChangeSettingsRequest
-	(*GetTenantRateRequest)(nil),       // 49: driftproof.internal.v1.GetTenantRateRequest
-	(*Directory)(nil),                  // 50: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 51: driftproof.internal.v1.ClusterVersion
-	(*Checkpoint)(nil),                 // 52: driftproof.internal.v1.Checkpoint
-	(*RebuiltShard)(nil),               // 53: driftproof.internal.v1.RebuiltShard
-	(*CatalogInfo)(nil),                // 54: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 55: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 56: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 57: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 58: driftproof.internal.v1.ClusterHealth
-	(*RecoveryWait)(nil),               // 59: driftproof.internal.v1.RecoveryWait
-	(*Route)(nil),                      // 60: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 61: driftproof.internal.v1.Descriptor
-	(*WaitingReplica)(nil),             // 62: driftproof.internal.v1.WaitingReplica
-	(*NodeMetrics)(nil),                // 63: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 64: driftproof.internal.v1.TenantRate
+	(*SafePoint)(nil),                  // 25: driftproof.internal.v1.SafePoint
+	(*ReportResponse)(nil),             // 26: driftproof.internal.v1.ReportResponse
+	(*ReportBatch)(nil),                // 27: driftproof.internal.v1.ReportBatch
+	(*ReportBatchResponse)(nil),        // 28: driftproof.internal.v1.ReportBatchResponse
+	(*BootstrapPlan)(nil),              // 29: driftproof.internal.v1.BootstrapPlan
+	(*CatalogRoot)(nil),                // 30: driftproof.internal.v1.CatalogRoot
+	(*DeletionRecord)(nil),             // 31: driftproof.internal.v1.DeletionRecord
+	(*ResultRecord)(nil),               // 32: driftproof.internal.v1.ResultRecord
+	(*SnapshotRecord)(nil),             // 33: driftproof.internal.v1.SnapshotRecord
+	(*RetentionSamples)(nil),           // 34: driftproof.internal.v1.RetentionSamples
+	(*NodeRecord)(nil),                 // 35: driftproof.internal.v1.NodeRecord
+	(*NodeSilences)(nil),               // 36: driftproof.internal.v1.NodeSilences
+	(*ReportBatchResponse_Result)(nil), // 37: driftproof.internal.v1.ReportBatchResponse.Result
+	(*RetentionSamples_Sample)(nil),    // 38: driftproof.internal.v1.RetentionSamples.Sample
+	(*NodeSilences_Silence)(nil),       // 39: driftproof.internal.v1.NodeSilences.Silence
+	(*UpgradeRequest)(nil),             // 40: driftproof.internal.v1.UpgradeRequest
+	(*CheckpointRequest)(nil),          // 41: driftproof.internal.v1.CheckpointRequest
+	(*PrepareRebuildRequest)(nil),      // 42: driftproof.internal.v1.PrepareRebuildRequest
+	(*GetCatalogInfoRequest)(nil),      // 43: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 44: driftproof.internal.v1.RestoreRequest
+	(*TenantReservationRequest)(nil),   // 45: driftproof.internal.v1.TenantReservationRequest
+	(*GetSettingsRequest)(nil),         // 46: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 47: driftproof.internal.v1.ChangeSettingsRequest
+	(*GetTenantRateRequest)(nil),       // 48: driftproof.internal.v1.GetTenantRateRequest
+	(*Directory)(nil),                  // 49: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 50: driftproof.internal.v1.ClusterVersion
+	(*Checkpoint)(nil),                 // 51: driftproof.internal.v1.Checkpoint
+	(*RebuiltShard)(nil),               // 52: driftproof.internal.v1.RebuiltShard
+	(*CatalogInfo)(nil),                // 53: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 54: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 55: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 56: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 57: driftproof.internal.v1.ClusterHealth
+	(*RecoveryWait)(nil),               // 58: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 59: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 60: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 61: driftproof.internal.v1.WaitingReplica
+	(*NodeMetrics)(nil),                // 62: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 63: driftproof.internal.v1.TenantRate
+	(*Hold)(nil),                       // 64: driftproof.internal.v1.Hold
 	(*AbsentNodes)(nil),                // 65: driftproof.internal.v1.AbsentNodes
 	(*RestoreState)(nil),               // 66: driftproof.internal.v1.RestoreState
 	(Code)(0),                          // 67: driftproof.internal.v1.Code
@@ -3974,84 +3961,85 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	24, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
 	15, // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
-	28, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
-	41, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
-	42, // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
-	43, // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
-	44, // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	45, // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	46, // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
-	47, // 21: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	48, // 22: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	49, // 23: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
+	27, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
+	40, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
+	41, // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
+	42, // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
+	43, // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	44, // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	45, // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
+	46, // 21: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	47, // 22: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	48, // 23: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
 	3,  // 24: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
 	3,  // 25: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
 	8,  // 26: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
 	8,  // 27: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
 	19, // 28: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	50, // 29: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	51, // 30: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	27, // 31: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	52, // 32: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
-	53, // 33: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
-	54, // 34: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	49, // 29: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	50, // 30: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	26, // 31: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	51, // 32: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
+	52, // 33: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
+	53, // 34: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
 	3,  // 35: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
 	16, // 36: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
 	22, // 37: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	29, // 38: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	55, // 39: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	28, // 38: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	54, // 39: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
 	0,  // 40: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
 	0,  // 41: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	56, // 42: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	55, // 42: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
 	0,  // 43: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	51, // 44: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	57, // 45: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	50, // 44: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	56, // 45: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
 	18, // 46: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	51, // 47: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	58, // 48: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	59, // 49: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
-	56, // 50: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	60, // 51: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	50, // 47: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	57, // 48: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	58, // 49: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	55, // 50: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	59, // 51: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
 	22, // 52: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	56, // 53: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	55, // 53: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
 	23, // 54: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	61, // 55: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	60, // 55: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
 	21, // 56: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	51, // 57: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	62, // 58: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	63, // 59: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	64, // 60: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 61: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	26, // 62: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	50, // 63: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 64: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	61, // 65: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	51, // 66: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	65, // 67: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	55, // 68: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	64, // 69: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 70: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 71: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	60, // 72: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	56, // 73: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	61, // 74: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	51, // 75: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	51, // 76: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	66, // 77: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 78: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 79: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 80: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 81: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	56, // 82: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 83: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 84: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	67, // 85: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 86: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	50, // 57: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	61, // 58: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	62, // 59: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	63, // 60: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	64, // 61: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	64, // 62: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
+	25, // 63: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	49, // 64: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 65: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	60, // 66: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	50, // 67: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	65, // 68: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	54, // 69: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	63, // 70: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	24, // 71: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	37, // 72: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	59, // 73: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	55, // 74: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	60, // 75: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	50, // 76: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	50, // 77: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	66, // 78: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 79: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 80: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 81: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	38, // 82: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	55, // 83: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 84: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	39, // 85: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	67, // 86: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	26, // 87: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -4098,14 +4086,14 @@ func file_internal_wire_control_proto_init() {
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_wire_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_wire_control_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

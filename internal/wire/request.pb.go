@@ -47,7 +47,7 @@ const (
 	// steps, after -> timestamp; or CODE_CONDITION_FAILED.
 	Operation_OPERATION_TRANSACTION Operation = 7
 	// Fences tenant_id, or records deleted_at in its fence. Idempotent.
-	// after, deleted_at -> timestamp (of the fence), route (the span that it applied to).
+	// after, deleted_at, since (the tenant's created_at, or 0) -> timestamp (of the fence), route (the span that it applied to).
 	Operation_OPERATION_FENCE Operation = 8
 	// Starts a membership change that the leader then completes by itself. With add_node_id it adds a
 	// learner, which becomes a voter in place of remove_node_id (if any) once it has caught up. With

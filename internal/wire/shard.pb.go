@@ -354,7 +354,7 @@ type ShardState struct {
 	AppliedTerm  uint64                 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// The highest applied timestamp. Every later write is above it.
 	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// watermark <= stamp. Reads below it are refused.
+	// watermark <= stamp. Reads below it are refused, except at the shard's holds, which are stored apart.
 	Watermark uint64 `protobuf:"fixed64,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Set while the shard takes part in a merge.
 	Merge *Merge `protobuf:"bytes,7,opt,name=merge,proto3" json:"merge,omitempty"`
@@ -365,9 +365,11 @@ type ShardState struct {
 	// The right half of the last split, until the next membership change; else 0. Both halves have had the same members since.
 	SplitOffShardId uint64 `protobuf:"varint,10,opt,name=split_off_shard_id,json=splitOffShardId,proto3" json:"split_off_shard_id,omitempty"`
 	// A run that each member's disk must include, as of the last promotion of a learner (R5).
-	MemberRuns    []*Witness `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemberRuns []*Witness `protobuf:"bytes,12,rep,name=member_runs,json=memberRuns,proto3" json:"member_runs,omitempty"`
+	// The SafePoint.version that the watermark and the holds come from.
+	SafePointVersion uint64 `protobuf:"varint,20,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -470,6 +472,127 @@ func (x *ShardState) GetMemberRuns() []*Witness {
 	return nil
 }
 
+func (x *ShardState) GetSafePointVersion() uint64 {
+	if x != nil {
+		return x.SafePointVersion
+	}
+	return 0
+}
+
+// Hold is the tenant and the timestamp of one or more snapshots.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Hold) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Hold) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// HoldChange gives a shard its SafePoint.exact_holds of one version.
+type HoldChange struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SafePointVersion uint64                 `protobuf:"varint,1,opt,name=safe_point_version,json=safePointVersion,proto3" json:"safe_point_version,omitempty"`
+	Added            []*Hold                `protobuf:"bytes,2,rep,name=added,proto3" json:"added,omitempty"`
+	Released         []*Hold                `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HoldChange) Reset() {
+	*x = HoldChange{}
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldChange) ProtoMessage() {}
+
+func (x *HoldChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
+func (*HoldChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldChange) GetSafePointVersion() uint64 {
+	if x != nil {
+		return x.SafePointVersion
+	}
+	return 0
+}
+
+func (x *HoldChange) GetAdded() []*Hold {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *HoldChange) GetReleased() []*Hold {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
 // EntryID identifies an entry of a shard's Raft log.
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -481,7 +604,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +616,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[3]
+	mi := &file_internal_wire_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +629,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -535,7 +658,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +670,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[4]
+	mi := &file_internal_wire_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +683,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Merge) GetPhase() MergePhase {
@@ -588,13 +711,15 @@ type Reshape struct {
 	// In the last step of a merge: the right shard's final state and fences.
 	Absorbed       *ShardState `protobuf:"bytes,4,opt,name=absorbed,proto3" json:"absorbed,omitempty"`
 	AbsorbedFences []*Fence    `protobuf:"bytes,5,rep,name=absorbed_fences,json=absorbedFences,proto3" json:"absorbed_fences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The right shard's holds. Since its freeze they are those of the merged shard.
+	AbsorbedHolds []*Hold `protobuf:"bytes,6,rep,name=absorbed_holds,json=absorbedHolds,proto3" json:"absorbed_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reshape) Reset() {
 	*x = Reshape{}
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +731,7 @@ func (x *Reshape) String() string {
 func (*Reshape) ProtoMessage() {}
 
 func (x *Reshape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[5]
+	mi := &file_internal_wire_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +744,7 @@ func (x *Reshape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reshape.ProtoReflect.Descriptor instead.
 func (*Reshape) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reshape) GetShard() *Descriptor {
@@ -657,20 +782,30 @@ func (x *Reshape) GetAbsorbedFences() []*Fence {
 	return nil
 }
 
+func (x *Reshape) GetAbsorbedHolds() []*Hold {
+	if x != nil {
+		return x.AbsorbedHolds
+	}
+	return nil
+}
+
 // Fence permanently refuses writes to one tenant ID.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TenantId  uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// 0 until the catalog has committed the deletion. The tenant's data is purged when watermark >= deleted_at.
-	DeletedAt     uint64 `protobuf:"fixed64,3,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	// 0 until the catalog has committed the deletion. The tenant's data is purged when watermark >= deleted_at,
+	// and none of its holds is in [created_at, deleted_at).
+	DeletedAt uint64 `protobuf:"fixed64,3,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	// Set with deleted_at, or 0 if it is unknown.
+	CreatedAt     uint64 `protobuf:"fixed64,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +817,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[6]
+	mi := &file_internal_wire_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +830,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fence) GetTenantId() uint64 {
@@ -715,6 +850,13 @@ func (x *Fence) GetTimestamp() uint64 {
 func (x *Fence) GetDeletedAt() uint64 {
 	if x != nil {
 		return x.DeletedAt
+	}
+	return 0
+}
+
+func (x *Fence) GetCreatedAt() uint64 {
+	if x != nil {
+		return x.CreatedAt
 	}
 	return 0
 }
@@ -739,7 +881,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +893,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[7]
+	mi := &file_internal_wire_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +906,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mutation) GetKind() MutationKind {
@@ -843,6 +985,8 @@ type Command struct {
 	Ceiling   uint64 `protobuf:"fixed64,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Fence     *Fence `protobuf:"bytes,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	Watermark uint64 `protobuf:"fixed64,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// With a watermark, or with the freeze of a merge.
+	HoldChange *HoldChange `protobuf:"bytes,20,opt,name=hold_change,json=holdChange,proto3" json:"hold_change,omitempty"`
 	// The descriptor generation that watermark, new_descriptor and reshape were computed for.
 	Generation uint64 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The result of a membership change.
@@ -858,7 +1002,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1014,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_shard_proto_msgTypes[8]
+	mi := &file_internal_wire_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1027,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -926,6 +1070,13 @@ func (x *Command) GetWatermark() uint64 {
 		return x.Watermark
 	}
 	return 0
+}
+
+func (x *Command) GetHoldChange() *HoldChange {
+	if x != nil {
+		return x.HoldChange
+	}
+	return nil
 }
 
 func (x *Command) GetGeneration() uint64 {
@@ -983,7 +1134,7 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.driftproof.internal.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xc6\x03\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xf4\x03\n" +
 	"\n" +
 	"ShardState\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12#\n" +
@@ -997,24 +1148,36 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"\x12split_off_shard_id\x18\n" +
 	" \x01(\x04R\x0fsplitOffShardId\x12@\n" +
 	"\vmember_runs\x18\f \x03(\v2\x1f.driftproof.internal.v1.WitnessR\n" +
-	"memberRunsJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"3\n" +
+	"memberRuns\x12,\n" +
+	"\x12safe_point_version\x18\x14 \x01(\x04R\x10safePointVersionJ\x04\b\x05\x10\x06J\x04\b\v\x10\f\"A\n" +
+	"\x04Hold\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\xa8\x01\n" +
+	"\n" +
+	"HoldChange\x12,\n" +
+	"\x12safe_point_version\x18\x01 \x01(\x04R\x10safePointVersion\x122\n" +
+	"\x05added\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05added\x128\n" +
+	"\breleased\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\breleased\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x7f\n" +
 	"\x05Merge\x128\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\".driftproof.internal.v1.MergePhaseR\x05phase\x12<\n" +
-	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\xbe\x02\n" +
+	"\apartner\x18\x02 \x01(\v2\".driftproof.internal.v1.DescriptorR\apartner\"\x83\x03\n" +
 	"\aReshape\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x123\n" +
 	"\x05merge\x18\x02 \x01(\v2\x1d.driftproof.internal.v1.MergeR\x05merge\x12<\n" +
 	"\acreated\x18\x03 \x01(\v2\".driftproof.internal.v1.DescriptorR\acreated\x12>\n" +
 	"\babsorbed\x18\x04 \x01(\v2\".driftproof.internal.v1.ShardStateR\babsorbed\x12F\n" +
-	"\x0fabsorbed_fences\x18\x05 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x0eabsorbedFences\"a\n" +
+	"\x0fabsorbed_fences\x18\x05 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x0eabsorbedFences\x12C\n" +
+	"\x0eabsorbed_holds\x18\x06 \x03(\v2\x1c.driftproof.internal.v1.HoldR\rabsorbedHolds\"\x80\x01\n" +
 	"\x05Fence\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x03 \x01(\x06R\tdeletedAt\"\xc1\x02\n" +
+	"deleted_at\x18\x03 \x01(\x06R\tdeletedAt\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x04 \x01(\x06R\tcreatedAt\"\xc1\x02\n" +
 	"\bMutation\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.driftproof.internal.v1.MutationKindR\x04kind\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x10\n" +
@@ -1025,14 +1188,16 @@ const file_internal_wire_shard_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\fR\trequestId\x12!\n" +
 	"\frecord_retry\x18\a \x01(\bR\vrecordRetry\x123\n" +
 	"\x15continues_transaction\x18\b \x01(\bR\x14continuesTransaction\x12!\n" +
-	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\x81\x04\n" +
+	"\fcontent_hash\x18\t \x01(\x06R\vcontentHash\"\xc6\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\tmutations\x18\x02 \x03(\v2 .driftproof.internal.v1.MutationR\tmutations\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x18\n" +
 	"\aceiling\x18\x04 \x01(\x06R\aceiling\x123\n" +
 	"\x05fence\x18\x06 \x01(\v2\x1d.driftproof.internal.v1.FenceR\x05fence\x12\x1c\n" +
-	"\twatermark\x18\a \x01(\x06R\twatermark\x12\x1e\n" +
+	"\twatermark\x18\a \x01(\x06R\twatermark\x12C\n" +
+	"\vhold_change\x18\x14 \x01(\v2\".driftproof.internal.v1.HoldChangeR\n" +
+	"holdChange\x12\x1e\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12I\n" +
@@ -1073,7 +1238,7 @@ func file_internal_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_shard_proto_goTypes = []any{
 	(Role)(0),          // 0: driftproof.internal.v1.Role
 	(MergePhase)(0),    // 1: driftproof.internal.v1.MergePhase
@@ -1081,39 +1246,45 @@ var file_internal_wire_shard_proto_goTypes = []any{
 	(*Replica)(nil),    // 3: driftproof.internal.v1.Replica
 	(*Descriptor)(nil), // 4: driftproof.internal.v1.Descriptor
 	(*ShardState)(nil), // 5: driftproof.internal.v1.ShardState
-	(*EntryID)(nil),    // 6: driftproof.internal.v1.EntryID
-	(*Merge)(nil),      // 7: driftproof.internal.v1.Merge
-	(*Reshape)(nil),    // 8: driftproof.internal.v1.Reshape
-	(*Fence)(nil),      // 9: driftproof.internal.v1.Fence
-	(*Mutation)(nil),   // 10: driftproof.internal.v1.Mutation
-	(*Command)(nil),    // 11: driftproof.internal.v1.Command
-	(*Witness)(nil),    // 12: driftproof.internal.v1.Witness
+	(*Hold)(nil),       // 6: driftproof.internal.v1.Hold
+	(*HoldChange)(nil), // 7: driftproof.internal.v1.HoldChange
+	(*EntryID)(nil),    // 8: driftproof.internal.v1.EntryID
+	(*Merge)(nil),      // 9: driftproof.internal.v1.Merge
+	(*Reshape)(nil),    // 10: driftproof.internal.v1.Reshape
+	(*Fence)(nil),      // 11: driftproof.internal.v1.Fence
+	(*Mutation)(nil),   // 12: driftproof.internal.v1.Mutation
+	(*Command)(nil),    // 13: driftproof.internal.v1.Command
+	(*Witness)(nil),    // 14: driftproof.internal.v1.Witness
 }
 var file_internal_wire_shard_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Replica.role:type_name -> driftproof.internal.v1.Role
 	3,  // 1: driftproof.internal.v1.Descriptor.replicas:type_name -> driftproof.internal.v1.Replica
 	4,  // 2: driftproof.internal.v1.ShardState.shard:type_name -> driftproof.internal.v1.Descriptor
-	7,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
-	6,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
-	12, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.Witness
-	1,  // 6: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
-	4,  // 7: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
-	4,  // 8: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
-	7,  // 9: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
-	4,  // 10: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
-	5,  // 11: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
-	9,  // 12: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
-	2,  // 13: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
-	10, // 14: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
-	9,  // 15: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
-	4,  // 16: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
-	8,  // 17: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
-	12, // 18: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.Witness
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 3: driftproof.internal.v1.ShardState.merge:type_name -> driftproof.internal.v1.Merge
+	8,  // 4: driftproof.internal.v1.ShardState.splits:type_name -> driftproof.internal.v1.EntryID
+	14, // 5: driftproof.internal.v1.ShardState.member_runs:type_name -> driftproof.internal.v1.Witness
+	6,  // 6: driftproof.internal.v1.HoldChange.added:type_name -> driftproof.internal.v1.Hold
+	6,  // 7: driftproof.internal.v1.HoldChange.released:type_name -> driftproof.internal.v1.Hold
+	1,  // 8: driftproof.internal.v1.Merge.phase:type_name -> driftproof.internal.v1.MergePhase
+	4,  // 9: driftproof.internal.v1.Merge.partner:type_name -> driftproof.internal.v1.Descriptor
+	4,  // 10: driftproof.internal.v1.Reshape.shard:type_name -> driftproof.internal.v1.Descriptor
+	9,  // 11: driftproof.internal.v1.Reshape.merge:type_name -> driftproof.internal.v1.Merge
+	4,  // 12: driftproof.internal.v1.Reshape.created:type_name -> driftproof.internal.v1.Descriptor
+	5,  // 13: driftproof.internal.v1.Reshape.absorbed:type_name -> driftproof.internal.v1.ShardState
+	11, // 14: driftproof.internal.v1.Reshape.absorbed_fences:type_name -> driftproof.internal.v1.Fence
+	6,  // 15: driftproof.internal.v1.Reshape.absorbed_holds:type_name -> driftproof.internal.v1.Hold
+	2,  // 16: driftproof.internal.v1.Mutation.kind:type_name -> driftproof.internal.v1.MutationKind
+	12, // 17: driftproof.internal.v1.Command.mutations:type_name -> driftproof.internal.v1.Mutation
+	11, // 18: driftproof.internal.v1.Command.fence:type_name -> driftproof.internal.v1.Fence
+	7,  // 19: driftproof.internal.v1.Command.hold_change:type_name -> driftproof.internal.v1.HoldChange
+	4,  // 20: driftproof.internal.v1.Command.new_descriptor:type_name -> driftproof.internal.v1.Descriptor
+	10, // 21: driftproof.internal.v1.Command.reshape:type_name -> driftproof.internal.v1.Reshape
+	14, // 22: driftproof.internal.v1.Command.member_runs:type_name -> driftproof.internal.v1.Witness
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_shard_proto_init() }
@@ -1128,7 +1299,7 @@ func file_internal_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_shard_proto_rawDesc), len(file_internal_wire_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -436,7 +436,8 @@ type SnapshotHeader struct {
 	FromReplicaId uint64                 `protobuf:"varint,3,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
 	ToReplicaId   uint64                 `protobuf:"varint,4,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
 	// The sender's term as leader, or 0.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Term          uint64  `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Holds         []*Hold `protobuf:"bytes,20,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +505,13 @@ func (x *SnapshotHeader) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
 }
 
 // SnapshotPart is one call of a transfer. The first has a header; the last returns once the snapshot is durable.
@@ -690,13 +698,14 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2\x1b.driftproof.internal.v1.RunR\x04runs\x12@\n" +
 	"\n" +
 	"allow_list\x18\x05 \x01(\v2!.driftproof.internal.v1.AllowListR\tallowList\x12#\n" +
-	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05\"\xe1\x01\n" +
+	"\rtombstone_sum\x18\x06 \x01(\x04R\ftombstoneSumJ\x04\b\x04\x10\x05\"\x95\x02\n" +
 	"\x0eSnapshotHeader\x128\n" +
 	"\x05state\x18\x01 \x01(\v2\".driftproof.internal.v1.ShardStateR\x05state\x125\n" +
 	"\x06fences\x18\x02 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\x12&\n" +
 	"\x0ffrom_replica_id\x18\x03 \x01(\x04R\rfromReplicaId\x12\"\n" +
 	"\rto_replica_id\x18\x04 \x01(\x04R\vtoReplicaId\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"\xbd\x01\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x122\n" +
+	"\x05holds\x18\x14 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\"\xbd\x01\n" +
 	"\fSnapshotPart\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x1d\n" +
@@ -731,6 +740,7 @@ var file_internal_wire_store_proto_goTypes = []any{
 	(*AllowList)(nil),           // 8: driftproof.internal.v1.AllowList
 	(*ShardState)(nil),          // 9: driftproof.internal.v1.ShardState
 	(*Fence)(nil),               // 10: driftproof.internal.v1.Fence
+	(*Hold)(nil),                // 11: driftproof.internal.v1.Hold
 }
 var file_internal_wire_store_proto_depIdxs = []int32{
 	6,  // 0: driftproof.internal.v1.Heartbeat.runs:type_name -> driftproof.internal.v1.Run
@@ -740,12 +750,13 @@ var file_internal_wire_store_proto_depIdxs = []int32{
 	8,  // 4: driftproof.internal.v1.PeerRecord.allow_list:type_name -> driftproof.internal.v1.AllowList
 	9,  // 5: driftproof.internal.v1.SnapshotHeader.state:type_name -> driftproof.internal.v1.ShardState
 	10, // 6: driftproof.internal.v1.SnapshotHeader.fences:type_name -> driftproof.internal.v1.Fence
-	3,  // 7: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 7: driftproof.internal.v1.SnapshotHeader.holds:type_name -> driftproof.internal.v1.Hold
+	3,  // 8: driftproof.internal.v1.SnapshotPart.header:type_name -> driftproof.internal.v1.SnapshotHeader
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_store_proto_init() }

@@ -54,10 +54,12 @@ func (p *parcelWorkload) auditTenant(ctx context.Context, random *rand.Rand, s *
 }
 
 func (p *parcelWorkload) auditWatermark(ctx context.Context, s *shipper, key []byte, watermark client.Watermark) error {
-	if watermark.Watermark <= s.createdAt {
+	// No exact snapshot of the workload has the last timestamp of a millisecond.
+	below := hlc.FromTime(watermark.Watermark.Time()) - 1
+	if watermark.Watermark <= s.createdAt || below < s.createdAt {
 		return nil
 	}
-	result, err := p.session.get(ctx, s.tenant, key, watermark.Watermark-1)
+	result, err := p.session.get(ctx, s.tenant, key, below)
 	if err == nil {
 		return newWrongAnswer("get of key %q in tenant %d was served at timestamp %d, below the watermark", key, s.id, result.Timestamp)
 	}
@@ -80,12 +82,12 @@ func ignoreBelowWatermark(err error) error {
 	return err
 }
 
-// runSnapshotAudits holds one tenant's snapshot for longer than the retention, and then reads at it.
+// runSnapshotAudits holds one tenant's snapshot for longer than the retention, and then reads at it. Every second one is exact.
 func (p *parcelWorkload) runSnapshotAudits(ctx, running context.Context) {
 	random, period := p.newRandom(), p.target.Retention*3/2
-	for p.config.AuditInterval > 0 && p.ProcessIndex == 0 && running.Err() == nil {
+	for isExact := false; p.config.AuditInterval > 0 && p.ProcessIndex == 0 && running.Err() == nil; isExact = !isExact {
 		t := p.shippers[p.tenantRanks.drawRank(random)].tenant
-		p.holdSnapshot(ctx, t, period, func(held *snapshot) {
+		p.holdSnapshot(ctx, t, period, isExact, func(held *snapshot) {
 			if sleep(running, period) {
 				p.scanSnapshotPage(ctx, held, &cursor{tenant: t, at: held.Timestamp, limit: p.config.BillingPageItems})
 			}

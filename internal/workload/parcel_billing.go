@@ -25,7 +25,7 @@ func (p *parcelWorkload) callInBackground(ctx context.Context, call func(context
 }
 
 // holdSnapshot calls use with a snapshot of t, or of the cluster if t is nil, that is usable for period plus snapshotUseTime.
-func (p *parcelWorkload) holdSnapshot(ctx context.Context, t *tenant, period time.Duration, use func(*snapshot)) {
+func (p *parcelWorkload) holdSnapshot(ctx context.Context, t *tenant, period time.Duration, isExact bool, use func(*snapshot)) {
 	var held *snapshot
 	isCreated := p.callInBackground(ctx, func(ctx context.Context) (err error) {
 		// A fresh cluster snapshot costs the controller a request to every shard, so only one process takes those.
@@ -33,7 +33,7 @@ func (p *parcelWorkload) holdSnapshot(ctx context.Context, t *tenant, period tim
 		if p.ProcessIndex > 0 {
 			at = p.session.client.SessionTimestamp()
 		}
-		held, err = p.session.createSnapshot(ctx, t, at, 2*(period+snapshotUseTime))
+		held, err = p.session.createSnapshot(ctx, t, at, 2*(period+snapshotUseTime), isExact)
 		return err
 	})
 	if !isCreated {
@@ -70,7 +70,7 @@ func (p *parcelWorkload) scanSnapshotPage(ctx context.Context, held *snapshot, p
 	return byteCount, isRead
 }
 
-// runBilling scans whole tenants at a cluster snapshot that it replaces each BillingInterval.
+// runBilling scans whole tenants at an exact cluster snapshot that it replaces each BillingInterval.
 // Each tenant is billed by one process, or else every process would scan the largest ones at once.
 func (p *parcelWorkload) runBilling(ctx, running context.Context) {
 	var tenants []*tenant
@@ -80,7 +80,7 @@ func (p *parcelWorkload) runBilling(ctx, running context.Context) {
 		tenants, weights = append(tenants, p.shippers[rank].tenant), append(weights, total)
 	}
 	for p.config.BillingBytes > 0 && running.Err() == nil {
-		p.holdSnapshot(ctx, nil, p.config.BillingInterval, func(held *snapshot) {
+		p.holdSnapshot(ctx, nil, p.config.BillingInterval, true, func(held *snapshot) {
 			starting, cancel := context.WithTimeout(running, p.config.BillingInterval)
 			defer cancel()
 			var scanners sync.WaitGroup

@@ -292,15 +292,19 @@ type snapshot struct {
 }
 
 // createSnapshot takes a fresh timestamp if at is zero.
-func (s *session) createSnapshot(ctx context.Context, t *tenant, at hlc.Timestamp, ttl time.Duration) (*snapshot, error) {
+func (s *session) createSnapshot(ctx context.Context, t *tenant, at hlc.Timestamp, ttl time.Duration, isExact bool) (*snapshot, error) {
 	created := &snapshot{tenant: t, usableUntil: time.Now().Add(ttl / 2)}
-	r := history.Record{Kind: history.KindCreateSnapshot, Tenant: getTenantID(t), At: at, Detail: &history.Detail{TTL: ttl}}
+	r := history.Record{Kind: history.KindCreateSnapshot, Tenant: getTenantID(t), At: at, Detail: &history.Detail{TTL: ttl, IsExact: isExact}}
+	options := listReadOptions(at)
+	if isExact {
+		options = append(options, client.Exact())
+	}
 	id := s.begin(&r, nil)
 	var err error
 	if t == nil {
-		created.Snapshot, err = s.client.CreateSnapshot(ctx, ttl, listReadOptions(at)...)
+		created.Snapshot, err = s.client.CreateSnapshot(ctx, ttl, options...)
 	} else {
-		created.Snapshot, err = t.handle.CreateSnapshot(ctx, ttl, listReadOptions(at)...)
+		created.Snapshot, err = t.handle.CreateSnapshot(ctx, ttl, options...)
 	}
 	r.SnapshotID, r.Timestamp = created.ID, created.Timestamp
 	return created, s.finish(id, &r, nil, err)

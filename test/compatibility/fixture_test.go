@@ -92,6 +92,7 @@ type snapshotRecord struct {
 	TenantID  client.TenantID  `json:"tenant_id"`
 	Timestamp client.Timestamp `json:"timestamp"`
 	ExpiresAt client.Timestamp `json:"expires_at"`
+	IsExact   bool             `json:"exact,omitempty"`
 }
 
 func (r *tenantRecord) getInfo() client.TenantInfo {

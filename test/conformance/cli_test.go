@@ -85,6 +85,14 @@ func testCLIAdministration(t *testing.T, cli commandLine) {
 		require.Empty(t, cli.readJSON(t, "snapshot list"+scope).getList(t, "snapshots"))
 	}
 
+	for _, snapshot := range []object{
+		cli.readJSON(t, "snapshot create --exact"), cli.http.send(t, "POST", "/v1/snapshots", `{"ttl":"1m","exact":true}`).requireJSON(t, 201),
+	} {
+		require.Equal(t, true, snapshot["exact"])
+		require.Contains(t, cli.readJSON(t, "snapshot list").getList(t, "snapshots"), snapshot)
+		cli.readText(t, "snapshot delete", snapshot["id"].(string))
+	}
+
 	status := cli.readJSON(t, "cluster status")
 	require.Equal(t, 4.0, status["shard_count"])
 	require.Len(t, status.getList(t, "nodes"), 3)

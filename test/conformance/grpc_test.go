@@ -110,6 +110,9 @@ func testGRPCAdministration(t *testing.T, api pb.DriftproofClient, cluster *loca
 			invoke(t, api.ListSnapshots, &pb.ListSnapshotsRequest{Tenant: name}))
 		invoke(t, api.DeleteSnapshot, &pb.DeleteSnapshotRequest{Tenant: name, Id: snapshot.Id})
 	}
+	exact := invoke(t, api.CreateSnapshot, &pb.CreateSnapshotRequest{Ttl: "1h", Exact: true})
+	require.True(t, exact.Exact)
+	invoke(t, api.DeleteSnapshot, &pb.DeleteSnapshotRequest{Id: exact.Id})
 	bounds := invoke(t, api.GetWatermark, &pb.GetWatermarkRequest{Tenant: "admin"})
 	require.LessOrEqual(t, bounds.Watermark, bounds.SafePoint)
 	location := invoke(t, api.Locate, &pb.LocateRequest{Tenant: "admin", Key: []byte("k")})

@@ -21,11 +21,11 @@ const lostRightHalf = `expected within .* the right half serves a read`
 const staleLease = `served a current read of shard \d+ in term \d+, after term \d+ had a leader`
 
 var safeguards = slices.Concat(promiseSafeguards, membershipSafeguards, ruleSafeguards, restartSafeguards, proofSafeguards, clockSafeguards, applySafeguards, valueSafeguards,
-	versionSafeguards, backupSafeguards, rebuildSafeguards, regressionSafeguards, securitySafeguards, atomicSafeguards)
+	versionSafeguards, backupSafeguards, rebuildSafeguards, holdSafeguards, regressionSafeguards, securitySafeguards, atomicSafeguards)
 
 // These edits are part of several safeguards.
 var (
-	watermarkRecheck = edit{"internal/shard/execute.go", "read.getOldestTimestamp() < read.view.watermark.Load()", "false"}
+	watermarkRecheck = edit{"internal/shard/execute.go", "read.isRefused()", "false"}
 	demandFilter     = edit{"internal/lease/heartbeat.go", "timestamp > now.Timestamp()", "true"}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
 	skipAbsorbCheck = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}

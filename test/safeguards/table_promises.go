@@ -46,7 +46,7 @@ var promiseSafeguards = []safeguard{
 	{
 		name: "watermark-check", guard: inSimulation("TestReadBelowTheWatermarkIsRefused"), expected: wrongRead,
 		edits: []edit{
-			{"internal/shard/read.go", "case read.getOldestTimestamp() < r.state.Watermark:", "case false:"},
+			{"internal/shard/read.go", "case read.isRefused():", "case false:"},
 			watermarkRecheck,
 		},
 	},

@@ -6,12 +6,12 @@ var regressionSafeguards = []safeguard{
 		name: "fix-overlapping-merges", guard: inSimulation("TestOverlappingMergesLeaveNoShardSealed"), expected: `the cluster settles: .* is merging`,
 		edits: []edit{
 			{"internal/shard/merge.go", "case merge != nil:", "case false:"},
-			{"internal/shard/merge.go", "own == leftWatermark || max(own, leftWatermark) <= limit", "merge == nil && (own == leftWatermark || max(own, leftWatermark) <= limit)"},
+			{"internal/shard/merge.go", "if !isPermitted ||", "if r.state.Merge != nil || !isPermitted ||"},
 		},
 	},
 	{
 		name: "fix-busy-merge", guard: inSimulation("TestMergeCompletesWhileTheRightShardIsBusy"), expected: `the merge did not complete under load`,
-		edits: []edit{{"internal/shard/merge.go", "return p.command.Watermark != 0", "return true"}},
+		edits: []edit{{holdsFile, "return p.command.Watermark != 0", "return true"}},
 	},
 	{
 		name: "fix-stalled-reader", guard: test{"internal/batchconn", "TestStalledReaderLosesItsMemoryToAWaiter"}, expected: `some memory is still held`,

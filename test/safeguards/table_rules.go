@@ -118,7 +118,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-merge-respects-snapshots", guard: inSimulation("TestMergeRaisesNoWatermarkAboveASnapshot"), expected: `the snapshot is not readable`,
-		edits: []edit{{"internal/shard/merge.go", "own == leftWatermark ||", "true ||"}},
+		edits: []edit{{"internal/shard/merge.go", "own == left.Watermark ||", "true ||"}},
 	},
 	{
 		name: "S2-merge-resets-cache", guard: inSimulation("TestLeaderCacheMissesNoWriteBetweenASplitAndAMerge"), expected: wrongRead,
@@ -194,7 +194,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,
-		edits: []edit{{"internal/shard/apply.go", "fence.DeletedAt != 0 && fence.DeletedAt <= r.state.Watermark", "fence.DeletedAt != 0"}},
+		edits: []edit{{"internal/shard/apply.go", "if isPurgeable(fence, r.state.Watermark, r.holds)", "if fence.DeletedAt != 0"}},
 	},
 	{
 		name: "G1-snapshot-hold", guard: inSimulation("TestTenantSnapshotOutlastsTheRetention"), expected: `cleanup violated.*snapshot`,
@@ -214,7 +214,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "G2-follower-bound-by-tenant", guard: inSimulation("TestFollowerWithAnOutdatedSpanAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
-		edits: []edit{{"internal/shard/read.go", "keyspace.TenantSpan(call.tenant())", "keyspace.Span(r.view.Span)"}},
+		edits: []edit{{holdsFile, "keyspace.TenantSpan(read.Call.tenant())", "keyspace.Span(r.view.Span)"}},
 	},
 	{
 		name: "G3-rescan-tombstone-order", guard: test{"internal/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `Expected nil, but got`,

@@ -2267,7 +2267,9 @@ type Snapshot struct {
 	// A timestamp.
 	ExpiresAt uint64 `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The tenant that it holds, or 0 if it holds all tenants.
-	TenantId      uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	TenantId uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// See CreateSnapshotRequest.exact.
+	Exact         bool `protobuf:"varint,5,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2330,6 +2332,13 @@ func (x *Snapshot) GetTenantId() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a snapshot of all tenants.
@@ -2340,7 +2349,10 @@ type CreateSnapshotRequest struct {
 	Ttl string `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Unset for a fresh timestamp, which covers every write acknowledged before the call began.
 	// The tenant may have been deleted since.
-	At            *uint64 `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	At *uint64 `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	// Hold only the versions that the timestamp shows, for reads at it and scans of the changes since it.
+	// Otherwise every later timestamp stays readable too, and the disks keep all later writes.
+	Exact         bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,6 +2420,13 @@ func (x *CreateSnapshotRequest) GetAt() uint64 {
 		return *x.At
 	}
 	return 0
+}
+
+func (x *CreateSnapshotRequest) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 type DeleteSnapshotRequest struct {
@@ -2658,7 +2677,7 @@ func (x *GetWatermarkRequest) GetTenantId() uint64 {
 
 type GetWatermarkResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Reads below it are always refused with below_watermark.
+	// Reads below it are refused with below_watermark, except at an exact snapshot.
 	Watermark uint64 `protobuf:"varint,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Reads at or above it are permitted.
 	SafePoint     uint64 `protobuf:"varint,2,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
@@ -3581,19 +3600,21 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12,\n" +
 	"\x05items\x18\x02 \x03(\v2\x16.driftproof.v1.VersionR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"t\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x8a\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\x04R\texpiresAt\x12\x1b\n" +
-	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\"\x90\x01\n" +
+	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x14\n" +
+	"\x05exact\x18\x05 \x01(\bR\x05exact\"\xa6\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x10\n" +
 	"\x03ttl\x18\x04 \x01(\tR\x03ttl\x12\x13\n" +
-	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
+	"\x02at\x18\x05 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
+	"\x05exact\x18\x06 \x01(\bR\x05exactB\x05\n" +
 	"\x03_at\"\\\n" +
 	"\x15DeleteSnapshotRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +

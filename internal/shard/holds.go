@@ -1,0 +1,98 @@
+package shard
+
+// A shard permits reads at or above its watermark, and below it at exactly the timestamps of its holds. Both come from
+// one version of the catalog's safe point, in one entry. What the catalog permits only shrinks from one version to the
+// next (G1), so any version is safe to apply, provided that it is not older than the one that the shard applied last.
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func (l *leadership) hasPendingWatermark() bool {
+	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.command.Watermark != 0 })
+}
+
+// planHoldChange returns the change after which the shard has the holds of span that are below watermark.
+// It returns nil if the host's safe point is older than minVersion. No other change may be pending.
+func (r *Replica) planHoldChange(span keyspace.Span, watermark hlc.Timestamp, minVersion uint64) *wire.HoldChange {
+	holds, version := r.host.ListHolds(span)
+	if version < minVersion {
+		return nil
+	}
+	holds = holds.Filter(func(hold mvcc.Hold) bool { return hold.Timestamp < watermark })
+	return &wire.HoldChange{SafePointVersion: version, Added: holds.Subtract(r.holds).Encode(), Released: r.holds.Subtract(holds).Encode()}
+}
+
+// hasEndedHold reports whether the host's safe point lacks one of the shard's holds. It compares them once for each version.
+func (r *Replica) hasEndedHold() bool {
+	c := &r.cleanup
+	if len(r.holds) > 0 && r.host.GetSafePointVersion() > max(c.comparedVersion, r.state.SafePointVersion) {
+		var holds mvcc.Holds
+		if holds, c.comparedVersion = r.host.ListHolds(r.view.Span); len(r.holds.Subtract(holds)) > 0 {
+			c.endedHoldVersion = c.comparedVersion
+		}
+	}
+	return c.endedHoldVersion > r.state.SafePointVersion
+}
+
+// applyHoldChange precedes the watermark of the same entry.
+func (r *Replica) applyHoldChange(change *wire.HoldChange) {
+	if change == nil {
+		return
+	}
+	r.state.SafePointVersion = change.SafePointVersion
+	if len(change.Added)+len(change.Released) > 0 {
+		r.replaceHolds(mvcc.MakeHolds(append(r.holds.Subtract(mvcc.DecodeHolds(change.Released)), mvcc.DecodeHolds(change.Added)...)), r.view.Span)
+	}
+}
+
+// replaceHolds precedes a rise of the watermark. span is the one that the present watermark and holds apply to.
+// A hold that they do not permit is dropped, because its versions may be gone. That happens after a rebuild (S8).
+func (r *Replica) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
+	batch, shard, watermark := r.host.Batch(), r.state.Shard.ID(), hlc.Timestamp(r.state.Watermark)
+	holds = holds.Filter(func(hold mvcc.Hold) bool {
+		return hold.Timestamp >= watermark || r.holds.Covers(hold.Tenant, hold.Timestamp) || !hold.Span().Overlaps(span)
+	})
+	batch.AddHolds(shard, holds.Subtract(r.holds))
+	if released := r.holds.Subtract(holds); len(released) > 0 {
+		stamp := max(hlc.Timestamp(r.state.Stamp), watermark+1)
+		batch.ReleaseHolds(shard, released, stamp)
+		r.cleanup.recordGarbage(uint64(stamp))
+	}
+	r.holds = holds
+	r.view.holds.Store(&holds)
+}
+
+// isPurgeable reports whether neither watermark nor holds permit a read of fence's tenant before its deletion (N4).
+func isPurgeable(fence *wire.Fence, watermark uint64, holds mvcc.Holds) bool {
+	return fence.DeletedAt != 0 && fence.DeletedAt <= watermark && (len(holds) == 0 ||
+		!slices.ContainsFunc(holds.SelectSpan(keyspace.TenantSpan(keyspace.TenantID(fence.TenantId))), func(hold mvcc.Hold) bool {
+			return fence.CreatedAt <= uint64(hold.Timestamp) && uint64(hold.Timestamp) < fence.DeletedAt
+		}))
+}
+
+// isHeld reports whether holds cover each timestamp of the read that is below watermark. A checksum reads every tenant, and is never held.
+func (read Read) isHeld(watermark hlc.Timestamp, holds mvcc.Holds) bool {
+	isPermitted := func(timestamp hlc.Timestamp) bool {
+		return timestamp >= watermark || holds.Covers(read.Call.tenant(), timestamp)
+	}
+	return read.Call.Request.Operation != wire.Operation_OPERATION_CHECKSUM && isPermitted(read.Timestamp) && isPermitted(hlc.Timestamp(read.getOldestTimestamp()))
+}
+
+// isRefused reports whether the replica may have removed a version that the read needs (G4). Any task may call it.
+func (read Read) isRefused() bool {
+	watermark := read.view.watermark.Load()
+	return read.getOldestTimestamp() < watermark && !read.isHeld(hlc.Timestamp(watermark), read.view.getHolds())
+}
+
+// isPermittedEverywhere reports whether the host knows that no replica of the shard refuses read (T10).
+// Only the tenant's own snapshots count, because the shard may have split from the other tenants.
+func (r *Replica) isPermittedEverywhere(read Read) bool {
+	bound, holds := r.host.GetWatermarkBound(keyspace.TenantSpan(read.Call.tenant()))
+	return hlc.Timestamp(read.getOldestTimestamp()) >= bound || read.isHeld(bound, holds)
+}

@@ -1,0 +1,77 @@
+package main
+
+const (
+	holdsFile      = "internal/shard/holds.go"
+	lostHold       = `the snapshot is not readable`
+	leakedVersions = `each node stores only the needed versions`
+)
+
+var (
+	holdGuard        = inSimulation("TestExactSnapshotHoldsOnlyWhatItSees")
+	holdReshapeGuard = inSimulation("TestHoldSurvivesSplitMergeRestartAndRaftSnapshot")
+	holdPurgeGuard   = inSimulation("TestExactSnapshotDelaysOnlyThePurgeOfTenantsThatItSees")
+)
+
+// holdSafeguards are the mechanisms of exact snapshots.
+var holdSafeguards = []safeguard{
+	{
+		name: "G1-renewal-is-exact", guard: inSimulation("TestExactSnapshotIsRenewedBelowTheSafePoint"), expected: `a snapshot holds more than was kept`,
+		edits: []edit{{"internal/catalog/snapshots.go", "snapshot.Exact && hasExactHold", "hasExactHold"}},
+	},
+	{
+		name: "G2-hold-version", guard: inSimulation("TestOutdatedSafePointChangesNoHold"), expected: lostHold,
+		edits: []edit{{holdsFile, "version < minVersion", "false"}},
+	},
+	{
+		name: "G2-catalog-holds", guard: holdPurgeGuard, expected: lostHold,
+		edits: []edit{{"internal/store/safe_point.go", "return p.catalogHolds", "return nil"}},
+	},
+	{
+		name: "G2-follower-hold", guard: inSimulation("TestFollowerAnswersAtAHoldOnlyWhileTheCatalogConfirmsIt"), expected: `a follower answered below`,
+		edits: []edit{{holdsFile, "read.isHeld(bound, holds)", "read.isHeld(bound, holds) || read.isHeld(bound, r.holds)"}},
+	},
+	{
+		name: "G3-held-version", guard: holdGuard, expected: wrongRead,
+		edits: []edit{{"internal/store/sweep.go", ", *status.Holds...", ""}},
+	},
+	{
+		name: "G3-held-tombstone", guard: holdGuard, expected: wrongRead,
+		edits: []edit{{"internal/mvcc/sweep.go", " || walk.hasHeld", ""}},
+	},
+	{
+		name: "G3-rescan-held-tombstone", guard: test{"internal/mvcc", "TestRescanKeepsTheTombstoneOfAVersionThatAnEarlierStepKept"}, expected: `the tombstone must remain`,
+		edits: []edit{{"internal/mvcc/rescan.go", "if isResumed {", "if isResumed && false {"}},
+	},
+	{
+		name: "G4-both-timestamps-held", guard: holdGuard, expected: `a read that is not held`,
+		edits: []edit{{holdsFile, " && isPermitted(read.Timestamp)", ""}},
+	},
+	{
+		name: "G6-idle-shard-releases", guard: holdGuard, expected: `versions outlasted their hold`,
+		edits: []edit{{holdsFile, "return c.endedHoldVersion > r.state.SafePointVersion", "return false"}},
+	},
+	{
+		name: "G6-release-removes-versions", guard: holdReshapeGuard, expected: leakedVersions,
+		edits: []edit{{"internal/mvcc/held_index.go", "s.deletions.Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)", "nil"}},
+	},
+	{
+		name: "N4-purge-respects-holds", guard: holdPurgeGuard, expected: wrongRead,
+		edits: []edit{{holdsFile, "(len(holds) == 0 ||", "(true ||"}},
+	},
+	{
+		name: "S1-split-carries-holds", guard: holdReshapeGuard, expected: lostHold,
+		edits: []edit{{"internal/shard/reshape.go", "r.holds.SelectSpan(reshape.Created.Span())", "nil"}},
+	},
+	{
+		name: "S1-split-stores-holds", guard: holdReshapeGuard, expected: lostHold,
+		edits: []edit{{"internal/shard/reshape.go", "batch.AddHolds(reshape.Created.ID(), right.Holds)", ""}},
+	},
+	{
+		name: "S2-merge-adds-holds", guard: inSimulation("TestMergeAddsTheHoldsThatItsWatermarkPasses"), expected: lostHold,
+		edits: []edit{{"internal/shard/merge.go", ", HoldChange: change", ""}},
+	},
+	{
+		name: "S5-snapshot-carries-holds", guard: holdReshapeGuard, expected: lostHold,
+		edits: []edit{{"internal/store/snapshot_send.go", "Holds: export.Shard.Holds.Encode(), ", ""}},
+	},
+}
