@@ -104,8 +104,9 @@ func TestAutomaticSplitsFallBetweenKeyGroups(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, Config{Placement: policy, FlushInterval: time.Second}, func(c *Cluster) {
 				client, tenant, _ := createGroup(c)
-				for index := 0; ; index++ {
-					require.Less(c, index, 3000, "no split has separated the groups")
+				// A node that is not busy confirms a split key for 20 s.
+				for deadline := c.now + 30*time.Second; ; {
+					require.Less(c, c.now, deadline, "no split has separated the groups")
 					client.Write(tenant, drawElement(c.random, "g/", "g/", "h/")+strconv.Itoa(c.random.IntN(1000)), Write{PaddingBytes: 100})
 					c.Sleep(5 * time.Millisecond)
 					if descriptor, _ := c.Locate(tenant.ID, "h/"); descriptor.Span().Start.Compare(tenant.ID, []byte("h/")) == 0 {

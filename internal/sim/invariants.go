@@ -106,7 +106,8 @@ func (m *monitor) recordAttemptOutcome(request *wire.Request, code wire.Code, ar
 func (c *Cluster) checkResponse(server *instance, request *wire.Request, response *wire.Response, arrived *arrival) {
 	highWater := c.monitor.recordAttemptOutcome(request, response.Code, arrived)
 	isServed, isRead := response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_KEY_NOT_FOUND, isReadRequest(request)
-	if !isServed || (!isRead && !request.IsFirstAttempt) || !server.isAttached() || !server.isOpen() {
+	// A relay only passes on a response, which is checked at the leader.
+	if !isServed || request.RelayToNodeId != 0 || (!isRead && !request.IsFirstAttempt) || !server.isAttached() || !server.isOpen() {
 		return
 	}
 	// The history shows a write below an earlier read only if both are of one key.
