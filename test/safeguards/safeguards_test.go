@@ -12,7 +12,7 @@ import (
 
 func TestTableMatchesSourceTestsAndDocumentation(t *testing.T) {
 	t.Chdir("../..")
-	documentation, err := os.ReadFile("docs/testing.md")
+	documentation, err := os.ReadFile("test/safeguards/README.md")
 	require.NoError(t, err)
 	for _, s := range safeguards {
 		t.Run(s.name, func(t *testing.T) {
@@ -24,7 +24,7 @@ func TestTableMatchesSourceTestsAndDocumentation(t *testing.T) {
 			function, _, _ := strings.Cut(s.guard.name, "/")
 			require.True(t, strings.Contains(readTestSource(t, s.guard.directory), "func "+function+"("), "%s has no %s", s.guard.directory, function)
 			row := regexp.MustCompile("`" + s.name + "` .*`" + s.guard.name + "`")
-			require.True(t, row.Match(documentation), "docs/testing.md has no row that matches %s", row)
+			require.True(t, row.Match(documentation), "test/safeguards/README.md has no row that matches %s", row)
 		})
 	}
 }

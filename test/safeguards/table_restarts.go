@@ -15,7 +15,7 @@ const (
 	needlessWait = `(?s)n\d: leader.*n\d: [^\n]*unconfirmed`
 )
 
-// restartSafeguards are the rules R1 to R5 of docs/guarantees.md.
+// restartSafeguards are the rules R1 to R5 of docs/protocol-rules.md.
 var restartSafeguards = []safeguard{
 	{
 		name: "R1-unconfirmed-at-start", guard: inSimulation("TestCopiedDiskWaitsForAVoterThatJoinedAfterTheCopy"), expected: wrongRead,

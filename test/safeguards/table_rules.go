@@ -1,6 +1,6 @@
 package main
 
-// ruleSafeguards are further rules of docs/guarantees.md.
+// ruleSafeguards are further rules of docs/protocol-rules.md.
 var ruleSafeguards = []safeguard{
 	{
 		name: "T3-read-raises-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/same_leader"), expected: wrongRead,
