@@ -7,7 +7,7 @@ proof of leadership. With 4,000 shards, anything done per shard per interval dom
 
 ## Design A: the ceiling is replicated state
 
-Tag `baseline`, commit `3daed797a5c4cd05f4fe4241016fdc691ea58128`. A renewal rides on a write or is an entry of its own, proposed on demand.
+Commit `3daed79`. A renewal rides on a write or is an entry of its own, proposed on demand.
 A current read waits for Raft's ReadIndex. Leaders send Raft heartbeats every 200 ms.
 
 One bug showed only with slow links. A blocked request read the clock again after each renewal, so when a commit took longer than the
@@ -41,7 +41,7 @@ crash, and win the same term again with another log. Vote requests now wait for 
 
 ## Measurements
 
-A is the tag `baseline`. B is `c45f09b`, whose only other change to a node is the storage engine's support for splits (`3b3c049`).
+A is `3daed79`. B is `c45f09b`, whose only other change to a node is the storage engine's support for splits (`3b3c049`).
 Neither has the later work on the request path. Both ran under the driver of `e904ebd` through `--binary`, with a local patch
 that prints the counters of `idle` during `parcel` too. The builds
 alternated for three runs each on a quiet 32-core EPYC virtual machine. A cell is the median run, with the worst run in parentheses.
