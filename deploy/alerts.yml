@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes that are scraped with job="driftproof". docs/operations.md has the procedures.
+# Prometheus alert rules for nodes that are scraped with job="driftproof". docs/runbook.md has the procedures.
 groups:
   - name: driftproof
     rules:
@@ -8,69 +8,69 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is unreachable or has not opened its store."
-          runbook: docs/operations.md#a-lost-node
+          runbook: docs/runbook.md#a-lost-node
       - alert: DriftproofShardsUnavailable
         expr: driftproof_leaderless_replicas > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader: it is cut off, or their shards have no majority."
-          runbook: docs/operations.md#a-lost-majority
+          runbook: docs/runbook.md#a-lost-majority
       - alert: DriftproofClockUnhealthy
         expr: driftproof_clock_healthy == 0 and driftproof_ready == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "The cluster does not accept the clock of {{ $labels.instance }}."
-          runbook: docs/operations.md#a-bad-clock
+          runbook: docs/runbook.md#a-bad-clock
       - alert: DriftproofClockOffsetHigh
         expr: abs(driftproof_clock_offset_seconds) > driftproof_clock_skew_bound_seconds / 2
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is off by more than half of --max-clock-skew."
-          runbook: docs/operations.md#a-bad-clock
+          runbook: docs/runbook.md#a-bad-clock
       - alert: DriftproofSkewBoundsDiffer
         expr: max by (job) (driftproof_clock_skew_bound_seconds) != min by (job) (driftproof_clock_skew_bound_seconds)
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "The nodes have different values of --max-clock-skew."
-          runbook: docs/operations.md#a-bad-clock
+          runbook: docs/runbook.md#a-bad-clock
       - alert: DriftproofCeilingExhausted
         expr: driftproof_ceiling_headroom_seconds <= 0 and driftproof_leaders > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} leads shards, but its peers do not renew its ceiling."
-          runbook: docs/operations.md#a-stalled-disk
+          runbook: docs/runbook.md#a-stalled-disk
       - alert: DriftproofLogStalled
         expr: rate(driftproof_raft_log_syncs_total[2m]) == 0 and driftproof_replicas > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has not synced its log for 2 minutes: its disk is stalled, or it accepts no peer's heartbeats."
-          runbook: docs/operations.md#a-stalled-disk
+          runbook: docs/runbook.md#a-stalled-disk
       - alert: DriftproofSlowWrites
         expr: histogram_quantile(0.99, rate(driftproof_write_duration_seconds_bucket[5m])) > 0.25
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The p99 of writes on {{ $labels.instance }} is above 250 ms."
-          runbook: docs/operations.md#a-stalled-disk
+          runbook: docs/runbook.md#a-stalled-disk
       - alert: DriftproofDiskFull
         expr: driftproof_disk_full == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses puts for lack of disk space."
-          runbook: docs/operations.md#a-full-disk
+          runbook: docs/runbook.md#a-full-disk
       - alert: DriftproofDiskFilling
         expr: predict_linear(driftproof_disk_available_bytes[6h], 86400) < driftproof_disk_reserve_bytes
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "At the present rate, the disk of {{ $labels.instance }} is full within a day."
-          runbook: docs/operations.md#a-full-disk
+          runbook: docs/runbook.md#a-full-disk
       - alert: DriftproofWatermarkStalled
         expr: changes(driftproof_watermark_timestamp_seconds[6h]) == 0 and driftproof_watermark_timestamp_seconds offset 6h > 0
         labels: {severity: warning}
@@ -83,7 +83,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is much slower than its peers, which lead its shards. 'cluster status' names the cause."
-          runbook: docs/operations.md#a-slow-node
+          runbook: docs/runbook.md#a-slow-node
       - alert: DriftproofOverloaded
         expr: rate(driftproof_requests_overloaded_total[5m]) > 0.05 * rate(driftproof_requests_total[5m])
         for: 10m

@@ -144,7 +144,7 @@ func (c *cluster) setFaults(nodes []*node, name string, value any) {
 }
 
 // waitForReplication waits until n is live under an ID other than formerID and no shard lacks a replica, as
-// docs/operations.md requires between two disk losses. It returns n's ID.
+// docs/runbook.md requires between two disk losses. It returns n's ID.
 func (c *cluster) waitForReplication(n *node, formerID string) (id string) {
 	waitUntil(c.t, "full replication", func() error {
 		for _, other := range c.nodes {

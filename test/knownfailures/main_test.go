@@ -1,5 +1,5 @@
 // Package knownfailures replays, on real processes, failures that similar systems have had.
-// docs/chaos.md lists the scenarios.
+// README.md lists the scenarios.
 package knownfailures
 
 import (

@@ -107,7 +107,7 @@ func TestPartiallyRestoredTenantIsNeverVisible(t *testing.T) {
 	require.Equal(t, map[string]map[string]string{"acme/5": {"first": "1", "second": "2"}}, f.readCluster())
 }
 
-// These are the steps of "A tenant deleted by mistake" in docs/operations.md.
+// These are the steps of "A tenant deleted by mistake" in docs/runbook.md.
 func TestDeletedTenantIsRecoveredFromItsLogLine(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
