@@ -104,7 +104,7 @@ func countFailedSamples(samples []*sample) int {
 	return len(selectLatencies(samples, func(s *sample) bool { return s.err != nil }))
 }
 
-// formatSamples returns name=value lines that judge samples by the limits of parcel.
+// formatSamples returns name=value lines that compare samples with the limits of parcel.
 func formatSamples(prefix string, samples []*sample) string {
 	writes := selectLatencies(samples, func(s *sample) bool { return s.isWrite })
 	reads := selectLatencies(samples, func(s *sample) bool { return !s.isWrite })

@@ -22,7 +22,7 @@ func convertRecoveryWait(wait *wire.RecoveryWait) RecoveryWait {
 	return RecoveryWait{NodeID: wait.NodeId, Address: wait.Address, ShardIDs: wait.ShardIds, Remedy: wait.Remedy, Command: wait.Command}
 }
 
-// DeclareNodesLost gives up node IDs for good: shards stop waiting for them, and their replicas are rebuilt elsewhere.
+// DeclareNodesLost permanently retires node IDs: shards stop waiting for them, and their replicas are rebuilt elsewhere.
 // It needs the admin role, but not the catalog. It fails with ErrConditionFailed, and declares none of them, if one
 // answers, or if the nodes that answer are no majority of one of their shards.
 //

@@ -24,7 +24,7 @@ func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	return settings, wrapError(ctx, err)
 }
 
-// SetRetention sets how long old versions stay readable. Lowering it lets cleanup delete them for good.
+// SetRetention sets how long old versions stay readable. Lowering it lets cleanup delete them permanently.
 // Raising it restores nothing: the safe point pauses until it is that old.
 func (c *Client) SetRetention(ctx context.Context, retention time.Duration) error {
 	return wrapError(ctx, c.session.ChangeSettings(ctx, &wire.ChangeSettingsRequest{

@@ -17,7 +17,7 @@ import (
 
 const (
 	progressInterval = 250 * time.Millisecond
-	// blockedTimeout is how long a blocker must last before the command gives up. A restart of another node is shorter.
+	// blockedTimeout is how long a blocker must last before the command fails. A restart of another node is shorter.
 	blockedTimeout = 10 * time.Second
 )
 

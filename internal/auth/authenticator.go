@@ -63,7 +63,7 @@ type Authenticator struct {
 	refreshedAt atomic.Pointer[time.Time]
 	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
 	confirmedAt atomic.Pointer[time.Time]
-	// isLoaded is set for good once the table holds the whole log of the catalog's leader, or that of another
+	// isLoaded is set permanently once the table holds the whole log of the catalog's leader, or that of another
 	// replica or a peer if it includes entry savedRevocation. Until then no token is accepted.
 	isLoaded atomic.Bool
 	// savedRevocation is the sequence number in Storage.

@@ -18,7 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const newClusterAdvice = "Restore into a new cluster: stop the nodes, empty their data directories, start them and run 'driftproof init'"
+const newClusterHint = "Restore into a new cluster: stop the nodes, empty their data directories, start them and run 'driftproof init'"
 
 // Source is one backup of a directory, with the earlier ones that it depends on.
 type Source struct {
@@ -110,7 +110,7 @@ func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
 		err = run.publishNames(ctx, names)
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nThe restore did not complete. %s", err, newClusterAdvice)
+		return fmt.Errorf("%w\nThe restore did not complete. %s", err, newClusterHint)
 	}
 	if err := s.applySettings(ctx, job, names); err != nil {
 		return fmt.Errorf("%w\nAll data is restored, but not all settings. Set retention_ns and tenant_limits of backup %d in %s with "+
@@ -151,7 +151,7 @@ func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wir
 	case err != nil:
 		return nil, err
 	case info.IsRestoring:
-		return nil, errors.New("another restore into this cluster is running or was interrupted. " + newClusterAdvice)
+		return nil, errors.New("another restore into this cluster is running or was interrupted. " + newClusterHint)
 	case info.LastTenantID != 0:
 		return nil, fmt.Errorf("the cluster is not empty: it has issued tenant IDs up to %d. Restore needs a new cluster that has never had a tenant", info.LastTenantID)
 	}

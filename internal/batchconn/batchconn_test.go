@@ -302,8 +302,8 @@ func TestServerShedsRequestsBeyondItsLimit(t *testing.T) {
 
 type stalledWriter struct{ streamWriter }
 
-func (stalledWriter) Wake()     {}
-func (stalledWriter) WriteNow() {}
+func (stalledWriter) ScheduleWrite() {}
+func (stalledWriter) WriteNow()      {}
 
 func TestServerBoundsUnsentResponses(t *testing.T) {
 	stream := &serverStream{writer: stalledWriter{}, budget: newLargeBudget(), limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000}}

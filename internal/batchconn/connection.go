@@ -37,8 +37,8 @@ var callPool = sync.Pool{New: func() any { return &call{result: make(chan callRe
 type connection struct {
 	address string
 	config  Config
-	// watchdogWake has capacity 1.
-	watchdogWake chan struct{}
+	// watchdogSignal has capacity 1.
+	watchdogSignal chan struct{}
 	// hasReceived is set by any bytes from the node, and cleared by each watchdog tick.
 	hasReceived atomic.Bool
 	// isInDemand is set by a call that failed fast, and cleared by run.
@@ -50,7 +50,7 @@ type connection struct {
 	stream *framing.Stream
 	calls  map[uint64]*call
 	queue  []*encodedBatch
-	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to wake them.
+	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to unblock them.
 	queueSpace chan struct{}
 	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
 	lastID, sentID uint64
@@ -65,7 +65,7 @@ type connection struct {
 }
 
 func newConnection(address string, config Config) *connection {
-	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogWake: make(chan struct{}, 1)}
+	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1)}
 	c.config.Dialer.OnReceive = func() { c.hasReceived.Store(true) }
 	return c
 }
@@ -121,19 +121,19 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 	pending.expiryTick = c.tick + countTicks(timeout+expiryGrace)
 	c.calls[request.Id] = pending
 	if len(c.calls) == 1 {
-		notify(c.watchdogWake)
+		notify(c.watchdogSignal)
 		return c.stream, nil
 	}
 	if wasEmpty {
-		c.wakeWriter()
+		c.scheduleWrite()
 	}
 	return nil, nil
 }
 
-// wakeWriter requires c.mutex.
-func (c *connection) wakeWriter() {
+// scheduleWrite requires c.mutex.
+func (c *connection) scheduleWrite() {
 	if c.stream != nil {
-		c.stream.Wake()
+		c.stream.ScheduleWrite()
 	}
 }
 
@@ -187,7 +187,7 @@ func (c *connection) appendPing() {
 		ping.Id, c.timedPingID, c.timedPingAt = c.lastID, c.lastID, time.Now()
 	}
 	c.appendRequest(ping)
-	c.wakeWriter()
+	c.scheduleWrite()
 }
 
 // takeBatch is the stream's framing.Source.
@@ -223,7 +223,7 @@ func (c *connection) finishCall(id uint64, result callResult) {
 	}
 }
 
-// deliverResponses also ends a failure, because the node answers again. It wakes the callers
+// deliverResponses also ends a failure, because the node answers again. It unblocks the callers
 // outside the mutex, which they need for their next calls. It returns the buffer for reuse.
 func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call) []*call {
 	buffer = buffer[:0]

@@ -39,7 +39,7 @@ func NewHandler(submit SubmitFunction, budget *membudget.Budget) framing.Handler
 
 func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLimits) framing.Handler {
 	return func(stream *framing.Stream) error {
-		state := &serverStream{writer: stream, budget: budget, limits: limits, receiverWake: make(chan struct{}, 1)}
+		state := &serverStream{writer: stream, budget: budget, limits: limits, receiverSignal: make(chan struct{}, 1)}
 		defer state.releaseMemory()
 		stream.StartWriter(state.takeResponses)
 		go state.closeWhenIdle(stream)
@@ -61,7 +61,7 @@ func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLi
 
 // streamWriter is the sending side of a framing.Stream.
 type streamWriter interface {
-	Wake()
+	ScheduleWrite()
 	WriteNow()
 	Close()
 	Context() context.Context
@@ -72,8 +72,8 @@ type serverStream struct {
 	writer streamWriter
 	budget *membudget.Budget
 	limits streamLimits
-	// receiverWake has capacity 1.
-	receiverWake chan struct{}
+	// receiverSignal has capacity 1.
+	receiverSignal chan struct{}
 
 	mutex                    sync.Mutex
 	activeCount, activeBytes int
@@ -137,7 +137,7 @@ func (s *serverStream) awaitCapacity(ctx context.Context) bool {
 			return true
 		}
 		select {
-		case <-s.receiverWake:
+		case <-s.receiverSignal:
 		case <-ctx.Done():
 			return false
 		}
@@ -166,7 +166,7 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 		}
 	}
 	if batch.unansweredCount = len(admitted); len(admitted) < len(requests) {
-		s.writer.Wake()
+		s.writer.ScheduleWrite()
 	}
 	if len(admitted) == 0 {
 		s.mutex.Unlock()
@@ -178,10 +178,10 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 	batch.submit(admitted, func(response *wire.Response) { s.finishRequest(batch, response, 0) })
 }
 
-// finishRequest sends response, or defers its read. It takes over prepaidBytes of the budget.
-func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response, prepaidBytes int64) {
+// finishRequest sends response, or defers its read. It takes over reservedBytes of the budget.
+func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response, reservedBytes int64) {
 	s.mutex.Lock()
-	if !s.enqueueResponse(response, batch, prepaidBytes) {
+	if !s.enqueueResponse(response, batch, reservedBytes) {
 		s.mutex.Unlock()
 		return
 	}
@@ -195,20 +195,20 @@ func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response
 	if isFirst && isLast && len(response.Items) == 0 { // No other response can join it, and it is not a page.
 		s.writer.WriteNow()
 	} else if isFirst {
-		s.writer.Wake()
+		s.writer.ScheduleWrite()
 	}
 }
 
 // enqueueResponse returns false if it has deferred the read instead. batch may be nil for a response without data. It requires s.mutex.
-func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBatch, prepaidBytes int64) bool {
+func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBatch, reservedBytes int64) bool {
 	if s.isClosed {
-		s.budget.Release(prepaidBytes)
+		s.budget.Release(reservedBytes)
 		return true
 	}
-	queued := queuedResponse{response, response.SizeVT() + responseOverheadBytes, heldMemory{largeBytes: prepaidBytes}}
+	queued := queuedResponse{response, response.SizeVT() + responseOverheadBytes, heldMemory{largeBytes: reservedBytes}}
 	if len(response.Value) > 0 || len(response.Items) > 0 {
 		var isReserved bool
-		switch queued.memory, isReserved = s.reserveResponse(int64(queued.cost), prepaidBytes); {
+		switch queued.memory, isReserved = s.reserveResponse(int64(queued.cost), reservedBytes); {
 		case !isReserved && s.deferRead(batch, response.Id, int64(queued.cost)):
 			return false
 		case s.unsentBytes > s.limits.dropBytes:
@@ -250,7 +250,7 @@ func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bo
 		s.queue = slices.Delete(s.queue, 0, len(responses))
 	}
 	if s.unsentBytes > s.limits.pauseBytes {
-		notify(s.receiverWake)
+		notify(s.receiverSignal)
 	}
 	s.unsentBytes -= cost
 	hasMore = hasMore || s.writing != (heldMemory{}) // The next call releases it.

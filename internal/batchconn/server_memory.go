@@ -87,15 +87,15 @@ func (s *serverStream) sendResponse(response *wire.Response) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.enqueueResponse(response, nil, 0)
-	s.writer.Wake()
+	s.writer.ScheduleWrite()
 }
 
-// reserveResponse returns the memory for a response of cost bytes, and whether it is enough. It takes over prepaidBytes, and requires s.mutex.
-func (s *serverStream) reserveResponse(cost, prepaidBytes int64) (memory heldMemory, isReserved bool) {
-	if cost <= prepaidBytes {
-		return heldMemory{largeBytes: prepaidBytes}, true
+// reserveResponse returns the memory for a response of cost bytes, and whether it is enough. It takes over reservedBytes, and requires s.mutex.
+func (s *serverStream) reserveResponse(cost, reservedBytes int64) (memory heldMemory, isReserved bool) {
+	if cost <= reservedBytes {
+		return heldMemory{largeBytes: reservedBytes}, true
 	}
-	s.budget.Release(prepaidBytes)
+	s.budget.Release(reservedBytes)
 	switch unsentBytes := int64(s.unsentBytes) + cost; {
 	case unsentBytes <= membudget.SmallBytes: // The limit on connections allows for this much.
 		return heldMemory{}, true

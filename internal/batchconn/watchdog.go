@@ -17,7 +17,7 @@ const (
 	// are the nodes' shortest and longest lease. The stream stays open, and its next response ends the failure.
 	silenceFactor           = 3
 	minFailTicks, failTicks = 4, 16
-	// silenceMemoryTicks is the most ticks with a response over which a silence fades.
+	// silenceMemoryTicks is the most ticks with a response over which the effect of a silence decays.
 	silenceMemoryTicks = int(time.Minute / tickInterval)
 	// redialTicks of silence close the stream.
 	redialTicks = 80
@@ -32,7 +32,7 @@ const (
 
 // silenceHistory follows the silences that a response has ended. It belongs to the watchdog.
 type silenceHistory struct {
-	// headroom is how far the limit is below failTicks. It fades in over responseCount ticks, so a new connection is not judged by one.
+	// headroom is how far the limit is below failTicks. It rises over responseCount ticks, so one response does not set a new connection's limit.
 	headroom      float64
 	responseCount int
 }
@@ -75,7 +75,7 @@ func (c *connection) runWatchdog(ctx context.Context) error {
 		if isIdle {
 			ticker.Stop()
 			select {
-			case <-c.watchdogWake:
+			case <-c.watchdogSignal:
 			case <-ctx.Done():
 			}
 			ticker.Reset(tickInterval)
@@ -112,7 +112,7 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	}
 	if isIdle = c.failure == nil && len(c.calls) == 0 && silentTicks == 0; isIdle {
 		select {
-		case <-c.watchdogWake: // Left by a call that has finished.
+		case <-c.watchdogSignal: // Left by a call that has finished.
 		default:
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-const repeatAdvice = "Importing the whole input again is safe"
+const repeatHint = "Importing the whole input again is safe"
 
 // Import applies the records of input to tenant, those of one key in order.
 // An error names a line and says which records were written.
@@ -26,7 +26,7 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader)
 	}
 	if failure, isFailed := errors.AsType[*WriteError](writer.Close()); isFailed {
 		return fmt.Errorf("line %d: %w\nWritten: every record before line %d. Perhaps written: those from there to line %d. Not written: all later ones. %s",
-			failure.Line, failure, failure.FirstUnconfirmedLine, failure.LastSentLine, repeatAdvice)
+			failure.Line, failure, failure.FirstUnconfirmedLine, failure.LastSentLine, repeatHint)
 	}
 	switch writtenCount := j.Progress.GetTotals().RecordCount; {
 	case err == nil && writtenCount == 0:
@@ -37,7 +37,7 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader)
 	case writtenCount == 0:
 		return fmt.Errorf("%w\nNothing was written", err)
 	default:
-		return fmt.Errorf("%w\nWritten: the first %d records. Not written: all later ones. %s", err, writtenCount, repeatAdvice)
+		return fmt.Errorf("%w\nWritten: the first %d records. Not written: all later ones. %s", err, writtenCount, repeatHint)
 	}
 }
 

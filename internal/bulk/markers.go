@@ -17,7 +17,7 @@ const (
 	timestampPrefix = `,"timestamp":"`
 	// maxMarkedSuffixBytes exceeds the length of a record from the end of its value on.
 	maxMarkedSuffixBytes = 128
-	partialAdvice        = "To import only part of an export, remove its markers with 'jq -c .'"
+	partialImportHint    = "To import only part of an export, remove its markers with 'jq -c .'"
 )
 
 // startMarker precedes endMarker if a record has both. Its spaces count the format version.
@@ -52,7 +52,7 @@ func (c *markerChecker) checkRecord(text []byte, line int64) error {
 	}
 	if isLast {
 		if c.startLine == 0 {
-			return errors.New("this is the last record of an export whose first record is missing, so it is truncated or reordered. " + partialAdvice)
+			return errors.New("this is the last record of an export whose first record is missing, so it is truncated or reordered. " + partialImportHint)
 		}
 		c.startLine = 0
 	}
@@ -63,5 +63,5 @@ func (c *markerChecker) checkEnded() error {
 	if c.startLine == 0 {
 		return nil
 	}
-	return fmt.Errorf("the export that starts at line %d is truncated: its last record is missing. %s", c.startLine, partialAdvice)
+	return fmt.Errorf("the export that starts at line %d is truncated: its last record is missing. %s", c.startLine, partialImportHint)
 }

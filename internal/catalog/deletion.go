@@ -3,7 +3,7 @@ package catalog
 // A tenant's deletion has four steps (N2, N4). Each can be repeated, by any controller:
 //
 //  1. Mark: a DeletionRecord is stored. From here on the deletion will complete.
-//  2. Fence: every shard of the tenant refuses its writes for good.
+//  2. Fence: every shard of the tenant refuses its writes permanently.
 //  3. Commit: above all fences, the name becomes free. This timestamp is deleted_at.
 //  4. Announce: every shard learns deleted_at, and the record is dropped.
 //

@@ -31,7 +31,7 @@ func ValidateNode(node *wire.Node) error {
 }
 
 // RegisterNode returns the record of node.DiskToken, and that of its replaced_node_id or nil. Unless the node is retired
-// for good, a higher node.StartCount updates the record and ends a drain. An unknown token gets a new ID (S3),
+// permanently, a higher node.StartCount updates the record and ends a drain. An unknown token gets a new ID (S3),
 // and a displaced node is a member again. Both displace the node that has their address.
 func (c *Catalog) RegisterNode(ctx context.Context, node *wire.Node) (stored, replaced *wire.NodeRecord, err error) {
 	if err := ValidateNode(node); err != nil {
@@ -130,14 +130,14 @@ func (c *Catalog) SetNodeMode(ctx context.Context, id keyspace.NodeID, mode wire
 	})
 }
 
-// RetireEmptyNode retires a node that no shard lists for good, if it is still displaced or being decommissioned. It returns the node's record.
+// RetireEmptyNode permanently retires a node that no shard lists, if it is still displaced or being decommissioned. It returns the node's record.
 func (c *Catalog) RetireEmptyNode(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
 	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) {
 		stored.Retired, stored.Displaced = stored.Retired || stored.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED, false
 	})
 }
 
-// MarkNodeLost retires the node for good, and returns its record.
+// MarkNodeLost retires the node permanently, and returns its record.
 func (c *Catalog) MarkNodeLost(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
 	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Retired, stored.Displaced, stored.Lost = true, false, true })
 }

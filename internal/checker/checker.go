@@ -1,4 +1,4 @@
-// Package checker judges a recorded history against the store's promises. It imports none of the server.
+// Package checker verifies a recorded history against the store's promises. It imports none of the server.
 //
 // The timestamps of acknowledged writes fix each key's version list, so a read is checked by a
 // binary search and not by a search over orderings. A write with an unknown outcome joins that list
@@ -64,7 +64,7 @@ func (o *Options) applyHeaders(headers []history.Header, defects *Findings) {
 	}
 }
 
-// Check judges h without changing it. Equal inputs give equal reports, unless the linearizability check times out.
+// Check verifies h without changing it. Equal inputs give equal reports, unless the linearizability check times out.
 func Check(h *history.History, options Options) *Report {
 	report := &Report{OperationCount: len(h.Records)}
 	for _, defect := range h.Defects {

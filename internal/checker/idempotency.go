@@ -86,7 +86,7 @@ func mergeAttempt(a, b *history.Record, found *results) *history.Record {
 	}
 	merged := *a
 	if !hasSameCondition && mayBeApplied(a) && mayBeApplied(b) {
-		merged.Condition, merged.Expected = wire.Condition_CONDITION_NONE, 0 // Either condition may be the one that was judged.
+		merged.Condition, merged.Expected = wire.Condition_CONDITION_NONE, 0 // Either condition may be the one that was evaluated.
 	}
 	merged.Invoked, merged.After = min(a.Invoked, b.Invoked), min(a.After, b.After)
 	return &merged

@@ -10,7 +10,7 @@ import (
 )
 
 // checkCallsByName checks that each write by name reached the tenant that had the name (N3). It moves each
-// refused read by name to that tenant, whose checks then judge the refusal. linkIncarnations must have run.
+// refused read by name to that tenant, whose checks then cover the refusal. linkIncarnations must have run.
 func checkCallsByName(tenants []*tenant, found *results) {
 	refusedReads := map[*tenant][]*history.Record{}
 	for _, t := range tenants {
@@ -32,7 +32,7 @@ func checkCallsByName(tenants []*tenant, found *results) {
 	}
 }
 
-// checkWriteByName judges one call, whereas the checks of a key merge the calls that share an idempotency key.
+// checkWriteByName checks one call, whereas the checks of a key merge the calls that share an idempotency key.
 func (t *tenant) checkWriteByName(r *history.Record, found *results) {
 	if r.Outcome() == wire.Code_CODE_TENANT_NOT_FOUND {
 		if owner := t.findNameOwner(r); owner != nil {

@@ -135,7 +135,7 @@ func (t *tenant) checkKeyIsCurrent(k *key, r *history.Record) bool {
 	return true
 }
 
-// checkReadBack checks that a final read covered the key's newest acknowledged write. checkObservation has judged its answer.
+// checkReadBack checks that a final read covered the key's newest acknowledged write. checkObservation has verified its answer.
 func (t *tenant) checkReadBack(k *key) {
 	if len(k.versions) == 0 || t.firstDeletion != nil {
 		return

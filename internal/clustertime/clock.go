@@ -74,7 +74,7 @@ func (t *timeline) getCorrection(now hlc.Reading) time.Duration {
 	return max(t.acceptedOffset-t.verifiedOffset, t.getMinimum(now)-now.Wall)
 }
 
-// Clock is an hlc.Clock whose readings have a Correction and a verdict. It is safe for concurrent use.
+// Clock is an hlc.Clock whose readings have Correction and IsUnverified set. It is safe for concurrent use.
 type Clock struct {
 	config   Config
 	timeline atomic.Pointer[timeline]
@@ -110,8 +110,8 @@ func (c *Clock) hasStepped(t *timeline, now hlc.Reading) bool {
 	return t.acceptedOffset != 0 && (now.Offset()-t.acceptedOffset).Abs() > c.config.MaxClockSkew
 }
 
-// update publishes modify's changes of the timeline together.
-func (c *Clock) update(modify func(t *timeline, now hlc.Reading)) {
+// updateTimeline publishes modify's changes of the timeline together.
+func (c *Clock) updateTimeline(modify func(t *timeline, now hlc.Reading)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.timeline.Load()
@@ -123,7 +123,7 @@ func (c *Clock) update(modify func(t *timeline, now hlc.Reading)) {
 // Tick runs the check, and returns a query and the nodes to send it to, if any.
 // maxGranted is at or above every ceiling that this node has granted.
 func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, targets []keyspace.NodeID) {
-	c.update(func(t *timeline, now hlc.Reading) {
+	c.updateTimeline(func(t *timeline, now hlc.Reading) {
 		// A smaller change is not worth a check before the next regular one.
 		if (now.Offset()-c.checkedOffset).Abs() > c.config.MaxClockSkew/10 || (c.nextCheckAt != 0 && now.Monotonic >= c.nextCheckAt) {
 			c.sample.restart(now)
@@ -161,23 +161,23 @@ func (c *Clock) selectTargets(t *timeline, now hlc.Reading) []keyspace.NodeID {
 	if c.nextQueryAt = c.nextDrawAt; !c.isVerified(t, now) {
 		c.nextQueryAt = now.Monotonic + queryInterval
 	}
-	return c.sample.draw(c.config.Self, c.config.ListNodes())
+	return c.sample.drawNodes(c.config.Self, c.config.ListNodes())
 }
 
-// concludeCheck keeps the last verdict while too few nodes answer, so a partition does not stop a clock that has not stepped.
+// concludeCheck keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
 func (c *Clock) concludeCheck(t *timeline, now hlc.Reading) {
 	offset, maxSkew := now.Offset(), c.config.MaxClockSkew
-	switch c.sample.tally(now, func(m measurement) bool { return m.wall.Admits(offset, maxSkew) }) {
-	case verdictUndecided:
-	case verdictRefuted:
+	switch c.sample.evaluateAnswers(now, func(m measurement) bool { return m.wall.Admits(offset, maxSkew) }) {
+	case checkUndecided:
+	case checkFailed:
 		t.isVerified, c.nextCheckAt = false, now.Monotonic+queryInterval
-	case verdictAgreed:
+	case checkPassed:
 		if t.acceptedOffset == 0 {
 			t.acceptedOffset = c.sample.findHeldOffset(now, maxSkew)
 		}
 		// If only this node's offset has changed, its monotonic clock may have stopped or jumped, as in a frozen virtual machine.
 		isCommonStep := c.hasStepped(t, now) &&
-			c.sample.tally(now, func(m measurement) bool { return m.accepted.Admits(t.acceptedOffset, maxSkew) }) == verdictAgreed
+			c.sample.evaluateAnswers(now, func(m measurement) bool { return m.accepted.Admits(t.acceptedOffset, maxSkew) }) == checkPassed
 		t.isVerified, t.verifiedOffset, c.nextCheckAt = true, offset, now.Monotonic+checkInterval
 		if c.hasStepped(t, now) && !isCommonStep && t.holdoverEnd == 0 {
 			t.minimumOrigin, c.nextCheckAt = 0, now.Monotonic // The next answers replace a minimum that followed that clock.
@@ -195,7 +195,7 @@ func (c *Clock) concludeCheck(t *timeline, now hlc.Reading) {
 
 // Receive handles a message from node. It returns the answer to a query, and otherwise nil.
 func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answer *wire.ClockMessage) {
-	c.update(func(t *timeline, now hlc.Reading) {
+	c.updateTimeline(func(t *timeline, now hlc.Reading) {
 		// A minimum follows its node's monotonic clock. If that has run ahead, so has the wall clock, or it has stepped.
 		if time.Duration(message.MinimumWall) <= now.Wall+c.config.MaxClockSkew {
 			c.adoptMinimum(t, time.Duration(message.Minimum), now)
@@ -217,7 +217,7 @@ func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answe
 // Cover advances the cluster's time until issued passes as a session timestamp (T7).
 // It must be a timestamp that a cluster has issued, never one that only a client claims.
 func (c *Clock) Cover(issued hlc.Timestamp) {
-	c.update(func(t *timeline, now hlc.Reading) { c.cover(t, issued, now) })
+	c.updateTimeline(func(t *timeline, now hlc.Reading) { c.cover(t, issued, now) })
 }
 
 func (c *Clock) cover(t *timeline, issued hlc.Timestamp, now hlc.Reading) {

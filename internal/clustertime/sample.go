@@ -20,12 +20,12 @@ const (
 	zoneWeight = 27720
 )
 
-type verdict int
+type checkResult int
 
 const (
-	verdictUndecided verdict = iota
-	verdictAgreed
-	verdictRefuted
+	checkUndecided checkResult = iota
+	checkPassed
+	checkFailed
 )
 
 // measurement is one node's answer to a query that was sent at askedAt.
@@ -56,8 +56,8 @@ func (s *sample) restart(now hlc.Reading) {
 	s.startedAt, s.measurements = now.Monotonic, map[keyspace.NodeID]measurement{}
 }
 
-// draw selects self and, from each zone in turn, nodes in an order that the seed determines. It returns all but self.
-func (s *sample) draw(self keyspace.NodeID, members []*wire.Node) (others []keyspace.NodeID) {
+// drawNodes selects self and, from each zone in turn, nodes in an order that the seed determines. It returns all but self.
+func (s *sample) drawNodes(self keyspace.NodeID, members []*wire.Node) (others []keyspace.NodeID) {
 	s.nodes = s.nodes[:0]
 	members = slices.Clone(members)
 	//nolint:forbidigo // The seed is from the caller.
@@ -85,17 +85,17 @@ func (s *sample) draw(self keyspace.NodeID, members []*wire.Node) (others []keys
 	return others[1:]
 }
 
-// side sums the sampled nodes with one opinion.
-type side struct{ count, zoneWeight, nodeWeight int }
+// nodeTotals sums the sampled nodes that gave the same answer.
+type nodeTotals struct{ count, zoneWeight, nodeWeight int }
 
-func (s *side) add(node sampledNode) {
+func (s *nodeTotals) add(node sampledNode) {
 	s.count, s.zoneWeight, s.nodeWeight = s.count+1, s.zoneWeight+node.weight, s.nodeWeight+node.weight*node.zoneSize
 }
 
-// tally decides for a side that has more sampled nodes than the other, half of the zones, and most of the cluster's nodes.
-// This node agrees with itself. Of three zones, one alone is too little, and two are enough.
-func (s *sample) tally(now hlc.Reading, agrees func(measurement) bool) verdict {
-	var all, agreeing, refuting side
+// evaluateAnswers requires that the agreeing or the disagreeing nodes outnumber the others, and represent half of the zones
+// and most of the cluster's nodes. This node agrees with itself. Of three zones, one alone is too little, and two are enough.
+func (s *sample) evaluateAnswers(now hlc.Reading, agrees func(measurement) bool) checkResult {
+	var all, agreeing, disagreeing nodeTotals
 	for index, node := range s.nodes {
 		all.add(node)
 		measured, isMeasured := s.measurements[node.id]
@@ -103,23 +103,23 @@ func (s *sample) tally(now hlc.Reading, agrees func(measurement) bool) verdict {
 		case index == 0 || (isRecent && agrees(measured)):
 			agreeing.add(node)
 		case isRecent:
-			refuting.add(node)
+			disagreeing.add(node)
 		}
 	}
 	// Shards outlive the zone with the most nodes, and one node of two. Those first get time to answer.
 	hasWaited := now.Monotonic-s.startedAt >= redrawInterval
-	outweighs := func(own, other side) bool {
+	hasMajority := func(own, other nodeTotals) bool {
 		isLargeEnough := own.count >= minDecidingCount || 2*own.nodeWeight >= all.nodeWeight
 		isRemainder := (2*own.zoneWeight > all.zoneWeight && isLargeEnough) || all.count == 2
 		return own.count > other.count && 2*own.zoneWeight >= all.zoneWeight && (2*own.nodeWeight > all.nodeWeight || (hasWaited && isRemainder))
 	}
 	switch {
-	case outweighs(agreeing, refuting):
-		return verdictAgreed
-	case outweighs(refuting, agreeing):
-		return verdictRefuted
+	case hasMajority(agreeing, disagreeing):
+		return checkPassed
+	case hasMajority(disagreeing, agreeing):
+		return checkFailed
 	}
-	return verdictUndecided
+	return checkUndecided
 }
 
 func (s *sample) record(node keyspace.NodeID, answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) {

@@ -60,7 +60,7 @@ func makeConfChange(current, next *wire.Descriptor, command []byte) *raftpb.Conf
 // ApplyConfChange follows the StateMachine's replacement of the descriptor.
 func (m *Member) ApplyConfChange(change *raftpb.ConfChangeV2) {
 	if m.leader != nil {
-		m.leader.support = support{}
+		m.leader.quorumGrant = quorumGrant{}
 		m.leader.ScheduleSync()
 	}
 	m.unlisted = nil
@@ -70,7 +70,7 @@ func (m *Member) ApplyConfChange(change *raftpb.ConfChangeV2) {
 
 // sendCommitted shares the commit index, up to limit, during an election in the middle of a membership change.
 // The member with the longest log may have applied that it no longer votes, or not yet that it
-// does, while the others wait for its vote under another configuration. No leader could then emerge to tell them.
+// does, while the others wait for its vote under another configuration. No leader could then be elected to send them the commit index.
 func (m *Member) sendCommitted(to keyspace.ReplicaID, limit uint64) {
 	if m.state.Shard.IsStable() {
 		return

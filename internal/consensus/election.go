@@ -14,7 +14,7 @@ import (
 // A leader's failure is the end of its node's epoch. Node heartbeats never queue
 // behind appends, so a busy shard causes no election, and an idle one needs no timer.
 const (
-	// unboundTimeout is how long an unbound follower believes in a silent leader on a live node.
+	// unboundTimeout is how long an unbound follower waits for a message from a leader on a live node.
 	unboundTimeout = 3 * time.Second
 	// campaignStagger separates the first campaigns of a shard's followers.
 	campaignStagger = 40 * time.Millisecond
@@ -54,19 +54,19 @@ func (e *election) mayVote(last *wire.EntryID) bool {
 
 func (e *election) mayCampaign() bool {
 	m := e.member
-	return m.host.Conditions().isFitToLead() && m.state.Shard.FindByID(m.id).IsVoter() && e.mayVote(GetLastEntry(m.log))
+	return m.host.Conditions().isEligibleToLead() && m.state.Shard.FindByID(m.id).IsVoter() && e.mayVote(GetLastEntry(m.log))
 }
 
 func getCandidateEntry(request *raftpb.Message) *wire.EntryID {
 	return &wire.EntryID{Index: request.GetIndex(), Term: request.GetLogTerm()}
 }
 
-// screenVoteRequest reports whether Raft should see a request for a vote or pre-vote now.
-func (e *election) screenVoteRequest(from keyspace.NodeID, request *raftpb.Message) bool {
+// admitVoteRequest reports whether Raft should see a request for a vote or pre-vote now.
+func (e *election) admitVoteRequest(from keyspace.NodeID, request *raftpb.Message) bool {
 	m := e.member
 	if !e.mayVote(getCandidateEntry(request)) {
 		e.deferredVote, e.deferredVoteUntil = request, m.now()+campaignTimeout
-		m.binding.inquire()
+		m.binding.sendInquiry()
 		return false
 	}
 	// Raft's own check for a recent leader counts ticks, which followers here do not get.
@@ -142,7 +142,7 @@ func (e *election) recordLeader(node keyspace.NodeID, term uint64) {
 	}
 }
 
-// isLeaderAlive reports whether a follower has reason to believe in the leader of its term.
+// isLeaderAlive reports whether a follower is bound to the leader of its term, or has recently heard from it.
 func (e *election) isLeaderAlive() bool {
 	m := e.member
 	if m.binding.isBound() && m.binding.term == e.leaderTerm && e.leaderTerm >= m.term {
@@ -170,7 +170,7 @@ func (e *election) tick() {
 	backoff := campaignTimeout<<min(e.attemptCount, maxBackoffShift) + 4*conditions.SyncLatency
 	switch {
 	case m.binding.isBound():
-		m.binding.inquire()
+		m.binding.sendInquiry()
 	case e.mayCampaign() && m.state.Shard.HasQuorum(m.IsAlive):
 		_ = m.raft.Campaign() // Raft reports no error for a campaign that it declines.
 	case m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm:
@@ -188,6 +188,6 @@ func (e *election) tick() {
 func (m *Member) CheckLeader() {
 	if e := &m.election; m.now() >= e.nextInquiryAt && m.binding.isBound() {
 		e.nextInquiryAt = m.now() + campaignTimeout
-		m.binding.inquire()
+		m.binding.sendInquiry()
 	}
 }

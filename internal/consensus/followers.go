@@ -88,7 +88,7 @@ func (f *followers) recordResponse(response *raftpb.Message) {
 func (l *Leader) AnnounceCommits() { l.announceUntil = l.member.now() + syncInterval }
 
 // isCommitNotice reports whether an append only announces a commit index. That, and its
-// response, would be half of all messages. The index rides on the next append or heartbeat instead.
+// response, would be half of all messages. The index is sent with the next append or heartbeat instead.
 func (l *Leader) isCommitNotice(message *raftpb.Message) bool {
 	f := l.getFollower(keyspace.ReplicaID(message.GetTo()))
 	isProbe := f.isProbeDue
@@ -115,7 +115,7 @@ func (l *Leader) receiveBound(sender keyspace.ReplicaID, bound *wire.Bound) {
 	f := l.getFollower(sender)
 	f.boundEpoch, f.commitIndex = lease.Epoch(bound.Epoch), max(f.commitIndex, bound.CommitIndex)
 	f.flushedGeneration = max(f.flushedGeneration, bound.FlushedGeneration)
-	l.support = support{}
+	l.quorumGrant = quorumGrant{}
 	l.member.machine.RetryCalls()
 }
 

@@ -17,8 +17,8 @@ type handoff struct {
 	isTransferring bool
 }
 
-// canSucceed reports whether member is a voter that could serve right away.
-func (l *Leader) canSucceed(member *wire.Replica, progress tracker.Progress) bool {
+// isEligibleSuccessor reports whether member is a voter that could serve right away.
+func (l *Leader) isEligibleSuccessor(member *wire.Replica, progress tracker.Progress) bool {
 	// A follower that has just returned is still in StateReplicate, also if it needs a snapshot.
 	firstIndex, _ := l.member.log.FirstIndex()
 	if !member.IsLastingVoter() || member.ID() == l.member.id || progress.State != tracker.StateReplicate || progress.Match+1 < firstIndex {
@@ -28,7 +28,7 @@ func (l *Leader) canSucceed(member *wire.Replica, progress tracker.Progress) boo
 	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
 }
 
-// chooseSuccessor returns the fit voter with the longest log whose node is degraded or is not, or nil.
+// chooseSuccessor returns the eligible voter with the longest log whose node is degraded or is not, or nil.
 func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 	var best *wire.Replica
 	var bestMatch uint64
@@ -36,16 +36,16 @@ func (l *Leader) chooseSuccessor(isDegraded bool) *wire.Replica {
 		// Logs that are nearly complete count as equal, and are decided at random, which spreads a node's leaderships.
 		match := min(progress.Match+maxPromotionLag, l.member.state.AppliedIndex)
 		isBetter := match > bestMatch || (match == bestMatch && l.member.host.RandomDuration(2) == 0)
-		if l.canSucceed(member, progress) && l.member.getPeer(member.Node()).IsDegraded == isDegraded && isBetter {
+		if l.isEligibleSuccessor(member, progress) && l.member.getPeer(member.Node()).IsDegraded == isDegraded && isBetter {
 			best, bestMatch = member, match
 		}
 	})
 	return best
 }
 
-// HandOverTo begins a handoff if the leader serves, and target is a fit voter that has caught up, on a node that is neither overloaded nor degraded.
+// HandOverTo begins a handoff if the leader serves, and target is an eligible voter that has caught up, on a node that is neither overloaded nor degraded.
 func (l *Leader) HandOverTo(target *wire.Replica) bool {
-	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.canSucceed(target, l.getProgress(target)) ||
+	if peer := l.member.getPeer(target.Node()); l.Phase != PhaseServing || !l.isEligibleSuccessor(target, l.getProgress(target)) ||
 		!l.HasCaughtUp(target) || peer.IsOverloaded || peer.IsDegraded {
 		return false
 	}
@@ -53,7 +53,7 @@ func (l *Leader) HandOverTo(target *wire.Replica) bool {
 	return true
 }
 
-// HandOverIfPossible begins a handoff if any voter is fit.
+// HandOverIfPossible begins a handoff if any voter is eligible.
 func (l *Leader) HandOverIfPossible(reason string) bool {
 	return l.tryHandoff(l.chooseSuccessor(false), reason) || l.tryHandoff(l.chooseSuccessor(true), reason)
 }

@@ -33,7 +33,7 @@ type Host interface {
 	RandomDuration(limit time.Duration) time.Duration
 	// SendMessage queues message for another node. It may be lost.
 	SendMessage(to keyspace.NodeID, shard keyspace.ShardID, message Message)
-	// IsNodeLost reports whether node is gone for good, so that waiting for it could save nothing.
+	// IsNodeLost reports whether node is permanently lost, so that waiting for it could save nothing.
 	IsNodeLost(node keyspace.NodeID) bool
 	// IsUnreplicated reports whether the cluster is known to be too small for a shard to have a second voter.
 	IsUnreplicated() bool
@@ -69,7 +69,7 @@ type Conditions struct {
 // IsClockHealthy reports whether the cluster accepts the node's clock (T6).
 func (c *Conditions) IsClockHealthy() bool { return !c.Now.IsUnverified }
 
-func (c *Conditions) isFitToLead() bool {
+func (c *Conditions) isEligibleToLead() bool {
 	return c.IsClockHealthy() && !c.IsDiskStalled && !c.IsDraining
 }
 

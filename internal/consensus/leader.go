@@ -37,7 +37,7 @@ type Leader struct {
 
 	member *Member
 	followers
-	support support
+	quorumGrant quorumGrant
 	// quorumLostAt is 0 while hasQuorum holds.
 	quorumLostAt time.Duration
 	handoff      handoff
@@ -154,7 +154,7 @@ func (l *Leader) checkClock() {
 
 func (l *Leader) isIdle() bool {
 	m := l.member
-	return l.Phase == PhaseServing && m.host.Conditions().isFitToLead() && !m.host.Conditions().IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
+	return l.Phase == PhaseServing && m.host.Conditions().isEligibleToLead() && !m.host.Conditions().IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
 }
 
 // release frees the followers, and passes on HighWater in place of the ceiling, so that the successor's timestamps do not jump.

@@ -27,7 +27,7 @@ type Member struct {
 	term, commitIndex uint64
 	role              raft.StateType
 	leaderID          keyspace.ReplicaID
-	// isActive is set for good once B4 and R2 let the member exchange Raft messages.
+	// isActive is set permanently once B4 and R2 let the member exchange Raft messages.
 	isActive       bool
 	isRemovalKnown bool
 	// catchUpIndex is the commit index of the first leader that this member followed, or was; 0 before.
@@ -67,7 +67,7 @@ func (m *Member) ID() keyspace.ReplicaID { return m.id }
 
 // Status is a comparable summary of a member.
 type Status struct {
-	// Leader is 0 unless a leader is known and believed to be alive.
+	// Leader is 0 unless a leader is known and considered alive.
 	Leader                        keyspace.NodeID
 	Term                          uint64
 	IsLeader, IsServing, IsActive bool
@@ -179,7 +179,7 @@ func (m *Member) dispatch(from keyspace.NodeID, message Message) {
 		m.sendSnapshot(sender)
 	case !m.activate() || m.isExcluded(from):
 	case control == nil:
-		if m.screenRaftMessage(from, message.Raft) {
+		if m.admitRaftMessage(from, message.Raft) {
 			m.stepRaft(message.Raft)
 		}
 	case control.Vote != nil:
@@ -197,19 +197,19 @@ func (m *Member) dispatch(from keyspace.NodeID, message Message) {
 	}
 }
 
-// screenRaftMessage reports whether Raft should see message.
-func (m *Member) screenRaftMessage(from keyspace.NodeID, message *raftpb.Message) bool {
+// admitRaftMessage reports whether Raft should see message.
+func (m *Member) admitRaftMessage(from keyspace.NodeID, message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		m.election.recordLeader(from, message.GetTerm())
 		if m.catchUpIndex == 0 && message.GetType() == raftpb.MsgApp { // A binding outlasts a snapshot, so a busy leader sends no new one.
 			m.catchUpIndex = message.GetCommit()
 		}
-		// Entries for a stalled disk would only pile up in memory.
+		// Entries for a stalled disk would only accumulate in memory.
 		return len(message.Entries) == 0 || !m.host.Conditions().IsDiskStalled
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		m.sendCommitted(keyspace.ReplicaID(message.GetFrom()), message.GetIndex())
-		return m.election.screenVoteRequest(from, message)
+		return m.election.admitVoteRequest(from, message)
 	case raftpb.MsgVoteResp:
 		return message.GetReject()
 	case raftpb.MsgTimeoutNow:

@@ -41,34 +41,34 @@ func (p packet) getKind() (kind string) {
 	return kind
 }
 
-type verdict int
+type filterAction int
 
 const (
-	verdictPass verdict = iota
-	verdictDrop
-	verdictHold
+	actionPass filterAction = iota
+	actionDrop
+	actionHold
 )
 
-// filter applies its verdict to the packets that match all of its lists. An empty list matches any.
+// filter applies its action to the packets that match all of its lists. An empty list matches any.
 type filter struct {
 	from, to []*testNode
 	kinds    []string
-	verdict  verdict
+	action   filterAction
 }
 
 func matchesList[T comparable](list []T, value T) bool {
 	return len(list) == 0 || slices.Contains(list, value)
 }
 
-// getVerdict returns that of the newest matching filter.
-func (c *testCluster) getVerdict(from, to *testNode, kind string) verdict {
+// getFilterAction returns that of the newest matching filter.
+func (c *testCluster) getFilterAction(from, to *testNode, kind string) filterAction {
 	for _, f := range slices.Backward(c.filters) {
 		matchesKind := matchesList(f.kinds, kind) || (kind != nodeHeartbeatKind && slices.Contains(f.kinds, anyShardKind))
 		if matchesKind && matchesList(f.from, from) && matchesList(f.to, to) {
-			return f.verdict
+			return f.action
 		}
 	}
-	return verdictPass
+	return actionPass
 }
 
 func (c *testCluster) send(from *testNode, to keyspace.NodeID, p packet) {
@@ -84,12 +84,12 @@ func (c *testCluster) deliverPackets() {
 	var held []packet
 	for ; len(c.packets) > 0; c.packets = c.packets[1:] {
 		p := c.packets[0]
-		verdict := c.getVerdict(p.from, p.to, p.getKind())
-		if verdict == verdictHold {
+		action := c.getFilterAction(p.from, p.to, p.getKind())
+		if action == actionHold {
 			held = append(held, p)
 			continue
 		}
-		isDelivered := verdict == verdictPass && p.to.isRunning() && p.to.table.Snapshot().GetPeer(p.from.id).Runs.GetBoot() == p.boot
+		isDelivered := action == actionPass && p.to.isRunning() && p.to.table.Snapshot().GetPeer(p.from.id).Runs.GetBoot() == p.boot
 		if isDelivered {
 			c.tracePacket(p)
 			p.to.receivePacket(p)
@@ -110,7 +110,7 @@ func (c *testCluster) tracePacket(p packet) {
 	}
 }
 
-// receivePacket stands in for the delivery of package store.
+// receivePacket replaces the delivery of package store.
 func (n *testNode) receivePacket(p packet) {
 	switch isHeartbeat := p.message.Raft.GetType() == raftpb.MsgHeartbeat; {
 	case p.snapshot != nil:
@@ -129,9 +129,9 @@ func (n *testNode) receivePacket(p packet) {
 	}
 }
 
-// sendHeartbeat advertises only the run's first sync. No peer can then detect a rollback within one run (S4), and recovery alone must cope.
+// sendHeartbeat advertises only the run's first sync. No peer can then detect a rollback within one run (S4), and recovery alone must handle it.
 func (n *testNode) sendHeartbeat(to *testNode) {
-	if n == to || !n.isRunning() || !to.isRunning() || n.cluster.getVerdict(n, to, nodeHeartbeatKind) != verdictPass {
+	if n == to || !n.isRunning() || !to.isRunning() || n.cluster.getFilterAction(n, to, nodeHeartbeatKind) != actionPass {
 		return
 	}
 	runs, heartbeat := n.table.Snapshot().Runs, n.table.MakeHeartbeat(to.id, n.readClock())

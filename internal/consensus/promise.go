@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Promise is what a node owes to one shard's leaders. It is in memory, and outlives a member that a snapshot replaces.
+// Promise is the state that restricts a node's votes in one shard. It is in memory, and outlives a member that a snapshot replaces.
 //
 // A member bound to (leader, term, epoch) neither campaigns nor votes until the
 // leader releases it or the epoch ends (B3). Either way its later votes carry a
@@ -73,7 +73,7 @@ func (b binding) receiveBind(from keyspace.NodeID, leaderID keyspace.ReplicaID, 
 	case !b.isBound():
 		b.epoch, b.leaderNode, b.leaderID, b.term = epoch, from, leaderID, bind.Term
 	case b.term != bind.Term:
-		b.inquire()
+		b.sendInquiry()
 		return
 	}
 	m.catchUpIndex = cmp.Or(m.catchUpIndex, bind.CommitIndex)
@@ -106,9 +106,9 @@ func (b binding) receiveRelease(from keyspace.NodeID, release *wire.Release) {
 	b.member.election.stepDeferredVote()
 }
 
-// inquire asks the bound leader, if any, for its release, which it sends only if it no longer leads. Whatever
+// sendInquiry asks the bound leader, if any, for its release, which it sends only if it no longer leads. Whatever
 // needs this member's vote or binding prompts an inquiry, so a lost release does no lasting harm.
-func (b binding) inquire() {
+func (b binding) sendInquiry() {
 	if m := b.member; b.isBound() {
 		inquiry := &wire.ReplicaMessage{Inquiry: &wire.Inquiry{BoundTerm: b.term, SenderTerm: m.term}}
 		m.host.SendMessage(b.leaderNode, m.state.Shard.ID(), newControlMessage(m.id, b.leaderID, inquiry))

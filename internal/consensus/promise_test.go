@@ -40,7 +40,7 @@ func (h *followerHost) SendMessage(_ keyspace.NodeID, _ keyspace.ShardID, messag
 	h.hasSentBound = h.hasSentBound || message.Control.GetBound() != nil
 }
 
-// A member's own pre-vote waits for its log, and does not pass screenRaftMessage. A binding
+// A member's own pre-vote waits for its log, and does not pass admitRaftMessage. A binding
 // between a peer's pre-vote and that sync would be followed by a campaign (B3).
 func TestPreCandidateDoesNotBind(t *testing.T) {
 	const self, leader, voter = 1, 2, 3

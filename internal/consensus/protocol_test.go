@@ -89,13 +89,13 @@ var clusterActions = map[string]func(*testCluster, arguments){
 	"step-clocks-back": func(c *testCluster, _ arguments) { c.wallOrigin -= time.Hour },
 
 	// These three take from=, to= and kind=. A held message arrives once it passes.
-	"drop": func(c *testCluster, a arguments) { c.addFilter(a, verdictDrop) },
-	"hold": func(c *testCluster, a arguments) { c.addFilter(a, verdictHold) },
-	"pass": func(c *testCluster, a arguments) { c.addFilter(a, verdictPass) },
+	"drop": func(c *testCluster, a arguments) { c.addFilter(a, actionDrop) },
+	"hold": func(c *testCluster, a arguments) { c.addFilter(a, actionHold) },
+	"pass": func(c *testCluster, a arguments) { c.addFilter(a, actionPass) },
 	// disconnect separates its first node from the further ones, or from all.
 	"disconnect": func(c *testCluster, a arguments) {
 		nodes := c.findNodes(a.listKeys())
-		c.filters = append(c.filters, filter{from: nodes[:1], to: nodes[1:], verdict: verdictDrop}, filter{from: nodes[1:], to: nodes[:1], verdict: verdictDrop})
+		c.filters = append(c.filters, filter{from: nodes[:1], to: nodes[1:], action: actionDrop}, filter{from: nodes[1:], to: nodes[:1], action: actionDrop})
 	},
 	"heal": func(c *testCluster, _ arguments) { c.filters = nil },
 }
@@ -142,8 +142,8 @@ func (c *testCluster) findNodes(names []string) (nodes []*testNode) {
 	return nodes
 }
 
-func (c *testCluster) addFilter(a arguments, verdict verdict) {
-	c.filters = append(c.filters, filter{from: c.findNodes(a.getValues("from")), to: c.findNodes(a.getValues("to")), kinds: a.getValues("kind"), verdict: verdict})
+func (c *testCluster) addFilter(a arguments, action filterAction) {
+	c.filters = append(c.filters, filter{from: c.findNodes(a.getValues("from")), to: c.findNodes(a.getValues("to")), kinds: a.getValues("kind"), action: action})
 }
 
 // setRoles gives each node, from n1 on, the role at its index. "none" is no member.

@@ -85,7 +85,7 @@ func (r *recovery) tick() {
 			m.host.SendMessage(other.Node(), m.state.Shard.ID(), newControlMessage(m.id, other.ID(), &wire.ReplicaMessage{RecoveryQuery: query}))
 		}
 	}
-	r.evaluate()
+	r.evaluateAnswers()
 }
 
 func (r *recovery) receiveAnswer(from keyspace.NodeID, sender keyspace.ReplicaID, answer *wire.RecoveryAnswer) {
@@ -99,11 +99,11 @@ func (r *recovery) receiveAnswer(from keyspace.NodeID, sender keyspace.ReplicaID
 		}
 	}
 	r.answers.record(receivedAnswer{RecoveryAnswer: answer, node: from, id: sender}, m.now())
-	r.evaluate()
+	r.evaluateAnswers()
 }
 
-// evaluate bounds the member, or lowers its bound, if the answers are complete.
-func (r *recovery) evaluate() {
+// evaluateAnswers bounds the member, or lowers its bound, if the answers are complete.
+func (r *recovery) evaluateAnswers() {
 	m := r.member
 	own := m.describeLog()
 	if own == nil {
@@ -155,7 +155,7 @@ func (r *recovery) confirmIfApplied() {
 	}
 }
 
-// ObserveMerge follows the StateMachine's extension of the span. The absorbed shard was sealed, so nothing is owed to it.
+// ObserveMerge follows the StateMachine's extension of the span. The absorbed shard was sealed, so its span needs no recovery.
 func (m *Member) ObserveMerge() {
 	if m.recovery == nil {
 		m.host.ConfirmSpan(m.state.Shard.Span(), 0)

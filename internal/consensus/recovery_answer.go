@@ -15,7 +15,7 @@ func AnswerWithoutReplica(host Host, shard keyspace.ShardID, from keyspace.NodeI
 	answerRecoveryQuery(host, shard, from, query, func() *wire.RecoveryAnswer { return &wire.RecoveryAnswer{IsDestroyed: isDestroyed} })
 }
 
-// answerRecoveryQuery waits until this node has durably witnessed the asker's run, so that it will refuse any disk without that run (R5).
+// answerRecoveryQuery waits until this node has durably witnessed the requester's run, so that it will refuse any disk without that run (R5).
 func answerRecoveryQuery(host Host, shard keyspace.ShardID, from keyspace.NodeID, query Message, describe func() *wire.RecoveryAnswer) {
 	if !host.Conditions().Peers.GetPeer(from).IsWitnessDurable {
 		return
@@ -37,7 +37,7 @@ func (m *Member) describeLog() *wire.RecoveryAnswer {
 	if m.leader != nil {
 		answer.Floor, answer.IsLeader = max(answer.Floor, uint64(m.leader.HighWater)), true
 	}
-	// A member that does not vote cannot be elected either, so nobody must wait for its uncommitted entries.
+	// A member that does not vote cannot be elected either, so no member must wait for its uncommitted entries.
 	if !m.state.Shard.FindByID(m.id).IsVoter() {
 		answer.LastEntry = getEntryID(m.log, min(status.GetCommit(), last.Index))
 	}

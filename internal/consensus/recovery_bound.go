@@ -41,20 +41,20 @@ func (s *answerSet) record(answer receivedAnswer, now time.Duration) {
 	}
 }
 
-// computeBound returns the highest term, floor and entry that the asker, whose own state is own, may have forgotten (R2).
-// If the answers do not suffice, it returns nil and the silent nodes that are to blame.
+// computeBound returns the highest term, floor and entry that the requester, whose own state is own, may have forgotten (R2).
+// If the answers do not suffice, it returns nil and the nodes whose answers it waits for.
 func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.RecoveryAnswer, awaited []keyspace.NodeID) {
 	if leader := s.findLeaderOfLearner(own.id); leader != nil {
 		return &wire.RecoveryAnswer{Term: leader.Term, LastEntry: &wire.EntryID{}}, nil
 	}
 	required := append(slices.Clip(s), own).listRequired(own.id)
 	if !slices.ContainsFunc(required, (*wire.Replica).IsLastingVoter) && !host.IsUnreplicated() {
-		return nil, []keyspace.NodeID{own.node} // The asker may have committed alone, and added voters that nobody here lists.
+		return nil, []keyspace.NodeID{own.node} // The requester may have committed alone, and added voters that no answer lists.
 	}
 	required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return host.IsNodeLost(member.Node()) })
 	conditions := host.Conditions()
 	for _, member := range required {
-		// A node whose disk hangs cannot record the asker's run, and so does not answer.
+		// A node whose disk hangs cannot record the requester's run, and so does not answer.
 		if peer := conditions.Peers.GetPeer(member.Node()); !peer.IsAlive() || (peer.DiskSlow && s.find(member.ID()) == nil) {
 			awaited = append(awaited, member.Node())
 		}
@@ -78,24 +78,24 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 	return bound, nil
 }
 
-// findLeaderOfLearner returns the answer of a leader that shows that asker has never been a voter, and so has
-// counted in no quorum. A confirmed majority's answers must show that this leader had no successor when asker restarted.
-func (s answerSet) findLeaderOfLearner(asker keyspace.ReplicaID) *wire.RecoveryAnswer {
+// findLeaderOfLearner returns the answer of a leader that shows that requester has never been a voter, and so has
+// counted in no quorum. A confirmed majority's answers must show that this leader had no successor when requester restarted.
+func (s answerSet) findLeaderOfLearner(requester keyspace.ReplicaID) *wire.RecoveryAnswer {
 	for _, leader := range s {
 		isInTerm := func(member *wire.Replica) bool {
 			answer := s.find(member.ID())
 			return answer != nil && answer.IsConfirmed && answer.Term == leader.Term
 		}
-		if leader.IsLeader && !leader.HasPendingPromotion && leader.Shard.FindByID(asker).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
+		if leader.IsLeader && !leader.HasPendingPromotion && leader.Shard.FindByID(requester).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
 			return leader.RecoveryAnswer
 		}
 	}
 	return nil
 }
 
-// listRequired returns the members of the newest descriptor, other than asker, that may consider themselves voters.
+// listRequired returns the members of the newest descriptor, other than requester, that may consider themselves voters.
 // A later descriptor is impossible once they have all answered, because one of them would hold its entry.
-func (s answerSet) listRequired(asker keyspace.ReplicaID) (required []*wire.Replica) {
+func (s answerSet) listRequired(requester keyspace.ReplicaID) (required []*wire.Replica) {
 	var newest *wire.Descriptor
 	var hasPendingPromotion bool
 	for _, answer := range s {
@@ -105,7 +105,7 @@ func (s answerSet) listRequired(asker keyspace.ReplicaID) (required []*wire.Repl
 		hasPendingPromotion = hasPendingPromotion || (answer.HasPendingPromotion && answer.Shard.Generation == newest.Generation)
 	}
 	for _, member := range newest.Replicas {
-		if member.ID() != asker && (member.Role != wire.Role_ROLE_LEARNER || hasPendingPromotion) {
+		if member.ID() != requester && (member.Role != wire.Role_ROLE_LEARNER || hasPendingPromotion) {
 			required = append(required, member)
 		}
 	}
@@ -127,7 +127,7 @@ func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) b
 	return !slices.ContainsFunc(required, func(member *wire.Replica) bool { return time.Duration(s.find(member.ID()).Query.Monotonic) <= barrier })
 }
 
-// findExempt returns the one required member that the checkpoint stands in for, or nil (R4).
+// findExempt returns the one required member whose answer the checkpoint replaces, or nil (R4).
 // Two such members could have changed the membership between themselves.
 func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, peers *lease.Snapshot) (exempt *wire.Replica) {
 	if c == nil || shard.ID() == keyspace.CatalogShard || !c.Spans.Covers(shard.Span()) {
@@ -137,7 +137,7 @@ func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica
 		switch index := slices.IndexFunc(c.Peers, func(run *wire.PeerRun) bool { return run.NodeId == member.NodeId }); {
 		case index < 0 && exempt == nil:
 			exempt = member
-		// As leader, an earlier run may have counted the asker and the exempt member, and then lost its own unsynced state.
+		// As leader, an earlier run may have counted the requester and the exempt member, and then lost its own unsynced state.
 		case index < 0 || lease.BootID(c.Peers[index].BootId) != peers.GetPeer(member.Node()).Boot:
 			return nil
 		}

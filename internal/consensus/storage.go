@@ -157,7 +157,7 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	}}, nil
 }
 
-// raftLogger drops Raft's narration, which a node with thousands of replicas cannot afford.
+// raftLogger drops Raft's debug and info messages, which are too many with thousands of replicas.
 type raftLogger struct{ logger *slog.Logger }
 
 func (raftLogger) Debug(...any)                       {}

@@ -33,7 +33,7 @@ func TestPausedNodeTakesItsAddressBackOnlyFromASilentSuccessor(t *testing.T) {
 		c.getStatus()
 		original := c.getNode(id).node
 		c.stopNode(id)
-		// A shard without a leader is not repaired, and keeps every ID from being retired for good.
+		// A shard without a leader is not repaired, and keeps every ID from being retired permanently.
 		c.shards.Update(func(shards []*catalogtest.Shard) { shards[1].Elect(0) })
 		successor := &wire.Node{Address: original.Address, DiskToken: "empty"}
 		joined, err := c.join(successor)

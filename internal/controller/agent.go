@@ -27,7 +27,7 @@ const (
 	newsInterval = 600 * time.Millisecond
 	// leaderlessDelay is how long a replica has no leader before the agent asks whether it has been removed.
 	leaderlessDelay = 3 * time.Second
-	// auditCount is how many other replicas each report asks about, in turn. A removed one may still believe in a leader.
+	// auditCount is how many other replicas each report asks about, in turn. A removed one may still have a leader recorded.
 	auditCount = 8
 	// One in searchPeriod consecutive attempts bypasses the relays, and so learns a catalog that has moved.
 	searchPeriod = 3

@@ -16,12 +16,12 @@ const (
 	maxRefusedShare = 0.05
 	// minViolationCount exceeds the number of samples that one report can cover.
 	minViolationCount = int(maxReportInterval/sampleInterval) + 2
-	// A warning starts if most measurements in the last symptomWindow samples violate the limit, and ends after recoveryWindow samples without a violation.
-	symptomWindow, recoveryWindow = 20, 10
+	// A warning starts if most measurements in the last violationWindow samples violate the limit, and ends after recoveryWindow samples without a violation.
+	violationWindow, recoveryWindow = 20, 10
 )
 
-// symptom turns the samples of one limit into a warning, with hysteresis.
-type symptom struct {
+// thresholdAlert turns the samples of one limit into a warning, with hysteresis.
+type thresholdAlert struct {
 	// Each has one bit for each sample, the newest lowest. A sample without a measurement is in neither.
 	violations, successes uint32
 	// warning has no measured values, because each change of it is logged.
@@ -29,37 +29,37 @@ type symptom struct {
 }
 
 // recordSample takes the text of a violation, or "".
-func (s *symptom) recordSample(violation string, isMeasured bool) {
-	s.violations, s.successes = s.violations<<1%(1<<symptomWindow), s.successes<<1%(1<<symptomWindow)
+func (a *thresholdAlert) recordSample(violation string, isMeasured bool) {
+	a.violations, a.successes = a.violations<<1%(1<<violationWindow), a.successes<<1%(1<<violationWindow)
 	switch {
 	case violation != "":
-		s.violations |= 1
-		if bits.OnesCount32(s.violations) >= max(minViolationCount, bits.OnesCount32(s.successes)) {
-			s.warning = violation
+		a.violations |= 1
+		if bits.OnesCount32(a.violations) >= max(minViolationCount, bits.OnesCount32(a.successes)) {
+			a.warning = violation
 		}
-	case s.warning != "" && s.violations%(1<<recoveryWindow) == 0:
-		*s = symptom{}
+	case a.warning != "" && a.violations%(1<<recoveryWindow) == 0:
+		*a = thresholdAlert{}
 	case isMeasured:
-		s.successes |= 1
+		a.successes |= 1
 	}
 }
 
-// symptoms detects the faults that leave every node live and every shard served.
-type symptoms struct{ refusals, readLatency, writeLatency, clockSpread symptom }
+// thresholdAlerts detects the faults that leave every node live and every shard served.
+type thresholdAlerts struct{ refusals, readLatency, writeLatency, clockSpread thresholdAlert }
 
-func (s *symptoms) recordSample(current summary) {
+func (a *thresholdAlerts) recordSample(current summary) {
 	traffic, refusals := current.Traffic, ""
 	if traffic.GetOverloadedRate() > maxRefusedShare*current.operationRate {
 		refusals = fmt.Sprintf("over %.0f%% of the requests are refused, for lack of capacity or by a rate limit", 100*maxRefusedShare)
 	}
-	s.refusals.recordSample(refusals, current.operationRate > 0)
-	s.readLatency.recordSample(describeLatency("gets", traffic.GetReadP99Ms()), traffic.GetReadRate() > 0)
-	s.writeLatency.recordSample(describeLatency("puts and deletes", traffic.GetWriteP99Ms()), traffic.GetWriteRate() > 0)
-	s.clockSpread.recordSample(current.clocks.describeViolation(), true)
+	a.refusals.recordSample(refusals, current.operationRate > 0)
+	a.readLatency.recordSample(describeLatency("gets", traffic.GetReadP99Ms()), traffic.GetReadRate() > 0)
+	a.writeLatency.recordSample(describeLatency("puts and deletes", traffic.GetWriteP99Ms()), traffic.GetWriteRate() > 0)
+	a.clockSpread.recordSample(current.clocks.describeViolation(), true)
 }
 
-func (s *symptoms) listWarnings() []string {
-	warnings := []string{s.refusals.warning, s.readLatency.warning, s.writeLatency.warning, s.clockSpread.warning}
+func (a *thresholdAlerts) listWarnings() []string {
+	warnings := []string{a.refusals.warning, a.readLatency.warning, a.writeLatency.warning, a.clockSpread.warning}
 	return slices.DeleteFunc(warnings, func(warning string) bool { return warning == "" })
 }
 

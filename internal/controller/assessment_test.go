@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-func TestSymptomHasHysteresis(t *testing.T) {
+func TestThresholdAlertHasHysteresis(t *testing.T) {
 	// A sample is x (a violation), o (a success) or . (no measurement). W marks the samples with a warning.
 	for name, test := range map[string]struct{ samples, expected string }{
 		"one report on an idle cluster": {"..xxx.........", "              "},
@@ -19,7 +19,7 @@ func TestSymptomHasHysteresis(t *testing.T) {
 		"recovery":                      {"xxxxoooooooooox", "   WWWWWWWWWW  "},
 		"the end of the load":           {"xxxx..........x", "   WWWWWWWWWW  "},
 	} {
-		var s symptom
+		var s thresholdAlert
 		var actual strings.Builder
 		for _, sample := range test.samples {
 			s.recordSample(map[rune]string{'x': "W"}[sample], sample != '.')
@@ -49,7 +49,7 @@ func TestHealthFollowsRefusalsLatencyAndClocks(t *testing.T) {
 		sendReports(t, c, startTime, reports...)
 		var m monitor
 		status, current := c.getStatus(startTime), c.summarizeNodes(startTime)
-		for range symptomWindow {
+		for range violationWindow {
 			m.recordSample(current, startTime)
 		}
 		m.completeHealth(current, false, startTime)

@@ -137,7 +137,7 @@ func (b *balancer) planMove(node *nodeLoad) bool {
 	return b.best.shard != nil
 }
 
-// isHotOn reports whether moving the shard would relieve node. One far cooler than the node's others would only compete with their copies.
+// isHotOn reports whether moving the shard would reduce the load of node. One with far fewer requests than its others would only compete with their copies.
 func (p *planner) isHotOn(shard *shardView, node *nodeLoad) bool {
 	return shard.isWorthMoving() && node.totals[metricRate] >= p.policy.getLowLoadRate() &&
 		2*p.weighReplica(shard)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)

@@ -124,7 +124,7 @@ func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProg
 	return progress, nil
 }
 
-// retireEmptyNodes retires the displaced and the decommissioned nodes for good, once they hold no replica.
+// retireEmptyNodes retires the displaced and the decommissioned nodes permanently, once they hold no replica.
 func (s *session) retireEmptyNodes(ctx context.Context) error {
 	for _, id := range s.cluster.listEmptyLeavingNodes(s.config.Runtime.Now()) {
 		stored, err := s.catalog.RetireEmptyNode(ctx, id)

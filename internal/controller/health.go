@@ -38,7 +38,7 @@ type monitor struct {
 	laggingSince time.Time
 	// warnings have been logged.
 	warnings []string
-	symptoms symptoms
+	alerts   thresholdAlerts
 }
 
 // summary is the part of a wire.ClusterHealth that follows from the last reports.
@@ -201,18 +201,18 @@ func (m *monitor) recordSample(current summary, now time.Time) (newWarnings []st
 	} else if current.Watermark != m.watermark || m.laggingSince.IsZero() {
 		m.watermark, m.laggingSince = current.Watermark, now
 	}
-	m.symptoms.recordSample(current)
-	warnings := slices.Concat(m.symptoms.listWarnings(), current.Warnings)
+	m.alerts.recordSample(current)
+	warnings := slices.Concat(m.alerts.listWarnings(), current.Warnings)
 	newWarnings = slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return slices.Contains(m.warnings, warning) })
 	m.warnings = warnings
 	return newWarnings
 }
 
-// completeHealth adds the symptoms, the cause of the watermark and, on request, the history. If that cause is a snapshot, it returns it.
+// completeHealth adds the warnings, the cause of the watermark and, on request, the history. If that cause is a snapshot, it returns it.
 func (m *monitor) completeHealth(current summary, includesHistory bool, now time.Time) (cause *wire.Snapshot) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	current.Warnings = append(m.symptoms.listWarnings(), current.Warnings...)
+	current.Warnings = append(m.alerts.listWarnings(), current.Warnings...)
 	if includesHistory {
 		current.History = slices.Clone(m.history)
 	}

@@ -81,7 +81,7 @@ func (s *shardView) computeMeanLeaderRate() float64 {
 }
 
 // shedLeaderLoad plans the transfer from source that gains the most, and reports whether there was one.
-// A shard that is too hot to even out two nodes by itself can be exchanged for a cooler one.
+// A shard that is too hot to even out two nodes by itself can be exchanged for one with fewer requests.
 func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 	if source.leaderRate < p.policy.getLowLoadRate() {
 		return false

@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// nodeState is what the controller believes about a node.
+// nodeState is the controller's view of a node.
 type nodeState uint8
 
 const (

@@ -14,7 +14,7 @@ const maxAffectedShards = 64
 // getFirstReportsTimeout is how long after its start a controller still expects the first report of a live node.
 func (c *cluster) getFirstReportsTimeout() time.Duration { return c.getSteadyReportInterval() * 3 / 2 }
 
-// isListed is false for a node that is retired for good and holds no replica.
+// isListed is false for a node that is retired permanently and holds no replica.
 func (c *cluster) isListed(entry *nodeEntry) bool {
 	return !entry.isRetired || entry.isDisplaced || c.replicaCounts[keyspace.NodeID(entry.node.Id)] > 0
 }

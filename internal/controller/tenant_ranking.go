@@ -30,7 +30,7 @@ type tenantRanking struct {
 	mutex       sync.Mutex
 	loads       tenantLoads
 	sampleCount int
-	// names never becomes stale, because an ID has one name for good.
+	// names never becomes stale, because the name of an ID never changes.
 	names map[uint64]string
 }
 

@@ -36,7 +36,7 @@ func identifyCaller(ctx context.Context) remoteEnd {
 type exchange struct {
 	injector *Injector
 	remoteEnd
-	// ctx is canceled when the exchange ends or the peer is blocked. A block breaks it for good, so
+	// ctx is canceled when the exchange ends or the peer is blocked. A block breaks it permanently, so
 	// no stream continues after a lost message.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

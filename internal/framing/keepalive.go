@@ -20,7 +20,7 @@ func (s *Stream) AddKeepalives(source Source, timeout time.Duration) Source {
 	go s.watchSilence(timeout, func() {
 		if !hasWritten.Swap(false) {
 			isKeepaliveDue.Store(true)
-			s.Wake()
+			s.ScheduleWrite()
 		}
 	})
 	return func(buffer []byte) (extended []byte, hasMore bool) {

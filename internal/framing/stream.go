@@ -51,7 +51,7 @@ type Stream struct {
 func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket) *Stream {
 	s := &Stream{connection: connection, socket: socket, reader: bufio.NewReaderSize(connection, readBufferBytes)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.writer.wake = make(chan struct{}, 1)
+	s.writer.signal = make(chan struct{}, 1)
 	unwrapped := socket.Socket
 	context.AfterFunc(s.ctx, func() { _ = unwrapped.Close() })
 	return s

@@ -20,8 +20,8 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // writer takes frames from the source only when the socket has accepted all earlier ones, so
 // the owner's queue is where a slow receiver shows, and where a batch grows.
 type writer struct {
-	// wake has capacity 1.
-	wake chan struct{}
+	// signal has capacity 1.
+	signal chan struct{}
 
 	// mutex is held while writing. The socket has a backlog only while the goroutine holds mutex or has been woken.
 	mutex sync.Mutex
@@ -36,41 +36,41 @@ type writer struct {
 	unsent    []byte
 }
 
-// StartWriter sends what source has queued now, and again after each Wake and WriteNow. It may be called once.
+// StartWriter sends what source has queued now, and again after each ScheduleWrite and WriteNow. It may be called once.
 func (s *Stream) StartWriter(source Source) {
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	s.writer.source = source
-	s.Wake()
+	s.ScheduleWrite()
 	go s.runWriter()
 }
 
-// Wake makes the stream's goroutine write the queue, after the other runnable goroutines have added to it.
-func (s *Stream) Wake() {
+// ScheduleWrite makes the stream's goroutine write the queue, after the other runnable goroutines have added to it.
+func (s *Stream) ScheduleWrite() {
 	select {
-	case s.writer.wake <- struct{}{}:
+	case s.writer.signal <- struct{}{}:
 	default:
 	}
 }
 
-// WriteNow is Wake for a message that no other is likely to join. If the socket is idle, it writes
+// WriteNow is ScheduleWrite for a message that no other is likely to join. If the socket is idle, it writes
 // on the calling goroutine, which must not hold a lock that the Source needs. It never waits for the receiver.
 func (s *Stream) WriteNow() {
 	if !s.writer.mutex.TryLock() {
-		s.Wake()
+		s.ScheduleWrite()
 		return
 	}
 	needsGoroutine := s.socket.hasBacklog() || s.writeOnce() || s.socket.hasBacklog()
 	s.writer.mutex.Unlock()
 	if needsGoroutine {
-		s.Wake()
+		s.ScheduleWrite()
 	}
 }
 
 func (s *Stream) runWriter() {
 	for done := s.ctx.Done(); ; {
 		select {
-		case <-s.writer.wake:
+		case <-s.writer.signal:
 		case <-done:
 			return
 		}

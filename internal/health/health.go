@@ -21,7 +21,7 @@ const (
 	// confirmationDelay lets the peers report a slowdown that began for all at once. Their windows end at other times.
 	confirmationDelay = 2 * windowDuration
 	// A degraded node leads nothing, which can hide its fault. It therefore stays degraded
-	// for a while, and each relapse within maxHoldDuration doubles that time.
+	// for a while, and each new degradation within maxHoldDuration doubles that time.
 	minHoldDuration = 4 * time.Second
 	maxHoldDuration = 10 * time.Minute
 )
@@ -54,13 +54,13 @@ type Sample struct {
 
 // PeerSample holds what concerns one peer.
 type PeerSample struct {
-	// Link is the round trip, and Call how long the peer's calls on behalf of clients wait for this node in vain.
+	// Link is the round trip, and Call how long the peer's calls on behalf of clients wait for this node before they fail.
 	Link, Call time.Duration
 	// Delay is the peer's own Status.Delay.
 	Delay time.Duration
 }
 
-// Status is the verdict on a node.
+// Status is the health of a node.
 type Status struct {
 	// Delay does not fall while the node is degraded. PeerDelay is what it is compared with.
 	Delay, PeerDelay time.Duration
@@ -73,7 +73,7 @@ type Status struct {
 // IsDegraded reports whether the node should hand over its leaderships.
 func (s Status) IsDegraded() bool { return s.Cause != "" }
 
-// Monitor judges one node. The zero value is ready for use.
+// Monitor tracks whether one node is degraded. The zero value is ready for use.
 type Monitor struct {
 	status           Status
 	degradationCount uint64
@@ -81,9 +81,9 @@ type Monitor struct {
 	slowAt, normalAt, holdDuration time.Duration
 }
 
-// Update returns the verdict at now, on the monotonic clock.
+// Update returns the status at now, on the monotonic clock.
 func (m *Monitor) Update(sample Sample, now time.Duration) Status {
-	current := sample.measure()
+	current := sample.computeStatus()
 	isSlower := func(delay time.Duration) bool {
 		return len(sample.Peers) > 0 && IsMuchSlower(delay, current.PeerDelay)
 	}
@@ -114,9 +114,9 @@ func (m *Monitor) extendHold(now time.Duration) {
 	m.holdDuration = min(max(2*m.holdDuration, minHoldDuration), maxHoldDuration)
 }
 
-// measure returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be
+// computeStatus returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be
 // that peer's fault, so most links or two peers must agree. The slower half of the peers is the reference.
-func (s Sample) measure() Status {
+func (s Sample) computeStatus() Status {
 	getRanked := func(rank int, getValue func(PeerSample) time.Duration) time.Duration {
 		values := make([]time.Duration, len(s.Peers))
 		for index, peer := range s.Peers {

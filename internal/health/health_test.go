@@ -60,10 +60,10 @@ func TestNodeIsNotDegradedUnlessItIsSlowerThanMostPeers(t *testing.T) {
 	}
 }
 
-func TestFaultThatShowsOnlyUnderLoadCausesFewRelapses(t *testing.T) {
+func TestFaultThatShowsOnlyUnderLoadCausesFewDegradations(t *testing.T) {
 	var monitor Monitor
 	var status Status
-	relapseCount := 0
+	repeatCount := 0
 	for now := time.Hour; now < 2*time.Hour; now += 100 * millisecond {
 		sample := makeSample(millisecond, 3*millisecond, 3*millisecond)
 		if !status.IsDegraded() {
@@ -71,10 +71,10 @@ func TestFaultThatShowsOnlyUnderLoadCausesFewRelapses(t *testing.T) {
 		}
 		wasDegraded := status.IsDegraded()
 		if status = monitor.Update(sample, now); status.IsDegraded() && !wasDegraded {
-			relapseCount++
+			repeatCount++
 		}
 	}
-	require.InDelta(t, 13, relapseCount, 1)
+	require.InDelta(t, 13, repeatCount, 1)
 }
 
 func TestHoldEndsOnceThePeersAreAsSlow(t *testing.T) {

@@ -3,9 +3,9 @@ package health
 import "time"
 
 const (
-	// lossPenalty is what a write can wait if every segment is lost once: TCP's minimum timeout for its request, append, acknowledgment and response.
+	// fullLossDelay is what a write can wait if every segment is lost once: TCP's minimum timeout for its request, append, acknowledgment and response.
 	// Few losses cost that much, so round trips hardly show them, but those few are the p99.
-	lossPenalty = 4 * 200 * time.Millisecond
+	fullLossDelay = 4 * 200 * time.Millisecond
 	// minSegmentRate, a second, keeps an idle node's few retransmissions to a dead peer from counting as loss.
 	minSegmentRate = 1000
 )
@@ -24,7 +24,7 @@ type LossMeter struct {
 func (m *LossMeter) Observe(counts SegmentCounts, now time.Duration) time.Duration {
 	if m.observedAt != 0 && now > m.observedAt {
 		sentCount := max(counts.Sent-m.counts.Sent, minSegmentRate*(now-m.observedAt).Seconds())
-		m.meter.Observe(time.Duration(float64(lossPenalty)*max(counts.Retransmitted-m.counts.Retransmitted, 0)/sentCount), now)
+		m.meter.Observe(time.Duration(float64(fullLossDelay)*max(counts.Retransmitted-m.counts.Retransmitted, 0)/sentCount), now)
 	}
 	m.counts, m.observedAt = counts, now
 	return m.meter.GetDelay(now)

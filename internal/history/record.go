@@ -17,7 +17,7 @@ type Kind uint8
 
 const (
 	// KindPut is Tenant, Shard, Key, Digest, Condition, Expected, IdempotencyID, After -> Timestamp.
-	// With CODE_CONDITION_FAILED, Timestamp is the one at which the condition was judged, or zero.
+	// With CODE_CONDITION_FAILED, Timestamp is the one at which the condition was evaluated, or zero.
 	KindPut Kind = iota + 1
 	// KindDelete is as KindPut, without Digest.
 	KindDelete

@@ -40,7 +40,7 @@ func (t *Table) ExcludeSilentPeers() []*wire.PeerRun {
 	return t.Snapshot().ListLivePeers()
 }
 
-// AllowPeers follows the commit of checkpoint in the catalog. One without spans excludes nobody.
+// AllowPeers follows the commit of checkpoint in the catalog. One without spans excludes no node.
 func (t *Table) AllowPeers(checkpoint *wire.Checkpoint) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -15,7 +15,7 @@ type delays struct {
 	reported health.PeerSample
 }
 
-// ObserveFailedCall notes that a call on behalf of a client waited for node in vain.
+// ObserveFailedCall notes that a call on behalf of a client failed after it had waited for node.
 func (t *Table) ObserveFailedCall(node keyspace.NodeID, wait time.Duration, now hlc.Reading) (isAlive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

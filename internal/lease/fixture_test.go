@@ -92,8 +92,8 @@ func (n *testNode) send(to *testNode) testFrame {
 
 func (n *testNode) receive(frame testFrame) (reaction Reaction, isAdmitted bool) {
 	frame.origin.Runs = frame.heartbeat.Runs
-	_, verdict := n.Admit(frame.from, frame.origin, n.read())
-	if isAdmitted = verdict == Admitted; isAdmitted {
+	_, admission := n.Admit(frame.from, frame.origin, n.read())
+	if isAdmitted = admission == Admitted; isAdmitted {
 		reaction = n.ReceiveHeartbeat(frame.from, frame.origin.Boot, frame.heartbeat, n.read())
 	}
 	return reaction, isAdmitted

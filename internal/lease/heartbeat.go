@@ -89,9 +89,9 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
-	heartbeat.IsBusy = peer.IsAlive() && now.Monotonic-peer.cadence.messagesAt < HeartbeatInterval
-	isFirstAnswer := peer.HeartbeatAt >= peer.cadence.heartbeatAt
-	peer.cadence.frameAt, peer.cadence.heartbeatAt, peer.cadence.isBusy = now.Monotonic, now.Monotonic, heartbeat.IsBusy
+	heartbeat.IsBusy = peer.IsAlive() && now.Monotonic-peer.sendTimes.messagesAt < HeartbeatInterval
+	isFirstAnswer := peer.HeartbeatAt >= peer.sendTimes.heartbeatAt
+	peer.sendTimes.frameAt, peer.sendTimes.heartbeatAt, peer.sendTimes.isBusy = now.Monotonic, now.Monotonic, heartbeat.IsBusy
 	heartbeat.LinkDelay, heartbeat.CallDelay = int64(peer.delays.link.GetDelay(now.Monotonic)), int64(peer.delays.call.GetDelay(now.Monotonic))
 	window := ceilingWindow
 	if heartbeat.IsBusy {
@@ -137,7 +137,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	if peer.Boot != boot || peer.hasExited || (peer.hasHeartbeat && sentAt < peer.heartbeatSentAt) {
 		return Reaction{}
 	}
-	reaction := Reaction{IsFirst: peer.Epoch == 0 || (peer.silences.isBusy && !heartbeat.IsBusy), NeedsSync: !peer.IsWitnessDurable}
+	reaction := Reaction{IsFirst: peer.Epoch == 0 || (peer.receiveGaps.isBusy && !heartbeat.IsBusy), NeedsSync: !peer.IsWitnessDurable}
 	if peer.Epoch == 0 {
 		t.lastEpoch++
 		t.version++
@@ -146,7 +146,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.hasHeartbeat, peer.HeartbeatAt, peer.heartbeatSentAt = true, now.Monotonic, sentAt
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
-	peer.IsDegraded, peer.silences.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
+	peer.IsDegraded, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
 	peer.delays.reported = health.PeerSample{Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay)}
 	if len(heartbeat.ExitTokenHash) > 0 {
 		peer.exitTokenHash = heartbeat.ExitTokenHash

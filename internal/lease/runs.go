@@ -37,7 +37,7 @@ func (h RunHistory) MakeStartWitness(node keyspace.NodeID) *wire.Witness {
 // Includes reports whether the witnessed sequence number belongs to the witnessed run in this history, or precedes the history.
 //
 // Comparing numbers alone is not enough. A rolled-back node that runs in
-// isolation syncs past the witnessed number, and looks whole after its next restart.
+// isolation syncs past the witnessed number, and appears current after its next restart.
 func (h RunHistory) Includes(witness *wire.Witness) bool {
 	for _, run := range slices.Backward(h) {
 		if run.StartSequence < witness.GetSequence() {

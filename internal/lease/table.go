@@ -35,9 +35,9 @@ const (
 // peerState is the table's record of one other node.
 type peerState struct {
 	Peer
-	cadence  cadence
-	silences silences
-	delays   delays
+	sendTimes   sendTimes
+	receiveGaps receiveGaps
+	delays      delays
 	// grantedUntil is when the last of the leases that this node has granted in Epoch expires.
 	grantedUntil time.Duration
 	// previousGrantedUntil is the same for PreviousEpoch.
@@ -123,7 +123,7 @@ type Origin struct {
 	Runs RunHistory
 }
 
-// Admission is the verdict on a frame.
+// Admission says whether a frame may be processed.
 type Admission int
 
 const (
@@ -136,7 +136,7 @@ const (
 )
 
 // Admit records a frame from node, and returns the sequence number remembered for it (S4).
-func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (remembered uint64, verdict Admission) {
+func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (remembered uint64, admission Admission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
@@ -154,7 +154,7 @@ func (t *Table) Admit(node keyspace.NodeID, origin Origin, now hlc.Reading) (rem
 		t.publish()
 	}
 	peer.sequence = max(peer.sequence, origin.Sequence)
-	peer.silences.recordFrame(now.Monotonic)
+	peer.receiveGaps.recordFrame(now.Monotonic)
 	return peer.sequence, Admitted
 }
 

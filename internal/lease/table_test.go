@@ -56,11 +56,11 @@ func TestTheHistoryOfANewBootEndsTheEpoch(t *testing.T) {
 	grant := holder.findPeer(grantor).Grant
 	holder.restart()
 	before := *grantor.findPeer(holder)
-	_, verdict := grantor.Admit(holder.id, Origin{Boot: holder.origin.Boot, Sequence: holder.origin.Sequence}, grantor.read())
-	require.Equal(t, Unproven, verdict)
+	_, admission := grantor.Admit(holder.id, Origin{Boot: holder.origin.Boot, Sequence: holder.origin.Sequence}, grantor.read())
+	require.Equal(t, Unproven, admission)
 	require.Equal(t, before, *grantor.findPeer(holder))
-	_, verdict = grantor.Admit(holder.id, holder.origin, grantor.read())
-	require.Equal(t, Admitted, verdict)
+	_, admission = grantor.Admit(holder.id, holder.origin, grantor.read())
+	require.Equal(t, Admitted, admission)
 	require.False(t, grantor.findPeer(holder).IsAlive())
 	require.Zero(t, grantor.findPeer(holder).Grant)
 	require.Equal(t, grant.Ceiling, grantor.Snapshot().EndedFloor)
@@ -99,8 +99,8 @@ func TestRolledBackDiskIsRefusedAcrossTheWitnessRestart(t *testing.T) {
 	node.restart()
 	node.origin.Sequence += 100 // Syncs of the new run must not hide the rollback.
 	for range 2 {
-		remembered, verdict := witness.Admit(node.id, node.origin, witness.read())
-		require.Equal(t, RolledBack, verdict)
+		remembered, admission := witness.Admit(node.id, node.origin, witness.read())
+		require.Equal(t, RolledBack, admission)
 		require.Equal(t, advertised, remembered)
 		node.receive(witness.send(node))
 		require.Zero(t, node.findPeer(witness).Grant)
@@ -114,8 +114,8 @@ func TestFramesWithoutHistoryNeitherExtendTheEpochNorRaiseTheSequence(t *testing
 	advertised := node.origin.Sequence
 	node.restart()
 	network.elapsed += Period
-	remembered, verdict := witness.Admit(node.id, Origin{Boot: node.origin.Boot, Sequence: advertised + 100}, witness.read())
-	require.Equal(t, Unproven, verdict)
+	remembered, admission := witness.Admit(node.id, Origin{Boot: node.origin.Boot, Sequence: advertised + 100}, witness.read())
+	require.Equal(t, Unproven, admission)
 	require.Equal(t, advertised, remembered)
 	witness.EndSilentEpochs(witness.read())
 	require.False(t, witness.findPeer(node).IsAlive())
@@ -129,8 +129,8 @@ func TestRollbackToAnEarlierRunIsRefused(t *testing.T) {
 	node.record, node.origin.Sequence = oldRecord, oldSequence
 	for range maxRunCount {
 		node.restart()
-		_, verdict := witness.Admit(node.id, node.origin, witness.read())
-		require.Equal(t, RolledBack, verdict)
+		_, admission := witness.Admit(node.id, node.origin, witness.read())
+		require.Equal(t, RolledBack, admission)
 		node.sync()
 	}
 }

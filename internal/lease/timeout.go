@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// A link that carries Raft messages is busy. Heartbeats then ride on those frames, and the sender
+// A link that carries Raft messages is busy. Those frames then carry the heartbeats, and the sender
 // promises some frame within busySilence. The receiver's timeout, which is also the lease that it
 // grants, follows the longest silence that it has seen on a busy link. An idle link keeps Period.
 
@@ -25,16 +25,16 @@ const (
 	minSilenceMemory, maxSilenceMemory = time.Second, 5 * time.Minute
 )
 
-// cadence is a node's sending to one peer.
-type cadence struct {
+// sendTimes records when this node last sent to one peer.
+type sendTimes struct {
 	// These are the times of the last frame of any kind, of the last heartbeat, and of the last Raft messages.
 	frameAt, heartbeatAt, messagesAt time.Duration
 	// isBusy is what the last heartbeat said.
 	isBusy bool
 }
 
-// silences is a node's receiving from one peer.
-type silences struct {
+// receiveGaps tracks the longest interval between two frames from one peer.
+type receiveGaps struct {
 	receivedAt time.Duration
 	// isBusy is what the peer's newest heartbeat said.
 	isBusy bool
@@ -43,7 +43,7 @@ type silences struct {
 }
 
 // recordFrame ignores a silence that no timeout would have tolerated.
-func (s *silences) recordFrame(now time.Duration) {
+func (s *receiveGaps) recordFrame(now time.Duration) {
 	if now-s.rotatedAt >= s.memory {
 		s.previousLongest, s.longest, s.rotatedAt, s.memory = s.longest, 0, now, min(max(2*s.memory, minSilenceMemory), maxSilenceMemory)
 	}
@@ -58,10 +58,10 @@ func (t *Table) SetMinLease(minLease time.Duration) { t.minLease = max(minLease,
 
 // getTimeout returns the silence that ends the peer's epoch, unless an earlier grant lasts longer.
 func (t *Table) getTimeout(p *peerState) time.Duration {
-	if !p.silences.isBusy {
+	if !p.receiveGaps.isBusy {
 		return Period
 	}
-	return min(max(silenceFactor*max(p.silences.longest, p.silences.previousLongest), t.minLease+p.roundTrip), Period)
+	return min(max(silenceFactor*max(p.receiveGaps.longest, p.receiveGaps.previousLongest), t.minLease+p.roundTrip), Period)
 }
 
 // RecordMessages notes a frame of Raft messages for node. It reports whether the frame should carry a heartbeat.
@@ -69,7 +69,7 @@ func (t *Table) RecordMessages(node keyspace.NodeID, now hlc.Reading) (isHeartbe
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
-	c := &peer.cadence
+	c := &peer.sendTimes
 	c.frameAt, c.messagesAt = max(c.frameAt, now.Monotonic), now.Monotonic
 	return peer.IsAlive() && now.Monotonic-c.heartbeatAt >= RenewalInterval
 }
@@ -79,7 +79,7 @@ func (t *Table) ListDueRenewals(now hlc.Reading) (nodes []keyspace.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, peer := range t.peers {
-		if peer.cadence.isBusy && now.Monotonic-peer.cadence.frameAt >= busySilence-RenewalInterval {
+		if peer.sendTimes.isBusy && now.Monotonic-peer.sendTimes.frameAt >= busySilence-RenewalInterval {
 			nodes = append(nodes, peer.Node)
 		}
 	}
@@ -93,7 +93,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) (nodes []keyspace.NodeID) {
 	version := t.version
 	for _, peer := range t.peers {
 		// A peer that sends frames but no heartbeats renews no ceiling, so it must lose its shards too.
-		isSilent := now.Monotonic-peer.silences.receivedAt >= t.getTimeout(peer) || now.Monotonic-peer.HeartbeatAt >= 3*Period
+		isSilent := now.Monotonic-peer.receiveGaps.receivedAt >= t.getTimeout(peer) || now.Monotonic-peer.HeartbeatAt >= 3*Period
 		if peer.Epoch != 0 && isSilent && now.Monotonic >= peer.grantedUntil {
 			t.endEpoch(peer)
 			nodes = append(nodes, peer.Node)
@@ -115,7 +115,7 @@ func HashExitToken(token []byte) []byte {
 	return hash[:]
 }
 
-// EndExitedRun ends, for good, the epoch of the run that token belongs to. An exited process uses no lease (B4).
+// EndExitedRun permanently ends the epoch of the run that token belongs to. An exited process uses no lease (B4).
 func (t *Table) EndExitedRun(token []byte) (isKnown bool) {
 	hash := HashExitToken(token)
 	t.mutex.Lock()

@@ -14,7 +14,7 @@ import (
 // lost IDs only grows, so copies merge by union in any order. It spreads by every announcement, which needs no
 // catalog, and by the reports to the controller. A node that waits for a peer keeps exchanging, and so learns it.
 
-// IsLost reports whether this node has durably recorded that node is gone for good. It takes no lock, and does not allocate.
+// IsLost reports whether this node has durably recorded that node is permanently lost. It takes no lock, and does not allocate.
 func (m *Member) IsLost(node keyspace.NodeID) bool {
 	return containsID(m.config.Storage.GetAbsentNodes().GetLostNodeIds(), uint64(node))
 }
@@ -32,12 +32,12 @@ func (m *Member) ListActiveNodes() []*wire.Node {
 // AddLostNodes makes Run store ids as lost and pass them on. It does not block.
 func (m *Member) AddLostNodes(ids []uint64) {
 	m.mutex.Lock()
-	isNews := slices.ContainsFunc(ids, func(id uint64) bool { return !containsID(m.lostIDs, id) })
-	if isNews {
+	hasNewID := slices.ContainsFunc(ids, func(id uint64) bool { return !containsID(m.lostIDs, id) })
+	if hasNewID {
 		m.lostIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.lostIDs, ids))))
 	}
 	m.mutex.Unlock()
-	if isNews {
+	if hasNewID {
 		m.absenceChanged.notify()
 	}
 }

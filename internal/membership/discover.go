@@ -59,7 +59,7 @@ func (m *Member) awaitDecision(ctx context.Context) (*decision, error) {
 				m.evaluateAnswer(answer.announcement)
 			}
 		}
-		if err := m.wakeup.wait(ctx, interval-task.RandomDuration(m.config.Runtime, interval/2)); err != nil {
+		if err := m.pollRequested.wait(ctx, interval-task.RandomDuration(m.config.Runtime, interval/2)); err != nil {
 			return nil, err
 		}
 	}
@@ -99,7 +99,7 @@ func (m *Member) decide(found *decision) bool {
 		m.decision = found
 	}
 	m.mutex.Unlock()
-	m.wakeup.notify()
+	m.pollRequested.notify()
 	return isFirst
 }
 
@@ -132,7 +132,7 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts []string) {
 	}
 	m.mutex.Unlock()
 	if shouldPull {
-		m.wakeup.notify()
+		m.pollRequested.notify()
 	}
 	return contacts
 }

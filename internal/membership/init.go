@@ -36,7 +36,7 @@ type survey struct {
 //
 // Two concurrent calls on different nodes never put one node in two plans, if either finds the other:
 // each announces that it is initializing before it surveys, and commits only after a survey without a
-// competitor. Of two competitors, the one with the higher disk token gives up.
+// competitor. Of two competitors, the one with the higher disk token aborts.
 func (m *Member) Init(ctx context.Context, request *wire.InitRequest) (*wire.BootstrapPlan, error) {
 	// A plan for this node alone checks the arguments before any wait.
 	if _, err := makePlan("validation", []*wire.Node{m.DescribeSelf()}, request); err != nil {

@@ -77,15 +77,15 @@ type Config struct {
 // are safe for concurrent use.
 type Member struct {
 	config Config
-	// wakeup interrupts the pause of Discover, and later that of Run.
-	wakeup notifier
+	// pollRequested interrupts the pause of Discover, and later that of Run.
+	pollRequested notifier
 	// discovered is set once the cluster ID is durable and the router has it.
 	discovered task.Signal
 	// absenceChanged is notified after a change of lostIDs or inactiveIDs.
 	absenceChanged notifier
 	// isStandalone is set if ownAddresses contains every seed.
 	isStandalone atomic.Bool
-	// isConfirmedSmall is set for good by confirmClusterSize.
+	// isConfirmedSmall is set permanently by confirmClusterSize.
 	isConfirmedSmall atomic.Bool
 
 	mutex sync.Mutex
@@ -105,7 +105,7 @@ type Member struct {
 	lostIDs, inactiveIDs []uint64
 	// joinRefusal is the error of the last attempt of Join if only an operator can remove its cause, and otherwise nil.
 	joinRefusal error
-	// isRefreshDue is set if the next wakeup of Run must exchange.
+	// isRefreshDue is set if the next iteration of Run must exchange.
 	isRefreshDue bool
 	warnedAt     map[string]time.Time
 
@@ -117,7 +117,7 @@ type Member struct {
 func New(config Config) *Member {
 	m := &Member{
 		config:         config,
-		wakeup:         notifier{runtime: config.Runtime},
+		pollRequested:  notifier{runtime: config.Runtime},
 		absenceChanged: notifier{runtime: config.Runtime},
 		lostIDs:        config.Storage.GetAbsentNodes().GetLostNodeIds(),
 		inactiveIDs:    config.Storage.GetAbsentNodes().GetInactiveNodeIds(),

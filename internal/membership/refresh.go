@@ -45,7 +45,7 @@ func (m *Member) RequestRefresh() {
 	m.mutex.Lock()
 	m.isRefreshDue = true
 	m.mutex.Unlock()
-	m.wakeup.notify()
+	m.pollRequested.notify()
 }
 
 // Run keeps the address book and the absent nodes current and saved, until ctx is done or the disk fails. Discover must have returned.
@@ -93,7 +93,7 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 			}
 			interval = min(2*interval, maxRefreshInterval)
 		}
-		if err := m.wakeup.wait(ctx, saveInterval); err != nil {
+		if err := m.pollRequested.wait(ctx, saveInterval); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 const (
 	// maxRoundInterval is the latency budget: a read waits for one round and a write for four, under a third of their p99 limits.
 	maxRoundInterval = 1500 * time.Microsecond
-	// minWritesPerRound is for each core. A lone client makes at most one write in a commit latency, which is two rounds.
+	// minWritesPerRound is for each core. A single client makes at most one write in a commit latency, which is two rounds.
 	minWritesPerRound = 2
 )
 

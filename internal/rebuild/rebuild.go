@@ -1,4 +1,4 @@
-// Package rebuild replaces the shards that have lost a majority for good by new ones, with their survivors' data (S8).
+// Package rebuild replaces the shards that have permanently lost a majority by new ones, with their survivors' data (S8).
 //
 // A survivor may have missed writes, ceilings, fences, splits and merges. So a new shard takes nothing from it but
 // the data: its ID and fences are from the catalog, and its span and floor from the replicas and clocks of all nodes.

@@ -69,7 +69,7 @@ type delivery struct {
 	backoff  time.Duration
 	// ownsRequestID is set if the ID was drawn here, so no other sender can have used it.
 	ownsRequestID bool
-	// isUnresolved is set for good once an attempt may have been executed without a definitive response.
+	// isUnresolved is set permanently once an attempt may have been executed without a definitive response.
 	isUnresolved bool
 	// refusal is the most informative response that was retried, and callError the last transport error.
 	refusal   *wire.Response

@@ -48,7 +48,7 @@ func TestFollowerReadsAvoidAReplicaOnlyWhileItIsSlowerThanTheOthers(t *testing.T
 	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now))
 	recordSlowRead(2)
 	require.Equal(t, []keyspace.NodeID{1, 3}, listSelected(now))
-	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now.Add(retrialFactor*latency)))
+	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now.Add(probeDelayFactor*latency)))
 	recordSlowRead(3)
 	recordSlowRead(3)
 	require.Equal(t, []keyspace.NodeID{1, 2, 3}, listSelected(now))

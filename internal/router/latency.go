@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A slow replica is tried again after retrialFactor times its latency, so trials take about 1% of one reader's time.
-	retrialFactor   = 100
-	maxRetrialDelay = 10 * time.Second
+	// A slow replica is probed again after probeDelayFactor times its latency, so probes take about 1% of one reader's time.
+	probeDelayFactor = 100
+	maxProbeDelay    = 10 * time.Second
 )
 
 type readLatency struct {
@@ -50,7 +50,7 @@ func (t *latencyTable) removeSlowNode(nodes []keyspace.NodeID, now time.Time) []
 		return cmp.Compare(t.latencies[b].getLatency(), t.latencies[a].getLatency())
 	})
 	slowest, second := t.latencies[nodes[0]], t.latencies[nodes[1]]
-	if health.IsMuchSlower(slowest.getLatency(), second.getLatency()) && now.Sub(slowest.observedAt) < min(retrialFactor*slowest.getLatency(), maxRetrialDelay) {
+	if health.IsMuchSlower(slowest.getLatency(), second.getLatency()) && now.Sub(slowest.observedAt) < min(probeDelayFactor*slowest.getLatency(), maxProbeDelay) {
 		return nodes[1:]
 	}
 	return nodes

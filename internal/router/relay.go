@@ -11,8 +11,8 @@ const (
 	// relayDelay exceeds the longest lease. A node that its peers still follow after that is alive, and only this
 	// router cannot reach it. An earlier relay would wait for a dead leader while its successor already serves.
 	relayDelay = 500 * time.Millisecond
-	// outageMemory is the time without a failed call after which the next one begins a new outage.
-	outageMemory = 5 * time.Second
+	// outageResetTimeout is the time without a failed call after which the next one begins a new outage.
+	outageResetTimeout = 5 * time.Second
 )
 
 type outage struct{ firstFailureAt, lastFailureAt time.Time }
@@ -28,7 +28,7 @@ func (t *outageTable) recordFailure(node keyspace.NodeID, now time.Time) (needsR
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.outages[node]
-	if now.Sub(current.lastFailureAt) > outageMemory {
+	if now.Sub(current.lastFailureAt) > outageResetTimeout {
 		current.firstFailureAt = now
 	}
 	if current.lastFailureAt = now; t.outages == nil {

@@ -35,7 +35,7 @@ func (r *Replica) getTimeUntilPlausible(timestamp hlc.Timestamp) time.Duration {
 func (r *Replica) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 	l := r.leader
 	if wait := r.getTimeUntilPlausible(given); wait > 0 {
-		// A first attempt's timestamp is only the client's estimate of the time, which it gives up after a refusal.
+		// A first attempt's timestamp is only the client's estimate of the time, which it discards after a refusal.
 		if isEstimate := call.Request.IsFirstAttempt && uint64(given) > call.Request.After; isEstimate || wait >= call.Deadline-r.now() {
 			call.Finish(r.describeBlockage(given))
 		} else {

@@ -84,7 +84,7 @@ type Call struct {
 
 	// firstClock is the clock when the call was first stamped, or 0.
 	firstClock hlc.Timestamp
-	// parkedUntil limits the wait for a leader to emerge; it is 0 before the first wait.
+	// parkedUntil limits the wait for an election; it is 0 before the first wait.
 	parkedUntil time.Duration
 	isFinished  bool
 }

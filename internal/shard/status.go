@@ -64,7 +64,7 @@ func (r *Replica) currentRoute() *wire.Route {
 }
 
 // View lets other tasks use the engine on a replica's behalf (G4). It becomes
-// invalid, for good, before anything but the replica's own log changes the span's data.
+// permanently invalid before anything but the replica's own log changes the span's data.
 type View struct {
 	Shard keyspace.ShardID
 	Span  keyspace.Span

@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// parkTimeout is how long a request waits for a leader to emerge before it is redirected.
+// parkTimeout is how long a request waits for an election before it is redirected.
 const parkTimeout = 100 * time.Millisecond
 
 // Submit takes a validated request for this shard.
@@ -59,7 +59,7 @@ func (r *Replica) redirect(call *Call) {
 	call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT, Route: r.currentRoute()})
 }
 
-// parkOrRedirect holds call briefly while there is no leader, so that it is served the moment that one emerges.
+// parkOrRedirect holds call briefly while there is no leader, so that it is served as soon as one is elected.
 func (r *Replica) parkOrRedirect(call *Call) {
 	if call.parkedUntil == 0 {
 		call.parkedUntil = min(r.now()+parkTimeout, call.Deadline)

@@ -90,7 +90,7 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 	return nil
 }
 
-// evaluateWrite judges duplicates, then fences, then the condition (T12).
+// evaluateWrite checks duplicates, then fences, then the condition (T12).
 func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, isDiskFull bool) error {
 	l, request := r.leader, call.Request
 	duplicate, err := r.answerDuplicate(call)

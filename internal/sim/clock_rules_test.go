@@ -18,7 +18,7 @@ func setClockOffsets(nodes []*Node, offset time.Duration) {
 	}
 }
 
-// writeFor puts from new sessions for duration. The history's check of the clock bound judges the timestamps.
+// writeFor puts from new sessions for duration. The history's check of the clock bound verifies the timestamps.
 func writeFor(c *Cluster, tenant kv.TenantInfo, duration time.Duration) {
 	client := c.NewClient()
 	client.Timeout = 500 * time.Millisecond

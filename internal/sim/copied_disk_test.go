@@ -174,7 +174,7 @@ func TestDeposedLeaderDoesNotCountACopiedDisk(t *testing.T) {
 	})
 }
 
-// A sole voter asks nobody for a vote, so only its check of its own disk keeps it from leading a term that the witness has led.
+// A sole voter asks no member for a vote, so only its check of its own disk keeps it from leading a term that the witness has led.
 func TestCopiedSoleVoterDoesNotCampaignAfterItLoggedAPromotion(t *testing.T) {
 	runScenario(t, Config{NetworkLatency: 10 * time.Millisecond, SyncLatency: 4 * time.Millisecond, FlushInterval: time.Hour}, func(c *Cluster) {
 		f := newSettledFixture(c)

@@ -143,7 +143,7 @@ func (i *instance) collectStats() {
 	}
 }
 
-// flushPeriodically stands in for Pebble's background flushes, which ManualFlush turns off.
+// flushPeriodically replaces Pebble's background flushes, which ManualFlush turns off.
 func (i *instance) flushPeriodically() {
 	c := i.node.cluster
 	for c.sleep(i.ctx, c.drawDuration(0, 2*c.config.FlushInterval)) == nil {

@@ -14,7 +14,7 @@ import (
 // Node is one machine: an address, a clock, a disk, and at most one running process.
 type Node struct {
 	// DropsSnapshot, if not nil, selects the shards whose snapshots do not reach this node. A simulated transfer
-	// takes milliseconds, so this stands in for that of a large shard. A script may change it at any time.
+	// takes milliseconds, so this simulates that of a large shard. A script may change it at any time.
 	DropsSnapshot func(*wire.Descriptor) bool
 	// BlocksEngineCalls, if not nil, suspends the calls that Config.EngineLatency applies to while it returns true.
 	BlocksEngineCalls func() bool

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// readWithoutLeader lets the restored node and the lagging one form a majority. The history's checks judge the read.
+// readWithoutLeader lets the restored node and the lagging one form a majority. The history's checks verify the read.
 func (f *splitFixture) readWithoutLeader(restored *Node) {
 	restored.Start()
 	f.HealNetwork()

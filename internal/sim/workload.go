@@ -153,7 +153,7 @@ func (w *worker) readFromNode() {
 	w.observe(w.client.GetFromNode(drawElement(w.random, w.Nodes...), w.drawTenant(), w.drawKey(), read))
 }
 
-// readFromEveryLeader keeps asking each node that believes that it leads, and so meets the last moments of a lease.
+// readFromEveryLeader keeps asking each node that reports itself as leader, and so meets the last moments of a lease.
 func (w *worker) readFromEveryLeader() {
 	tenant, key := w.drawTenant(), w.drawKey()
 	for range 4 {

@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/shard"
 )
 
-// leaderlessTimeout keeps a shard without a leader, which has nothing to catch up with, from holding up a restart's end for good.
+// leaderlessTimeout bounds how long a replica that has met no leader keeps HasCaughtUp false.
 const leaderlessTimeout = 10 * time.Second
 
 // HasCaughtUp reports whether every replica has applied what was committed when it met its first leader in this run.

@@ -81,10 +81,10 @@ func (c *checkpointer) isInheritedInUse() bool {
 	})
 }
 
-// update reads first, so that a node that cannot reach the catalog excludes nobody.
+// update reads first, so that a node that cannot reach the catalog excludes no node.
 func (c *checkpointer) update(hasSilentPeer bool) error {
 	s := c.store
-	stored, err := c.exchange(nil, nil)
+	stored, err := c.compareAndSwap(nil, nil)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	if next.Witness, err = s.syncAllWorkers(); err != nil {
 		return err
 	}
-	if _, err = c.exchange(stored, next); err != nil {
+	if _, err = c.compareAndSwap(stored, next); err != nil {
 		return err
 	}
 	if isInherited {
@@ -116,9 +116,9 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 	return nil
 }
 
-// exchange replaces expected by next, unless that is nil, and returns the stored checkpoint.
+// compareAndSwap replaces expected by next, unless that is nil, and returns the stored checkpoint.
 // The condition keeps an outdated read from restoring a checkpoint that was withdrawn.
-func (c *checkpointer) exchange(expected, next *wire.Checkpoint) (*wire.Checkpoint, error) {
+func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Checkpoint, error) {
 	s, runs := c.store, c.store.peers.Snapshot().Runs
 	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, defaultTimeout)
 	defer cancel()

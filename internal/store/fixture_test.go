@@ -29,7 +29,7 @@ const testShard = 2
 
 var errCatalogDown = errors.New("the catalog is down")
 
-// storeFixture is the store of node 1, in virtual time. It stands in for the catalog, and for the nodes 2 and 3 of testShard.
+// storeFixture is the store of node 1, in virtual time. It simulates the catalog, and the nodes 2 and 3 of testShard.
 type storeFixture struct {
 	*testing.T
 	Network

@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/lease"
 )
 
-// nodeHealth measures the node's own delays, and holds the verdict on them.
+// nodeHealth measures the node's own delays, and holds the resulting status.
 type nodeHealth struct {
 	status atomic.Pointer[health.Status]
 

@@ -18,7 +18,7 @@ type Batcher interface {
 type writeLoad struct {
 	// writeCount is the writes admitted and the Raft entries received since sampledAt.
 	writeCount atomic.Int64
-	// These belong to sampleWriteLoad. syncLatency is a moving average that one slow sync hardly raises.
+	// These belong to sampleWriteLoad. syncLatency is a moving average that one sync raises by at most an eighth.
 	sampledAt, syncLatency time.Duration
 }
 

@@ -48,11 +48,11 @@ func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Re
 	if s.ctx.Err() != nil || s.config.Members.IsLost(from) {
 		return false
 	}
-	remembered, verdict := s.peers.Admit(from, origin, now)
-	if verdict == lease.RolledBack {
+	remembered, admission := s.peers.Admit(from, origin, now)
+	if admission == lease.RolledBack {
 		s.config.Network.SendUrgent(from, appendNumbers(s.newFrame(frameRolledBack, 0), uint64(origin.Boot), remembered))
 	}
-	return verdict == lease.Admitted
+	return admission == lease.Admitted
 }
 
 func (s *Store) receiveMessages(from keyspace.NodeID, boot lease.BootID, reader *frameReader) {

@@ -96,7 +96,7 @@ type Store struct {
 	tasks      *task.Group
 	isFailed   atomic.Bool
 	isDraining atomic.Bool
-	// hasCaughtUp is set for good once every replica has applied what was committed when it met its leader.
+	// hasCaughtUp is set permanently once every replica has applied what was committed when it met its leader.
 	hasCaughtUp atomic.Bool
 
 	workers       []*worker
@@ -220,7 +220,7 @@ func (s *Store) stop() {
 	}
 }
 
-// fail stops the store for good (S6).
+// fail stops the store permanently (S6).
 func (s *Store) fail(err error) {
 	if s.isFailed.CompareAndSwap(false, true) {
 		s.stop()

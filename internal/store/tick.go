@@ -14,8 +14,8 @@ const (
 	tickInterval = lease.RenewalInterval
 	// idleTickInterval is the longest time between two ticks of an idle replica.
 	idleTickInterval = 2 * time.Second
-	// quietTickInterval is how often a worker whose replicas are all idle looks at the node's conditions.
-	quietTickInterval = 100 * time.Millisecond
+	// idleWorkerTickInterval is how often a worker whose replicas are all idle looks at the node's conditions.
+	idleWorkerTickInterval = 100 * time.Millisecond
 	// workerStallTimeout is how long one cycle may take, for example in a write stall of the engine, before the node goes silent.
 	workerStallTimeout = 3 * time.Second
 )
@@ -37,12 +37,12 @@ func (s *Store) tick() {
 	s.safePoints.advance(now.Monotonic)
 	s.tickCatchUp(now)
 	version := s.peers.Snapshot().Version
-	isDue := version != s.tickedVersion || now.Monotonic-s.tickedAllAt >= quietTickInterval
+	isDue := version != s.tickedVersion || now.Monotonic-s.tickedAllAt >= idleWorkerTickInterval
 	if isDue {
 		s.tickedVersion, s.tickedAllAt = version, now.Monotonic
 	}
 	for _, w := range s.workers {
-		if isDue || !w.isQuiet.Load() {
+		if isDue || !w.isIdle.Load() {
 			w.requestTick()
 		}
 	}

@@ -34,8 +34,8 @@ type worker struct {
 	isStopped bool
 
 	isTickDue atomic.Bool
-	// isQuiet is set between cycles while all replicas are idle.
-	isQuiet atomic.Bool
+	// isIdle is set between cycles while all replicas are idle.
+	isIdle atomic.Bool
 	// cycleStartedAt is the monotonic time at which the cycle in progress began; 0 between cycles.
 	cycleStartedAt atomic.Int64
 	// awaitsSync asks the syncer for a cycle after its next pass.
@@ -161,7 +161,7 @@ func (w *worker) runCycle() {
 	w.outbox.flush(w.store)
 	w.publishDemand()
 	w.cache.Trim()
-	w.isQuiet.Store(len(w.ticking) == 0)
+	w.isIdle.Store(len(w.ticking) == 0)
 	if writeDelay > 0 {
 		_ = w.store.config.Runtime.Sleep(w.store.ctx, writeDelay) // The next cycle sees a cancellation.
 	}

@@ -6,7 +6,7 @@ import "sync/atomic"
 const maxIdleGoroutines = 16
 
 // RecyclingSystem is System for a process that starts thousands of short tasks a second. It runs
-// them on goroutines whose stacks have grown already, and keeps a few of those for good.
+// them on goroutines whose stacks have grown already, and keeps a few of those indefinitely.
 type RecyclingSystem struct {
 	System
 	jobs      chan func()

@@ -6,10 +6,10 @@ import (
 	"github.com/driftproof/driftproof/internal/framing"
 )
 
-// adoptionDelay lets a dial that takes precedence finish, so that two nodes that dial at once do not both give up their own.
+// adoptionDelay lets a dial that takes precedence finish, so that two nodes that dial at once do not both cancel their own.
 const adoptionDelay = 3 * dialInterval
 
-// adoptIfDialHangs gives up a pending dial for the peer's stream, if the peer has begun to use that. The peer may accept no connection.
+// adoptIfDialHangs cancels a pending dial in favor of the peer's stream, if the peer has begun to use that. The peer may accept no connection.
 func (s *sender) adoptIfDialHangs(offered *framing.Stream) {
 	handshakeReadCount := offered.CountReads()
 	time.AfterFunc(adoptionDelay, func() {

@@ -20,7 +20,7 @@ type connection struct {
 	idleTimer *time.Timer
 }
 
-// connectionPool shares the connections of calls by address, and closes those that nobody uses.
+// connectionPool shares the connections of calls by address, and closes those that are unused.
 type connectionPool struct {
 	options     []grpc.DialOption
 	idleTimeout time.Duration

@@ -113,7 +113,7 @@ func (t *Transport) enqueue(key senderKey, frame []byte) {
 	case len(frame) <= maxDirectBytes:
 		stream.WriteNow()
 	default:
-		stream.Wake()
+		stream.ScheduleWrite()
 	}
 }
 

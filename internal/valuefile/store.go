@@ -42,7 +42,7 @@ type file struct {
 	id       ID
 	size     int64
 	isLinked bool
-	// isRecyclable is set if this process's log has made the file and has let go of it. Its inode then has no other name.
+	// isRecyclable is set if this process's log has made the file and has closed it. Its inode then has no other name.
 	isRecyclable atomic.Bool
 	// holdCount never rises from 0, at which the file is sealed.
 	holdCount       atomic.Int32

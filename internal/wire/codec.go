@@ -22,7 +22,7 @@ const IdleTimeout = 2 * time.Minute
 // grpc.ForceServerCodecV2(wire.Codec{}) or grpc.ForceCodecV2(wire.Codec{}).
 //
 // The bytes and string fields of a decoded message share one private copy of the input. They stay
-// valid for good, but any one of them keeps the whole copy alive, and appending to one would
+// valid indefinitely, but any one of them keeps the whole copy alive, and appending to one would
 // overwrite the next: clone a field before caching it or appending to it.
 type Codec struct{}
 

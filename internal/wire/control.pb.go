@@ -1929,7 +1929,7 @@ func (x *ClusterStatus) GetCatalogUnavailable() bool {
 	return false
 }
 
-// JoinRequest is idempotent by node.disk_token. It fails with CODE_PERMISSION_DENIED if that token is retired for good,
+// JoinRequest is idempotent by node.disk_token. It fails with CODE_PERMISSION_DENIED if that token is retired permanently,
 // and with CODE_CONDITION_FAILED while a standalone node keeps the cluster from growing.
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

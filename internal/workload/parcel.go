@@ -206,12 +206,12 @@ func (p *parcelWorkload) execute(ctx context.Context, random *rand.Rand) outcome
 	default:
 		result.err = p.get(ctx, s, s.chooseExisting(random, config, p.hotRanks), 0)
 	}
-	result.err = s.judgeError(result.err)
+	result.err = s.filterExpectedError(result.err)
 	return result
 }
 
-// judgeError accepts tenant_not_found exactly if the tenant's deletion has begun.
-func (s *shipper) judgeError(err error) error {
+// filterExpectedError accepts tenant_not_found exactly if the tenant's deletion has begun.
+func (s *shipper) filterExpectedError(err error) error {
 	switch {
 	case err == nil || wire.CodeOf(err) != wire.Code_CODE_TENANT_NOT_FOUND:
 		return err

@@ -22,7 +22,7 @@ func (p *parcelWorkload) runAudits(ctx, running context.Context) {
 		if count%4 == 0 && len(p.churned) > 0 {
 			s = p.churned[random.IntN(len(p.churned))].Load()
 		}
-		p.callInBackground(ctx, func(ctx context.Context) error { return s.judgeError(p.auditTenant(ctx, random, s)) })
+		p.callInBackground(ctx, func(ctx context.Context) error { return s.filterExpectedError(p.auditTenant(ctx, random, s)) })
 	}
 }
 
@@ -66,7 +66,7 @@ func (p *parcelWorkload) auditWatermark(ctx context.Context, s *shipper, key []b
 	if err := ignoreBelowWatermark(err); err != nil {
 		return err
 	}
-	// The watermark may rise meanwhile, so a refusal here is for the checker to judge.
+	// The watermark may rise meanwhile, so a refusal here is for the checker to verify.
 	for _, at := range []hlc.Timestamp{watermark.Watermark, watermark.SafePoint} {
 		if _, err := p.session.scanPage(ctx, &cursor{tenant: s.tenant, at: at, limit: auditPageItems}); ignoreBelowWatermark(err) != nil {
 			return err

@@ -70,7 +70,7 @@ const minNodeSamples = 100
 
 func toMilliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
-// Summarize computes the percentiles and judges the limits.
+// Summarize computes the percentiles and checks the limits.
 func (m *Measurement) Summarize() *Summary {
 	summary := &Summary{
 		Workload: m.Workload, Seed: m.Seed, Seconds: m.Elapsed.Seconds(), OfferedRate: m.OfferedRate,

@@ -14,7 +14,7 @@ import (
 	"github.com/driftproof/driftproof/test/harness"
 )
 
-const fullStopAdvice = "stop all nodes, then start all with the later build"
+const fullStopHint = "stop all nodes, then start all with the later build"
 
 func TestUpgradeFromVersion1(t *testing.T) {
 	t.Parallel()
@@ -41,8 +41,8 @@ func TestUpgradeFromVersion1(t *testing.T) {
 		owner := harness.CreateTenant(t, first, "acme")
 		load := harness.StartLoad(t, owner, cluster.Nodes, requestTimeout)
 		replaceBinaries(t, current, first)
-		waitForLogLine(t, first, "cannot send to peer", fullStopAdvice)
-		waitForLogLine(t, third, "cannot send to peer", fullStopAdvice)
+		waitForLogLine(t, first, "cannot send to peer", fullStopHint)
+		waitForLogLine(t, third, "cannot send to peer", fullStopHint)
 		waitForLogLine(t, first, "cannot report to the controller")
 		waitUntilDown(t, second, first)
 		load.WaitForPuts(t, putsPerStep)
@@ -65,7 +65,7 @@ func TestUpgradeFromVersion1(t *testing.T) {
 		node := clustertest.Start(t, localcluster.Config{Binary: legacy}).Nodes[2]
 		require.NoError(t, node.Wipe())
 		replaceBinaries(t, current, node)
-		waitForLogLine(t, node, "another node refused this node", fullStopAdvice)
+		waitForLogLine(t, node, "another node refused this node", fullStopHint)
 	})
 
 	// The workload and the other commands are programs that were compiled with that version's Go client.

@@ -6,7 +6,7 @@ const (
 	deliveryFile      = "internal/store/delivery.go"
 )
 
-// proofSafeguards keep the boot record (R1), the checkpoint (R4) and a node's answers (R2) truthful.
+// proofSafeguards keep the boot record (R1), the checkpoint (R4) and a node's answers (R2) correct.
 var proofSafeguards = []safeguard{
 	{
 		name: "R1-log-sequence", guard: inSimulation("TestRollbackOfOneDirectoryLosesNoWrite/log"), expected: wrongRead,

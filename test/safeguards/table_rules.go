@@ -21,7 +21,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
-		edits: []edit{{"internal/consensus/support.go", "l.member.now() < l.getSupport().leaseUntil", "true"}},
+		edits: []edit{{"internal/consensus/quorum_grant.go", "l.member.now() < l.getQuorumGrant().leaseUntil", "true"}},
 	},
 	{
 		name: "T9-fresh-timestamp", guard: inSimulation("TestFreshScanIncludesAWriteOnAFasterShard"), expected: `current-reads violated.*a current scan`,

@@ -21,7 +21,7 @@ func Serve(t testing.TB, listener net.Listener, service string, handle framing.H
 	return Run(t, listener, server, grpc.NewServer(server.ShareListener(insecure.NewCredentials())))
 }
 
-// AcceptAll returns a service that refuses nobody.
+// AcceptAll returns a service that refuses no caller.
 func AcceptAll(handle framing.Handler) framing.Service {
 	return func(context.Context) (framing.Handler, error) { return handle, nil }
 }

@@ -17,7 +17,7 @@ const (
 	// earlierQuarantineName holds the quarantine that a restored copy of the same node ID has found beside it.
 	earlierQuarantineName = "earlier-quarantine"
 
-	recoveryAdvice = "restore the whole data directory, or empty it so that the node rejoins under a new ID"
+	recoveryHint = "restore the whole data directory, or empty it so that the node rejoins under a new ID"
 )
 
 var storageNames = [...]string{engineName, logName}
@@ -65,7 +65,7 @@ func (d *Directory) finishStorage() error {
 			if exists, err := checkExists(d.fileSystem, path); err != nil {
 				return err
 			} else if exists {
-				return fmt.Errorf("%s/ exists, but the %s file is missing or does not record it: %s", name, identityName, recoveryAdvice)
+				return fmt.Errorf("%s/ exists, but the %s file is missing or does not record it: %s", name, identityName, recoveryHint)
 			}
 			continue
 		}
@@ -74,19 +74,19 @@ func (d *Directory) finishStorage() error {
 		}
 		owner, err := readRecord(d.fileSystem, d.fileSystem.PathJoin(path, ownerName))
 		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s/ of node %d is missing or was emptied: %s", name, identity.NodeId, recoveryAdvice)
+			return fmt.Errorf("%s/ of node %d is missing or was emptied: %s", name, identity.NodeId, recoveryHint)
 		} else if err != nil {
 			return err
 		}
 		if string(owner) != identity.DiskToken {
 			return fmt.Errorf("%s/ belongs to disk token %s, but node %d has disk token %s: %s",
-				name, owner, identity.NodeId, identity.DiskToken, recoveryAdvice)
+				name, owner, identity.NodeId, identity.DiskToken, recoveryHint)
 		}
 	}
 	return nil
 }
 
-// Quarantine gives up the node ID and moves its storage, which must be closed, aside (S4).
+// Quarantine discards the node ID and moves its storage, which must be closed, aside (S4).
 // The directory keeps its cluster ID and gets a new disk token.
 func (d *Directory) Quarantine() error {
 	for _, name := range storageNames {

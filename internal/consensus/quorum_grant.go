@@ -9,8 +9,8 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// support is the highest ceiling and lease that a majority of bound voters has granted.
-type support struct {
+// quorumGrant is the highest ceiling and lease that a majority of bound voters has granted.
+type quorumGrant struct {
 	// The values are for peers and the applied descriptor, unless peers is nil. They are never carried
 	// over to another configuration: grants bind only elections one membership step away, and the
 	// high-water mark in each step's entry binds the later ones (B6).
@@ -20,10 +20,10 @@ type support struct {
 }
 
 // GetCeiling returns the highest timestamp that a majority of bound voters has durably granted (T2).
-func (l *Leader) GetCeiling() hlc.Timestamp { return l.getSupport().ceiling }
+func (l *Leader) GetCeiling() hlc.Timestamp { return l.getQuorumGrant().ceiling }
 
 // HasLease reports whether no other member can have become leader by the start of this cycle.
-func (l *Leader) HasLease() bool { return l.member.now() < l.getSupport().leaseUntil }
+func (l *Leader) HasLease() bool { return l.member.now() < l.getQuorumGrant().leaseUntil }
 
 // findGrant returns the grant of member's node if it counts for this shard (B2).
 func (l *Leader) findGrant(member *wire.Replica) (lease.Grant, bool) {
@@ -37,12 +37,12 @@ func (l *Leader) findGrant(member *wire.Replica) (lease.Grant, bool) {
 	return lease.Grant{}, false
 }
 
-func (l *Leader) getSupport() *support {
-	s, peers := &l.support, l.member.host.Conditions().Peers
+func (l *Leader) getQuorumGrant() *quorumGrant {
+	s, peers := &l.quorumGrant, l.member.host.Conditions().Peers
 	if s.peers == peers {
 		return s
 	}
-	*s = support{peers: peers}
+	*s = quorumGrant{peers: peers}
 	for _, member := range l.member.state.Shard.Replicas {
 		candidate, _ := l.findGrant(member)
 		if candidate.Ceiling > s.ceiling && l.hasGrantQuorum(func(grant lease.Grant) bool { return grant.Ceiling >= candidate.Ceiling }) {
