@@ -82,7 +82,7 @@ var proofSafeguards = []safeguard{
 	},
 	{
 		name: "R4-commit-before-inheritance", guard: test{"internal/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `inherited before the commit`,
-		edits: []edit{{checkpointFile, "c.exchange(stored, next); err != nil", "c.exchange(stored, next); err != nil && !isInherited"}},
+		edits: []edit{{checkpointFile, "c.compareAndSwap(stored, next); err != nil", "c.compareAndSwap(stored, next); err != nil && !isInherited"}},
 	},
 	{
 		name: "R4-stored-runs", guard: test{"internal/store", "TestCheckpointIsInheritedOnlyUnderThePresentRun"}, expected: `names the peer's new run`,
