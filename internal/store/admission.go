@@ -2,11 +2,9 @@ package store
 
 import (
 	"cmp"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -21,7 +19,7 @@ const (
 	// A queue above the limit for burstTimeout is overload, not a burst. Shedding then lasts until recoveryTimeout after the last excess.
 	burstTimeout    = 250 * time.Millisecond
 	recoveryTimeout = 500 * time.Millisecond
-	// Peers offer a node no leadership until overloadReportTimeout after shedding, which lapses whenever clients back off.
+	// Peers offer a node no leadership until overloadReportTimeout after shedding, which pauses whenever clients back off.
 	overloadReportTimeout = 5 * time.Second
 	// lightTenantLimit is the number of requests in progress up to which a tenant is exempt from shedding.
 	lightTenantLimit = 4
@@ -32,7 +30,7 @@ const (
 )
 
 // admission refuses requests before any work is spent on them: when they would exceed the node's
-// memory, when a queue stands, and when their tenant is over its rate limit.
+// memory, when the queue stays above its limit, and when their tenant is over its rate limit.
 type admission struct {
 	byteCount, requestCount atomic.Int64
 	// tenants holds the requests in progress by tenant ID modulo its length.
@@ -44,7 +42,7 @@ type admission struct {
 	// saturationScore belongs to sampleSaturation; 0 <= saturationScore < 2*saturationSampleCount.
 	saturationScore int
 
-	buckets atomic.Pointer[map[keyspace.TenantID]*tokenBucket]
+	rateLimiter rateLimiter
 }
 
 func measureRequest(request *wire.Request) int64 {
@@ -98,14 +96,7 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !a.isLightTenant(request)) {
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
 	}
-	if buckets := a.buckets.Load(); buckets != nil && request.IsRateLimited() {
-		if bucket := (*buckets)[keyspace.TenantID(request.TenantId)]; bucket != nil {
-			if refusal := bucket.take(now); refusal != nil {
-				return refusal
-			}
-		}
-	}
-	return nil
+	return a.rateLimiter.takeToken(request, now)
 }
 
 func (a *admission) sampleSaturation(workerCount int, now time.Duration) (isSaturated bool) {
@@ -141,56 +132,4 @@ func (a *admission) observeQueue(isExcess bool, now time.Duration) bool {
 		a.excessSince.Store(int64(now))
 	}
 	return false
-}
-
-// tokenBucket admits rate operations a second, and bursts of one second's worth.
-type tokenBucket struct {
-	mutex        sync.Mutex
-	rate, tokens float64
-	refilledAt   time.Duration
-	// requestCount counts the calls of take since TakeTenantCounts.
-	requestCount atomic.Uint64
-}
-
-func (b *tokenBucket) take(now time.Duration) *wire.Response {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.requestCount.Add(1)
-	if now > b.refilledAt {
-		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
-	}
-	if b.tokens < 1 {
-		return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
-	}
-	b.tokens--
-	return nil
-}
-
-// SetTenantLimits replaces the operations a second that this node admits for each tenant. An absent tenant is unlimited.
-func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
-	buckets, previous := make(map[keyspace.TenantID]*tokenBucket, len(rates)), s.admission.buckets.Load()
-	for tenant, rate := range rates {
-		bucket := &tokenBucket{tokens: max(rate, 1)}
-		if previous != nil {
-			bucket = cmp.Or((*previous)[tenant], bucket)
-		}
-		bucket.mutex.Lock()
-		bucket.rate = rate
-		bucket.mutex.Unlock()
-		buckets[tenant] = bucket
-	}
-	s.admission.buckets.Store(&buckets)
-}
-
-// TakeTenantCounts returns the requests of each limited tenant since the last call, admitted or not. It omits counts of 0.
-func (s *Store) TakeTenantCounts() map[keyspace.TenantID]uint64 {
-	counts := map[keyspace.TenantID]uint64{}
-	if buckets := s.admission.buckets.Load(); buckets != nil {
-		for tenant, bucket := range *buckets {
-			if count := bucket.requestCount.Swap(0); count > 0 {
-				counts[tenant] = count
-			}
-		}
-	}
-	return counts
 }

@@ -68,8 +68,11 @@ func (c *checkpointer) isUpdateDue(peers *lease.Snapshot, silent []keyspace.Node
 			return run.NodeId == live.NodeId && (isInUse || run.BootId == live.BootId)
 		})
 	}
-	return slices.ContainsFunc(peers.ListLivePeers(), isMissing) || (!isInUse &&
-		(c.spansVersion != c.store.confirmations.getSpansVersion() || slices.ContainsFunc(silent, func(node keyspace.NodeID) bool { return !peers.IsExcluded(node) })))
+	if slices.ContainsFunc(peers.ListLivePeers(), isMissing) {
+		return true
+	}
+	isAllowed := func(node keyspace.NodeID) bool { return !peers.IsExcluded(node) }
+	return !isInUse && (c.spansVersion != c.store.confirmations.getSpansVersion() || slices.ContainsFunc(silent, isAllowed))
 }
 
 // isInheritedInUse reports whether a replica would need the inherited checkpoint again after another restart.
@@ -81,7 +84,7 @@ func (c *checkpointer) isInheritedInUse() bool {
 	})
 }
 
-// update reads first, so that a node that cannot reach the catalog excludes no node.
+// update reads first, so that a node that cannot reach the catalog excludes no peer.
 func (c *checkpointer) update(hasSilentPeer bool) error {
 	s := c.store
 	stored, err := c.compareAndSwap(nil, nil)

@@ -97,7 +97,3 @@ func (w *worker) ConfirmSpan(span keyspace.Span, floor hlc.Timestamp) {
 	w.store.confirmations.add(span)
 	w.store.syncer.requestRecord()
 }
-
-func (w *worker) IsNodeLost(node keyspace.NodeID) bool { return w.store.config.Members.IsLost(node) }
-
-func (w *worker) IsUnreplicated() bool { return w.store.config.Members.IsUnreplicated() }

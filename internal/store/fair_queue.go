@@ -45,7 +45,7 @@ type fairQueue struct {
 	// queues holds the tenants with an unanswered call, and those that had one in this interval. ordered holds the same.
 	queues  map[uint64]*tenantQueue
 	ordered []*tenantQueue
-	// backlogCount counts toward backlogIntervalCount.
+	// backlogCount is the number of consecutive intervals that have ended with a backlog.
 	backlogCount int
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/consensus"
@@ -16,12 +15,8 @@ import (
 
 // This file implements shard.Host on worker.
 
-const (
-	// diskStallTimeout is how long one sync may take before leaders hand over.
-	diskStallTimeout = time.Second
-	// getsPerTask amortizes an engine iterator, yet lets large batches use several cores.
-	getsPerTask = 64
-)
+// diskStallTimeout is how long one sync may take before leaders hand over.
+const diskStallTimeout = time.Second
 
 func (s *Store) readConditions() consensus.Conditions {
 	now := s.config.Clock.Read()
@@ -103,29 +98,20 @@ func (w *worker) publishDemand() {
 
 func (w *worker) Fail(err error) { w.store.fail(err) }
 
+// StartRead defers a get to the end of the cycle, so that gets share tasks.
 func (w *worker) StartRead(read shard.Read) {
-	request, pool := read.Call.Request, w.store.scanPool
-	if request.Operation == wire.Operation_OPERATION_GET {
+	if read.Call.Request.Operation == wire.Operation_OPERATION_GET {
 		w.gets = append(w.gets, read)
-		return
+	} else {
+		w.store.reads.startScan(read)
 	}
-	if mvcc.IsShortScan(int(request.Limit)) {
-		pool = w.store.shortScanPool
-	}
-	pool.Submit(func() { w.store.executeReads([]shard.Read{read}) })
 }
 
 func (w *worker) startGets() {
-	for reads := range slices.Chunk(w.gets, getsPerTask) {
-		w.store.getPool.Submit(func() { w.store.executeReads(reads) })
-	}
+	w.store.reads.startGets(w.gets)
 	w.gets = nil
 }
 
-func (s *Store) executeReads(reads []shard.Read) {
-	reader := s.config.Engine.NewReader()
-	for _, read := range reads {
-		s.check(read.Execute(reader))
-	}
-	s.check(reader.Close())
-}
+func (w *worker) IsNodeLost(node keyspace.NodeID) bool { return w.store.config.Members.IsLost(node) }
+
+func (w *worker) IsUnreplicated() bool { return w.store.config.Members.IsUnreplicated() }

@@ -1,29 +1,18 @@
 package store
 
 import (
-	"cmp"
-	"maps"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	maintenanceInterval = time.Second
-	defaultLogKeepBytes = 16 << 20
-	// logRetainFactor times the kept size is the log size up to which slow followers hold truncation back.
-	logRetainFactor = 64
-	// flushInterval bounds how long unflushed state holds truncation back.
-	flushInterval = 10 * time.Second
-	// A disk counts as slow from diskSlowTimeout into a sync. That is below diskStallTimeout, so that in a stall of all disks no leader
-	// hands over to an equally stalled peer. It stays slow for diskRecoveryTimeout, or the first to recover would get every leadership.
-	diskSlowTimeout, diskRecoveryTimeout = 300 * time.Millisecond, time.Second
-)
+// A disk counts as slow from diskSlowTimeout into a sync. That is below diskStallTimeout, so that in a stall of all disks no leader
+// hands over to an equally stalled peer. It stays slow for diskRecoveryTimeout, or the first to recover would get every leadership.
+const diskSlowTimeout, diskRecoveryTimeout = 300 * time.Millisecond, time.Second
 
 // syncer is the only task that writes the log to disk. One pass syncs whatever all workers have appended.
 type syncer struct {
@@ -40,12 +29,6 @@ type syncer struct {
 	recordWaiter atomic.Pointer[task.Signal]
 	// acknowledgedSequence <= the log's synced sequence number, and is in the boot record (R1).
 	acknowledgedSequence atomic.Uint64
-	// durableIndexes, when set, asks the next pass to truncate the log up to them.
-	durableIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
-	// blockedCount is the number of consecutive truncations that unflushed state held back.
-	blockedCount atomic.Int64
-	// lastDurableIndexes belongs to maintainLog.
-	lastDurableIndexes map[keyspace.ShardID]uint64
 }
 
 func (s *syncer) requestRecord() {
@@ -118,9 +101,7 @@ func (s *Store) syncLog() {
 		}
 		s.retryBlockedCalls()
 	}
-	if durableIndexes := s.syncer.durableIndexes.Swap(nil); durableIndexes != nil {
-		s.truncateLog(*durableIndexes)
-	}
+	s.check(s.truncator.truncateIfDue())
 }
 
 // syncWithRecords syncs the log, and then permits acknowledgements of that. A record is nil if it has not changed.
@@ -141,49 +122,4 @@ func (s *Store) syncWithRecords(record *wire.PeerRecord, bootRecord *wire.BootRe
 	}
 	s.syncer.acknowledgedSequence.Store(uint64(sequence))
 	return sequence, nil
-}
-
-// truncateLog never passes what the engine has flushed (S5).
-func (s *Store) truncateLog(durableIndexes map[keyspace.ShardID]uint64) {
-	keepBytes := cmp.Or(s.config.LogKeepBytes, defaultLogKeepBytes)
-	waitsForFollowers := s.config.Log.Size() < logRetainFactor*keepBytes
-	isBlocked, err := s.config.Log.Truncate(func(group raftlog.GroupID) uint64 {
-		limit := durableIndexes[group.Shard]
-		if replica := s.registry.get(group.Shard); replica != nil && waitsForFollowers {
-			limit = min(limit, replica.Member.RetainIndex())
-		}
-		return limit
-	}, keepBytes)
-	if s.check(err) && isBlocked {
-		s.syncer.blockedCount.Add(1)
-	} else {
-		s.syncer.blockedCount.Store(0)
-	}
-}
-
-// maintainLog schedules a truncation. A busy engine flushes often enough by itself; an idle one is flushed here.
-func (s *Store) maintainLog() {
-	s.config.Engine.SampleBacklog()
-	if s.config.Engine.GetValueFiles().Size() > 0 {
-		s.cleaner.Fire()
-	}
-	// Older indexes are safe, and enough until they hold a truncation back.
-	durableIndexes := s.syncer.lastDurableIndexes
-	if s.syncer.blockedCount.Load() > 0 {
-		var err error
-		if durableIndexes, err = s.config.Engine.ReadDurableIndexes(); !s.check(err) {
-			return
-		}
-		if !maps.Equal(durableIndexes, s.syncer.lastDurableIndexes) {
-			s.syncer.lastDurableIndexes = durableIndexes
-			s.syncer.blockedCount.Store(0)
-		}
-	}
-	s.syncer.durableIndexes.Store(&durableIndexes)
-	s.syncer.trigger.Fire()
-	if s.syncer.blockedCount.Load() >= int64(flushInterval/maintenanceInterval) {
-		s.syncer.blockedCount.Store(0)
-		s.check(s.config.Engine.Flush())
-	}
-	s.receiver.abortIdle(s.config.Clock.Read().Monotonic)
 }

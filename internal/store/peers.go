@@ -62,7 +62,7 @@ func (s *Store) receiveMessages(from keyspace.NodeID, boot lease.BootID, reader 
 		if reader.err != nil {
 			return
 		}
-		worker := uint64(id) % uint64(len(s.workers))
+		worker := s.getWorkerIndex(id)
 		envelopesByWorker[worker] = append(envelopesByWorker[worker], envelope{node: from, shard: id, message: message, boot: boot})
 	}
 	for index, envelopes := range envelopesByWorker {
@@ -159,35 +159,4 @@ func (s *Store) sendUrgent(to keyspace.NodeID, kind frameKind, message interface
 	if body, err := message.MarshalVT(); s.check(err) {
 		s.config.Network.SendUrgent(to, append(s.newFrame(kind, len(body)), body...))
 	}
-}
-
-// updatePeerNodes returns the sorted IDs of the nodes that share a shard with self.
-// hasSoleVoter reports whether self is the majority of some shard.
-func (r *registry) updatePeerNodes(self keyspace.NodeID) (nodes []keyspace.NodeID, hasSoleVoter bool) {
-	r.mutex.Lock()
-	version := r.descriptorVersion
-	if version == r.peerVersion {
-		defer r.mutex.Unlock()
-		return r.peerNodes, r.hasSoleVoter
-	}
-	r.mutex.Unlock()
-	for _, replica := range r.list() {
-		descriptor := replica.Status().Descriptor
-		hasSoleVoter = hasSoleVoter || descriptor.HasQuorum(func(member *wire.Replica) bool { return member.Node() == self })
-		for _, member := range descriptor.Replicas {
-			if index, isFound := slices.BinarySearch(nodes, member.Node()); !isFound && member.Node() != self {
-				nodes = slices.Insert(nodes, index, member.Node())
-			}
-		}
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.peerNodes, r.hasSoleVoter, r.peerVersion = nodes, hasSoleVoter, version
-	return nodes, hasSoleVoter
-}
-
-func (r *registry) getPeerNodes() []keyspace.NodeID {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.peerNodes
 }

@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/health"
-	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
@@ -26,6 +26,8 @@ import (
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
+
+const maintenanceInterval = time.Second
 
 // Network carries opaque messages to the stores of other nodes.
 type Network interface {
@@ -103,6 +105,7 @@ type Store struct {
 	registry      registry
 	claims        claims
 	syncer        syncer
+	truncator     *logTruncator
 	confirmations confirmations
 	health        nodeHealth
 	tombstones    tombstones
@@ -110,22 +113,19 @@ type Store struct {
 	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
 	renewal       *task.Trigger
 	awaitsCeiling atomic.Bool
-	// Gets, short scans and long reads have separate pools, so none queues behind a longer kind.
-	getPool, shortScanPool, scanPool *task.Pool
-	sendPool                         *task.Pool
-	receiver                         snapshotReceiver
-	admission                        admission
-	fairQueue                        fairQueue
-	writeLoad                        writeLoad
-	safePoints                       safePoints
-	counters                         counters
+	reads         *readExecutor
+	sweeper       *sweeper
+	sendPool      *task.Pool
+	receiver      snapshotReceiver
+	admission     admission
+	fairQueue     fairQueue
+	writeLoad     writeLoad
+	safePoints    safePoints
+	counters      counters
 	// tickedVersion is the peer table's version at tickedAllAt. They and pause belong to tick.
 	pause         pauseDetector
 	tickedVersion uint64
 	tickedAllAt   time.Duration
-	cleaner       *task.Trigger
-	// sweptWatermarks belongs to sweepReplicas.
-	sweptWatermarks map[*shard.View]hlc.Timestamp
 }
 
 // Bootstrap durably writes node's founding replicas of shards. It must precede the first Open.
@@ -169,12 +169,11 @@ func Open(config Config) (*Store, error) {
 		Config:       consensus.Config{Node: config.Node, Counters: &s.counters.Counters, Logger: config.Logger},
 		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
 	}
-	s.getPool = task.NewPool(s.tasks, 8*config.WorkerCount)
-	s.shortScanPool = task.NewPool(s.tasks, config.WorkerCount)
-	s.scanPool = task.NewPool(s.tasks, config.WorkerCount)
+	s.reads = newReadExecutor(s)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
-	s.cleaner = task.NewTrigger(s.tasks, s.cleanValues)
+	s.truncator = &logTruncator{log: config.Log, engine: config.Engine, registry: &s.registry, keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes)}
+	s.sweeper = newSweeper(s)
 	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))
@@ -189,11 +188,11 @@ func Open(config Config) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.runPeriodically(tickInterval, s.tick)
 	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
-	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweepReplicas)
-	s.runPeriodically(maintenanceInterval, s.maintainLog)
+	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweeper.sweepReplicas)
+	s.runPeriodically(maintenanceInterval, s.runMaintenance)
 	s.runPeriodically(lease.HeartbeatInterval, s.checkpointer.maintain)
 	s.runPeriodically(loadInterval, s.reactToLoad)
-	s.runPeriodically(reclaimInterval, s.reclaimSpace)
+	s.runPeriodically(reclaimInterval, s.sweeper.reclaimSpace)
 	return s, nil
 }
 
@@ -204,6 +203,17 @@ func (s *Store) runPeriodically(interval time.Duration, function func()) {
 			_ = s.config.Runtime.Sleep(s.ctx, interval) // The loop condition sees the cancellation.
 		}
 	})
+}
+
+func (s *Store) runMaintenance() {
+	s.config.Engine.SampleBacklog()
+	s.sweeper.scheduleCleaning()
+	if !s.check(s.truncator.scheduleTruncation()) {
+		return
+	}
+	s.syncer.trigger.Fire()
+	s.check(s.truncator.flushIfBlocked())
+	s.receiver.abortIdle(s.ReadMonotonic())
 }
 
 // Close answers all requests and waits for the store's tasks. The caller then closes the engine and the log.
@@ -236,6 +246,8 @@ func (s *Store) check(err error) bool {
 	return err == nil
 }
 
-func (s *Store) findWorker(id keyspace.ShardID) *worker {
-	return s.workers[uint64(id)%uint64(len(s.workers))]
+func (s *Store) getWorkerIndex(id keyspace.ShardID) uint64 {
+	return uint64(id) % uint64(len(s.workers))
 }
+
+func (s *Store) findWorker(id keyspace.ShardID) *worker { return s.workers[s.getWorkerIndex(id)] }

@@ -8,10 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	maxTransactionBytes = 6 << 20
-	defaultTimeout      = 5 * time.Second
-)
+const defaultTimeout = 5 * time.Second
 
 // Submit starts shard operations. It never blocks. It calls respond once for
 // each request, on any task, and respond must not block either.
@@ -76,7 +73,7 @@ func (s *Store) startCalls(calls []*shard.Call) {
 	}
 	callsByWorker := make([][]*shard.Call, len(s.workers))
 	for index, call := range calls {
-		worker := call.Request.ShardId % uint64(len(s.workers))
+		worker := s.getWorkerIndex(keyspace.ShardID(call.Request.ShardId))
 		if callsByWorker[worker] == nil {
 			callsByWorker[worker] = make([]*shard.Call, 0, len(calls)-index)
 		}
@@ -98,56 +95,4 @@ func refuseCalls(calls []*shard.Call) {
 	for _, call := range calls {
 		call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node is stopping"))
 	}
-}
-
-func refuseArgument(format string, arguments ...any) error {
-	return wire.Errorf(wire.Code_CODE_INVALID_ARGUMENT, format, arguments...)
-}
-
-func validateRequest(request *wire.Request) error {
-	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
-	switch request.Operation {
-	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
-		if len(request.RequestId) != len(keyspace.RequestID{}) {
-			return refuseArgument("request_id has %d bytes, expected %d", len(request.RequestId), len(keyspace.RequestID{}))
-		}
-		if request.At != 0 {
-			return refuseArgument("a write cannot set at")
-		}
-		if request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
-			return wire.ValidateAtomicBatch(request)
-		}
-		return wire.ValidateWrite(request.Key, request.Value, request.Condition)
-	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_HISTORY:
-		return wire.ValidateKeyValue(request.Key, nil)
-	case wire.Operation_OPERATION_TRANSACTION:
-		if !isCatalog {
-			return refuseArgument("only the catalog takes transactions")
-		}
-		return validateTransaction(request)
-	case wire.Operation_OPERATION_FENCE:
-		if isCatalog {
-			return refuseArgument("the catalog cannot be fenced")
-		}
-	case wire.Operation_OPERATION_CHECKSUM:
-		if request.At == 0 {
-			return refuseArgument("a checksum needs at")
-		}
-	case wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE:
-		if request.OtherShardId <= uint64(keyspace.CatalogShard) || len(request.Key) > keyspace.MaxKeyBytes {
-			return refuseArgument("other_shard_id %d is not a data shard, or the key has more than %d bytes", request.OtherShardId, keyspace.MaxKeyBytes)
-		}
-	case wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_READ_TIMESTAMP,
-		wire.Operation_OPERATION_CHANGE_REPLICAS, wire.Operation_OPERATION_TRANSFER_LEADER:
-	default:
-		return refuseArgument("operation %s is not a shard operation", request.Operation)
-	}
-	return nil
-}
-
-func validateTransaction(request *wire.Request) error {
-	if size := request.SizeVT(); size > maxTransactionBytes {
-		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the transaction has %d bytes, and the limit is %d", size, maxTransactionBytes)
-	}
-	return wire.ValidateSteps(request.Steps)
 }

@@ -4,26 +4,44 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/task"
 )
 
 const reclaimInterval = 3 * time.Second
 
+// sweeper removes the garbage of the node's replicas, and returns its disk space.
+type sweeper struct {
+	store  *Store
+	engine *mvcc.Engine
+	// cleaner runs cleanValues.
+	cleaner *task.Trigger
+	// sweptWatermarks holds each replica's watermark at the last pass. It belongs to sweepReplicas.
+	sweptWatermarks map[*shard.View]hlc.Timestamp
+}
+
+func newSweeper(store *Store) *sweeper {
+	s := &sweeper{store: store, engine: store.config.Engine}
+	s.cleaner = task.NewTrigger(store.tasks, s.cleanValues)
+	return s
+}
+
 // sweepReplicas sweeps each replica up to the watermark that it has applied (G3).
 // Replicas take turns, one bounded batch each, on a single task (G6).
-func (s *Store) sweepReplicas() {
+func (s *sweeper) sweepReplicas() {
 	swept := map[*shard.View]hlc.Timestamp{}
 	defer func() { s.sweptWatermarks = swept }()
-	defer s.config.Engine.EndSweepPass()
+	defer s.engine.EndSweepPass()
 	var pending []*shard.Status
-	for _, replica := range s.registry.list() {
+	for _, replica := range s.store.registry.list() {
 		status := replica.Status()
 		swept[status.View] = status.Watermark
 		if status.Watermark > s.sweptWatermarks[status.View] && !status.View.IsFrozen {
 			pending = append(pending, status)
 		}
 	}
-	for len(pending) > 0 && s.ctx.Err() == nil {
+	for len(pending) > 0 && s.store.ctx.Err() == nil {
 		status := pending[0]
 		pending = pending[1:]
 		if s.sweepBatch(status) {
@@ -33,16 +51,16 @@ func (s *Store) sweepReplicas() {
 }
 
 // sweepBatch reports whether the replica may have more garbage.
-func (s *Store) sweepBatch(status *shard.Status) bool {
+func (s *sweeper) sweepBatch(status *shard.Status) bool {
 	view := status.View
-	sweep, err := s.config.Engine.PlanSweep(view.Shard, view.Span, status.Watermark, *status.Holds...)
-	if !s.check(err) || sweep == nil {
+	sweep, err := s.engine.PlanSweep(view.Shard, view.Span, status.Watermark, *status.Holds...)
+	if !s.store.check(err) || sweep == nil {
 		return false
 	}
 	isCommitted := view.RunIfValid(func() {
 		removedCount, err := sweep.Commit()
-		s.check(err)
-		s.counters.versionsRemoved.Add(uint64(removedCount))
+		s.store.check(err)
+		s.store.counters.versionsRemoved.Add(uint64(removedCount))
 	})
 	if !isCommitted {
 		sweep.Discard()
@@ -50,16 +68,22 @@ func (s *Store) sweepBatch(status *shard.Status) bool {
 	return isCommitted
 }
 
-func (s *Store) reclaimSpace() {
-	if err := s.config.Engine.ReclaimSpace(s.ctx); s.ctx.Err() == nil {
-		s.check(err)
+func (s *sweeper) reclaimSpace() {
+	if err := s.engine.ReclaimSpace(s.store.ctx); s.store.ctx.Err() == nil {
+		s.store.check(err)
 	}
 }
 
-func (s *Store) cleanValues() {
-	retiredCount, err := s.config.Engine.CleanValues(s.ctx, s.config.IsDiskFull)
-	s.counters.valueFilesCleaned.Add(uint64(retiredCount))
-	if s.ctx.Err() == nil {
-		s.check(err)
+func (s *sweeper) scheduleCleaning() {
+	if s.engine.GetValueFiles().Size() > 0 {
+		s.cleaner.Fire()
+	}
+}
+
+func (s *sweeper) cleanValues() {
+	retiredCount, err := s.engine.CleanValues(s.store.ctx, s.store.config.IsDiskFull)
+	s.store.counters.valueFilesCleaned.Add(uint64(retiredCount))
+	if s.store.ctx.Err() == nil {
+		s.store.check(err)
 	}
 }

@@ -170,7 +170,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving`,
-		edits: []edit{{"internal/store/log.go", "limit := durableIndexes[group.Shard]", "limit := ^uint64(0)"}},
+		edits: []edit{{"internal/store/log_truncation.go", "limit := (*durableIndexes)[group.Shard]", "limit := ^uint64(0)"}},
 	},
 	{
 		name: "N3-fence-on-reads", guard: inSimulation("TestReadWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a get succeeded at timestamp`,

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// rateLimiter applies this node's part of each tenant's rate limit. The zero value limits no tenant.
+type rateLimiter struct {
+	// buckets is replaced, never modified.
+	buckets atomic.Pointer[map[keyspace.TenantID]*tokenBucket]
+}
+
+func (l *rateLimiter) getBuckets() map[keyspace.TenantID]*tokenBucket {
+	if buckets := l.buckets.Load(); buckets != nil {
+		return *buckets
+	}
+	return nil
+}
+
+// takeToken returns a refusal, or nil.
+func (l *rateLimiter) takeToken(request *wire.Request, now time.Duration) *wire.Response {
+	if bucket := l.getBuckets()[keyspace.TenantID(request.TenantId)]; bucket != nil && request.IsRateLimited() {
+		return bucket.take(now)
+	}
+	return nil
+}
+
+// tokenBucket admits rate operations a second, and bursts of one second's worth.
+type tokenBucket struct {
+	mutex        sync.Mutex
+	rate, tokens float64
+	refilledAt   time.Duration
+	// requestCount counts the calls of take since TakeTenantCounts.
+	requestCount atomic.Uint64
+}
+
+func (b *tokenBucket) take(now time.Duration) *wire.Response {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.requestCount.Add(1)
+	if now > b.refilledAt {
+		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
+	}
+	if b.tokens < 1 {
+		return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
+	}
+	b.tokens--
+	return nil
+}
+
+// SetTenantLimits replaces the operations a second that this node admits for each tenant. An absent tenant is unlimited.
+func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
+	limiter := &s.admission.rateLimiter
+	buckets := make(map[keyspace.TenantID]*tokenBucket, len(rates))
+	for tenant, rate := range rates {
+		bucket := cmp.Or(limiter.getBuckets()[tenant], &tokenBucket{tokens: max(rate, 1)})
+		bucket.mutex.Lock()
+		bucket.rate = rate
+		bucket.mutex.Unlock()
+		buckets[tenant] = bucket
+	}
+	limiter.buckets.Store(&buckets)
+}
+
+// TakeTenantCounts returns the requests of each limited tenant since the last call, admitted or not. It omits counts of 0.
+func (s *Store) TakeTenantCounts() map[keyspace.TenantID]uint64 {
+	counts := map[keyspace.TenantID]uint64{}
+	for tenant, bucket := range s.admission.rateLimiter.getBuckets() {
+		if count := bucket.requestCount.Swap(0); count > 0 {
+			counts[tenant] = count
+		}
+	}
+	return counts
+}
