@@ -46,6 +46,7 @@ func newNodeModeCommand(use, summary string, mode client.NodeMode, modeName stri
 		Long: summary + ".\nNODE is an ID or a gRPC address from 'cluster status'. The cluster continues if this command ends early.",
 	}
 	flags := addClientFlags(command, timeout)
+	command.Flag("timeout").Usage = "how long to wait until the node is " + modeName
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runConnected(command, func(ctx context.Context, cluster *connection) error {
 			startCtx, cancel := context.WithTimeout(ctx, defaultTimeout)

@@ -80,6 +80,9 @@ type positiveDuration time.Duration
 // addPositiveDurationFlag adds a duration flag that refuses zero and negative values.
 func addPositiveDurationFlag(command *cobra.Command, name string, defaultValue time.Duration, usage string) *time.Duration {
 	command.Flags().Var((*positiveDuration)(&defaultValue), name, usage)
+	if defaultValue == 0 {
+		command.Flag(name).DefValue = "" // The help would show "(default 0s)", which the flag refuses.
+	}
 	return &defaultValue
 }
 
