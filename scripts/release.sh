@@ -17,7 +17,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64};
 	echo "Building dist/$name.tar.gz with CGO_ENABLED=$cgo"
 	CGO_ENABLED=$cgo GOOS=${platform%/*} GOARCH=${platform#*/} \
 		go build -buildvcs=auto -trimpath -ldflags "-s -X main.releaseVersion=$version" -o "dist/$name/driftproof" ./cmd/driftproof
-	cp -R LICENSE README.md docs deploy api/driftproof/v1/driftproof.proto "dist/$name"
+	cp -R LICENSE README.md CHANGELOG.md docs deploy api/driftproof/v1/driftproof.proto "dist/$name"
 	tar -C dist -czf "dist/$name.tar.gz" "$name"
 	rm -r "dist/$name"
 done
