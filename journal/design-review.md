@@ -23,7 +23,7 @@ An early snapshot is still exempt if no acknowledged deletion shows who had the 
 | --- | --- | --- |
 | Repeated lines and function bodies | Three copies of the constructor of `invalid_argument` errors, three of a cancellable sleep, two of a test's gRPC server | Merged |
 | `deadcode -test` | Three functions, all in the public client API | Kept |
-| Hand-written files over 400 lines | The checker's rule tests, and the public `.proto` | Split the tests. The `.proto` is one service |
+| Files over 400 lines, other than generated ones | The checker's rule tests, and the public `.proto` | Split the tests. The `.proto` is one service |
 | Layers | No upward import, but the linter had no rule, or a partial one, for the client, server and tool packages | Every library package but the test support has a rule. Seven deliberate violations were all reported |
 | Vocabulary | A few metaphors in names, such as `abdicate`, `isSyncDoomed` and `getQuietRate` | Renamed |
 | Unit tests | One test of `kv` had failed since the router began to repeat an `overloaded` refusal | It injects `disk_full` instead, with the same assertions |

@@ -1,6 +1,6 @@
 # Running on 15 to 600 machines
 
-The sections up to "600 machines" are the first round. [The second](#second-round) addresses what that left broken.
+The sections up to "600 machines" are the first series of runs. [The second](#second-series) addresses what that left broken.
 
 ## Problem and rig
 
@@ -96,7 +96,7 @@ a zone's disk stall, a power loss of the catalog's leader and a zone cut off. No
 
 Not tried: catalog replicas on larger machines that hold no data, reports that are aggregated on the way, and splitting a large tenant before loading it.
 
-## Second round
+## Second series
 
 The stalled cleanup is in [safe-point.md](safe-point.md#a-slow-leader).
 
@@ -154,7 +154,7 @@ It then stayed between 1.1 and 1.7 times the mean at 400 and 500 a second.
 
 ### Scaling again
 
-The rig differed from the first round's: 40,000 keys a node, a GC interval of 2 s, and a four-core load machine for every 15 to 17 nodes, which is too little for 1,333 a second.
+The rig differed from that of the first series: 40,000 keys a node, a GC interval of 2 s, and a four-core load machine for every 15 to 17 nodes, which is too little for 1,333 a second.
 Rates ran in descending order, after 45 to 70 s at the first. [The results](../docs/performance.md#separate-machines) miss the goal. Histories were verified only on 15 and 600 nodes.
 The figures for 201 lack one of 13 processes, whose file was not retrieved.
 

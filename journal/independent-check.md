@@ -44,13 +44,13 @@ No run showed a lost write, a timestamp out of order, a wrong value or a write a
 1. **A later history page was refused above the safe point**, even under a snapshot. It was read at the cursor, which the
    watermark can pass between pages. This caused the `safe_point` and `snapshot_hold` violations.
 2. **A deleted tenant's snapshot could not be released**, by any path or command, and held back the purge until its TTL.
-   Found by hand; `snapshot_release` was added for it.
+   Found outside the test; `snapshot_release` was added for it.
 3. **`watermark` describes only the current tenant ID.** After a re-create, a read by name far below it is answered while a
-   snapshot holds the predecessor. Found by hand. The checker compares only responses about the same ID.
+   snapshot holds the predecessor. Found outside the test. The checker compares only responses about the same ID.
 4. **A follower answered below a watermark that had already been reported**, because it applies later than the leader. The
    data was exact.
 
-## Tried by hand
+## Tried outside the test
 
 - The examples of `docs/api.md` (HTTP) and `docs/cli.md`, the size limits, and about 50 malformed or careless requests.
 - An old copy, an old copy restored in place, and an empty disk, each restarted with only the replica that had missed the

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The authors of each feature also wrote its page, so nobody had used the product from the docs alone. A model that had written none of it
+Each page was written together with its feature, so the product had never been used from the docs alone. A model that had written none of it
 did so, as an operator and as a billing engineer, before it read the code. No person took part.
 
 ## The trial
@@ -42,7 +42,7 @@ may log a warning that it cannot read the tokens.
 
 ## Review of replaced tests
 
-The same model checked tests whose expectations others had changed. A mutation is a deliberate bug, built with `go test -overlay`.
+The same model checked tests whose expectations had changed. A mutation is a deliberate bug, built with `go test -overlay`.
 
 | Test | Finding | Change |
 | --- | --- | --- |

@@ -1,0 +1,26 @@
+# Long runs of the checks
+
+[Testing](../docs/testing.md#largest-runs) gives one figure for each check. This file keeps the others.
+
+## Up to `11d02b0`
+
+| Run | Size | Result |
+| --- | --- | --- |
+| Simulation | 100,000 mixed seeds, 3,000 of splits and merges, and 3,000 with copied disks | No failure. Each seed that failed in another run is a test; see [the journal](simulation.md) |
+| `driftproof chaos --nodes 6 --shards 64 --duration 3m --faults kill,skew-inside` | 792,000 operations | No violation |
+| `parcel` for 6 minutes on six separate one-core machines, with clocks set to -300 to +300 ms. Real faults: 6 power losses of one machine and 2 of all, 12 partitions (9 of them one-way), 10 clock steps of +1 h or -5 s, 4 pauses | 1.2 million operations | `verify --linearizability` finds nothing, the replicas agree, and no node discarded its data |
+| `driftproof chaos` for two hours at 1,200 operations a second on 5 nodes, twice with every fault and once without restarts | 30.2 million calls | Every check passes. From the second half hour to the last, latency and goroutines stayed level, and memory rose by 3 to 4%. Disk use rose by 9 to 17% and the garbage backlog by 19 to 26%, probably because deletes that failed left live keys behind; see [the journal](duration.md) |
+| The same with every fault for 25 minutes | 2.1 million calls | Every check passes |
+| `parcel` on 201 and on 598 separate machines, with power losses, a zone's disk stall and a zone cut off | 96 and 113 million records, about 80% of the operations | `verify` passes on each load machine. Keys that several processes write got only the inline checks |
+| `parcel` on 600 nodes that share 41 machines, with a power loss of the catalog's leader | 12.5 million records, about 80% of the operations | `verify` passes on all 30 histories |
+| `parcel` with 32 KiB values, which the log writes with direct I/O, on three separate machines that all lose power 20 times | 358,000 operations | `verify --linearizability` finds nothing. That power loss keeps completed direct writes, so it cannot show a missing flush of a disk's own cache |
+| The black-box test for 4 minutes each, twice on 3 nodes and once on 5 | 3.5 million operations | No violation. [The journal](independent-check.md) lists the promises that it does not check |
+
+The simulation, the 25-minute run and the black-box runs include every fix up to `11d02b0`. The two-hour runs predate the scan's read-ahead, the flood throttle's
+rate threshold and the checks on a deposed controller. The other runs used earlier versions.
+Nothing has run for longer than two hours. Injected disk stalls and `SIGKILL` stand in for power loss everywhere but in the simulation and on separate machines.
+
+## Sensitivity of random seeds
+
+With five of the rules for merges removed, 2 of 1,200 seeds failed. Without the restart rules (`R1-unconfirmed-at-start`), 12 of 200 seeds failed
+and one never ended. Without the sample of clocks (`T6-cluster-sample`), 12 failed.
