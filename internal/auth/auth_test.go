@@ -136,7 +136,7 @@ func TestConcurrentRepeatedCreationsAppendOnce(t *testing.T) {
 }
 
 func TestUnknownLogFormatIsRefused(t *testing.T) {
-	value := encodeResponse(&wire.TokenLogEntry{FormatVersion: logFormatVersion + 1}).Value
+	value := wire.Marshal(&wire.TokenLogEntry{FormatVersion: logFormatVersion + 1})
 	require.ErrorContains(t, newTable().applyItem(&wire.Item{Key: makeLogKey(1), Value: value}), "format version 2")
 	require.ErrorContains(t, newTable().applyItem(&wire.Item{Key: makeLogKey(2), Value: value}), "lacks entry 1")
 }
@@ -173,7 +173,7 @@ func BenchmarkGuardStream(b *testing.B) {
 func BenchmarkAuthenticate(b *testing.B) {
 	a := NewAuthenticator(Config{})
 	secret, creation := newCreation()
-	entry := encodeResponse(&wire.TokenLogEntry{FormatVersion: logFormatVersion, Creation: creation}).Value
+	entry := wire.Marshal(&wire.TokenLogEntry{FormatVersion: logFormatVersion, Creation: creation})
 	require.NoError(b, a.table.applyItem(&wire.Item{Key: makeLogKey(1), Value: entry}))
 	a.isLoaded.Store(true)
 	headers := []string{"Bearer " + secret}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/router"
@@ -21,11 +20,7 @@ const (
 
 // handleRequest executes OPERATION_TOKEN or OPERATION_TOKEN_SYNC. It blocks until the request's timeout at most.
 func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, request *wire.Request) *wire.Response {
-	timeout := router.DefaultTimeout
-	if request.TimeoutMs > 0 {
-		timeout = time.Duration(request.TimeoutMs) * time.Millisecond
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.GetTimeout(), router.DefaultTimeout))
 	defer cancel()
 	if request.Operation == wire.Operation_OPERATION_TOKEN_SYNC {
 		return a.handleSync(ctx, request.Value)
@@ -34,16 +29,7 @@ func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, re
 	if err := decoded.UnmarshalVT(request.Value); err != nil {
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token request: %v", err)
 	}
-	response, err := a.executeRequest(ctx, caller, decoded)
-	if err != nil {
-		return wire.ErrorResponse(err)
-	}
-	return encodeResponse(response)
-}
-
-func encodeResponse(message interface{ MarshalVT() ([]byte, error) }) *wire.Response {
-	value, _ := message.MarshalVT() // Generated marshalers of proto3 messages never fail.
-	return &wire.Response{Value: value}
+	return wire.EncodeResult(a.executeRequest(ctx, caller, decoded))
 }
 
 func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, request *wire.TokenRequest) (*wire.TokenResponse, error) {
@@ -173,7 +159,7 @@ func (a *Authenticator) appendEntry(ctx context.Context, entry *wire.TokenLogEnt
 	}
 	defer a.appendLock.Release(1)
 	entry.FormatVersion = logFormatVersion
-	value := encodeResponse(entry).Value
+	value := wire.Marshal(entry)
 	if err := a.readLog(ctx); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 const maxControlBytes = 1 << 20
 
 // tenantTokenField sets is_tenant_token when it is appended to an encoded wire.ControlRequest: the last value of a field counts.
-var tenantTokenField, _ = (&wire.ControlRequest{IsTenantToken: true}).MarshalVT() // A bool cannot fail to encode.
+var tenantTokenField = wire.Marshal(&wire.ControlRequest{IsTenantToken: true})
 
 // guard authorizes the requests of one stream of package batchconn.
 type guard struct {

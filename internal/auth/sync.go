@@ -104,7 +104,7 @@ func (a *Authenticator) sendSync(ctx context.Context, node *wire.Node, request *
 	}
 	request.EntryCount = a.table.countEntries()
 	encoded, err := a.config.Peers.Call(ctx, node.Address, &wire.Request{
-		Operation: wire.Operation_OPERATION_TOKEN_SYNC, Value: encodeResponse(request).Value, TimeoutMs: uint32((timeout * 3 / 4).Milliseconds()) + 1,
+		Operation: wire.Operation_OPERATION_TOKEN_SYNC, Value: wire.Marshal(request), TimeoutMs: uint32((timeout * 3 / 4).Milliseconds()) + 1,
 	})
 	if err != nil {
 		return nil, err
@@ -134,5 +134,5 @@ func (a *Authenticator) handleSync(ctx context.Context, value []byte) *wire.Resp
 	if sequence := request.RevocationSequence; sequence != 0 && sequence <= response.EntryCount {
 		response.ConfirmedNodeIds = a.collectConfirmations(ctx, sequence, request.ForwardTo)
 	}
-	return encodeResponse(response)
+	return wire.EncodeResult(response, nil)
 }

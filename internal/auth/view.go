@@ -75,7 +75,7 @@ func (v *tenantView) filterDirectory(value []byte) *wire.Response {
 	for _, node := range directory.Nodes {
 		visible.Nodes = append(visible.Nodes, &wire.Node{Id: node.Id, Address: node.Address, Zone: node.Zone, StartCount: node.StartCount})
 	}
-	return encodeResponse(visible)
+	return wire.EncodeResult(visible, nil)
 }
 
 // filterControl hides the earlier and later tenants of the same name.
@@ -87,5 +87,5 @@ func (v *tenantView) filterControl(value []byte) *wire.Response {
 	if response.Tenant != nil && response.Tenant.Id != v.tenant.Id {
 		response.Tenant, response.TenantHidden, response.TokenTenant = nil, true, v.tenant
 	}
-	return encodeResponse(response)
+	return wire.EncodeResult(response, nil)
 }

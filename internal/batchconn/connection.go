@@ -101,7 +101,7 @@ func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Res
 
 // enqueueCall returns the stream if the call is its only one. The caller then writes it, and saves a wake-up.
 func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pending *call) (idleStream *framing.Stream, err error) {
-	timeout := time.Duration(request.TimeoutMs) * time.Millisecond
+	timeout := request.GetTimeout()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) >= maxQueuedBatches {

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/membudget"
@@ -77,7 +76,7 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	if budget := p.config.LocalBudget; request.MeasurePayload() > maxBatchBytes && budget != nil {
-		heldBytes, err := budget.AdmitRequest(ctx, int64(request.MeasurePayload()), membudget.LimitWait(time.Duration(request.TimeoutMs)*time.Millisecond))
+		heldBytes, err := budget.AdmitRequest(ctx, int64(request.MeasurePayload()), membudget.LimitWait(request.GetTimeout()))
 		if err != nil {
 			return wire.ErrorResponse(err), nil
 		}

@@ -117,7 +117,7 @@ func (s *serverStream) deferRead(batch *activeBatch, id uint64, cost int64) bool
 	if batch.deferredAt.IsZero() {
 		batch.deferredAt = time.Now()
 	}
-	deadline := batch.deferredAt.Add(membudget.LimitWait(time.Duration(request.TimeoutMs) * time.Millisecond))
+	deadline := batch.deferredAt.Add(membudget.LimitWait(request.GetTimeout()))
 	if s.deferred = append(s.deferred, deferredRead{request, batch, cost, deadline}); len(s.deferred) == 1 {
 		go s.repeatDeferredReads(s.writer.Context())
 	}

@@ -58,7 +58,7 @@ func makePrefixEnd(prefix string) []byte {
 
 // record is a stored message.
 type record interface {
-	MarshalVT() ([]byte, error)
+	wire.Marshaler
 	UnmarshalVT(data []byte) error
 }
 

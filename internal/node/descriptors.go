@@ -20,6 +20,7 @@ const (
 
 // descriptorPlan divides the process's file descriptors. A quarter stays unassigned, for the Raft log and outgoing connections.
 type descriptorPlan struct {
+	totalLimit       int
 	engineFileLimit  int
 	connectionLimits [connlimit.ClassCount]int
 }
@@ -40,6 +41,7 @@ func planDescriptors(descriptorLimit int, memory ByteSize) descriptorPlan {
 	share := (descriptorLimit - max(descriptorLimit/4, minReservedDescriptors)) / 3
 	clientLimit := min(share, int(memory/memoryPerClientConnection))
 	return descriptorPlan{
+		totalLimit:       descriptorLimit,
 		engineFileLimit:  share,
 		connectionLimits: [...]int{connlimit.Unauthenticated: clientLimit / 2, connlimit.Client: clientLimit, connlimit.Peer: share / 2},
 	}

@@ -17,7 +17,9 @@ const garbagePercent = 400
 // getReserve returns the part of the budget for what neither share counts: the executable, and the
 // blocks that malloc keeps after a backlog of memtables has displaced them from the cache.
 func getReserve(budget ByteSize) ByteSize {
-	return min(max((max(budget, 256<<20)-256<<20)/4, min(budget/8, 32<<20)), 256<<20)
+	const executableBytes, maxReserve = 32 * mebibyte, 256 * mebibyte
+	mallocBytes := max(budget-maxReserve, 0) / 4
+	return min(max(mallocBytes, min(budget/8, executableBytes)), maxReserve)
 }
 
 // getEngineShare returns the part of the budget for the engine's block cache and memtables.

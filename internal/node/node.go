@@ -4,65 +4,37 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"runtime"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/bootmemory"
-	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/exitnotice"
-	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/framing"
-	"github.com/driftproof/driftproof/internal/health"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/node/core"
 	"github.com/driftproof/driftproof/internal/pacing"
-	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// drainTimeout bounds the handover of leaderships at shutdown.
-	drainTimeout = 5 * time.Second
-	// httpShutdownTimeout is how long HTTP requests in progress may take to finish at shutdown.
-	httpShutdownTimeout = time.Second
-)
-
 // process connects a core.Node to the operating system.
 type process struct {
+	environment
 	observer  *exitnotice.Observer
 	config    Config
 	endpoints endpoints
-	clock     *hlc.SystemClock
-	// These six apply the injected faults if config.FaultInjection is set.
-	fileSystem        vfs.FS
-	dialOptions       []grpc.DialOption
-	serverOptions     []grpc.ServerOption
-	dialer            framing.Dialer
-	wrapAccepted      func(context.Context, framing.Socket) (framing.Socket, error)
-	readSegmentCounts func() health.SegmentCounts
-	setFaults         func(faults.Settings) error
 	// credentials are those of the gRPC port.
 	credentials credentials.TransportCredentials
 	// These two are nil on an unsecured node.
@@ -96,21 +68,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	grpcListener, err := connlimit.ListenTCP(endpoints.grpcListen)
+	listeners, err := openListeners(endpoints)
 	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
+		return err
 	}
-	defer grpcListener.Close()
-	httpListener, err := connlimit.ListenTCP(endpoints.httpListen)
-	if err != nil {
-		return fmt.Errorf("--http: %w", err)
-	}
-	defer httpListener.Close()
-	noticeSocket, err := net.ListenPacket("udp", grpcListener.Addr().String())
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	defer noticeSocket.Close()
+	defer listeners.close()
 	observer, err := exitnotice.Start()
 	if err != nil {
 		return fmt.Errorf("start the observer process: %w", err)
@@ -128,12 +90,18 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer batcher.Close()
-	p := newProcess(config, endpoints, pacing.NewFS())
-	p.batcher = batcher
-	p.pacer, p.descriptors = pacer, planDescriptors(descriptorLimit, config.Memory)
-	p.callBudget, p.streamBudget = membudget.New(getTransferShare(config.Memory)), membudget.New(getTransferShare(config.Memory))
-	p.observer = observer
-	p.connections = connlimit.New(p.descriptors.connectionLimits)
+	descriptors, transferBytes := planDescriptors(descriptorLimit, config.Memory), getTransferShare(config.Memory)
+	p := &process{
+		environment: newEnvironment(endpoints.grpcAdvertised, config.FaultInjection),
+		config:      config, endpoints: endpoints, observer: observer, pacer: pacer, batcher: batcher,
+		credentials: insecure.NewCredentials(), descriptors: descriptors, connections: connlimit.New(descriptors.connectionLimits),
+		callBudget: membudget.New(transferBytes), streamBudget: membudget.New(transferBytes),
+	}
+	return p.runNode(ctx, listeners)
+}
+
+func (p *process) runNode(ctx context.Context, listeners listeners) error {
+	config, endpoints := &p.config, &p.endpoints
 	if err := p.loadCertificates(); err != nil {
 		return err
 	}
@@ -155,25 +123,13 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger.Info("listening", "address", endpoints.grpcAdvertised, "http_address", endpoints.httpAdvertised,
 		"zone", config.Zone, "data_directory", config.DataDirectory, "memory", config.Memory.String(), "fault_injection", config.FaultInjection,
 		"secure", p.certificates != nil, "build", config.BuildName,
-		"descriptor_limit", descriptorLimit, "client_connection_limit", p.descriptors.connectionLimits[connlimit.Client])
-	if err := p.serve(ctx, p.connections.WrapListener(grpcListener), p.connections.WrapListener(httpListener), noticeSocket); err != nil {
+		"descriptor_limit", p.descriptors.totalLimit, "client_connection_limit", p.descriptors.connectionLimits[connlimit.Client])
+	if err := p.serve(ctx, listeners); err != nil {
 		config.Logger.Error("the node failed", "error", err)
 		return err
 	}
 	config.Logger.Info("stopped")
 	return nil
-}
-
-func newProcess(config Config, endpoints endpoints, fileSystem vfs.FS) *process {
-	p := &process{config: config, endpoints: endpoints, clock: hlc.NewSystemClock(), fileSystem: fileSystem, credentials: insecure.NewCredentials()}
-	if p.readSegmentCounts = readSegmentCounts; config.FaultInjection {
-		injector := faults.NewInjector(p.clock)
-		p.fileSystem, p.setFaults = injector.WrapFS(p.fileSystem), injector.Apply
-		p.dialOptions, p.serverOptions = injector.DialOptions(endpoints.grpcAdvertised), injector.ServerOptions()
-		p.readSegmentCounts = injector.WrapSegmentCounts(readSegmentCounts)
-		p.dialer, p.wrapAccepted = injector.NewDialer(endpoints.grpcAdvertised), injector.WrapAccepted
-	}
-	return p
 }
 
 func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) core.Config {
@@ -191,13 +147,9 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		RepairDelay:       p.config.RepairDelay,
 		Placement:         controller.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
 		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
-		EngineMemoryBytes: int64(getEngineShare(p.config.Memory)),
-		EngineFileLimit:   p.descriptors.engineFileLimit,
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
-		AdmitLargeValue:   newFetchLimit(getTransferShare(p.config.Memory) / 2),
-		Pace:              p.pacer.Pace,
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
 		ReadCPUTime:       readCPUTimePerCore,
@@ -211,6 +163,12 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		OpenNetwork:       p.openNetwork,
 		OnTokenLog:        p.observeTokenLog,
 		Logger:            p.config.Logger,
+		Engine: mvcc.Options{
+			MemoryBytes:     int64(getEngineShare(p.config.Memory)),
+			MaxOpenFiles:    p.descriptors.engineFileLimit,
+			AdmitLargeValue: newFetchLimit(getTransferShare(p.config.Memory) / 2),
+			Pace:            p.pacer.Pace,
+		},
 	}
 }
 
@@ -247,82 +205,4 @@ func (p *process) readSample() sample {
 		current.network = latest.Stats()
 	}
 	return current
-}
-
-func (p *process) listAppliedTenants(ctx context.Context, name string) []*wire.Tenant {
-	return catalog.ListAppliedTenants(name, func(start, end []byte) []*wire.Response {
-		return p.node.Router().ScanAppliedCatalog(ctx, start, end)
-	})
-}
-
-func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) {
-	db := kv.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
-	registry := newRegistry(p.readSample)
-	registerConnectionMetrics(registry, p.connections)
-	registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "driftproof_memory_waits_total", Help: "Large requests and responses that had to wait for memory."},
-		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
-	api := server.Config{
-		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
-		CheckReady: p.node.CheckCaughtUp,
-		Budget:     p.callBudget,
-		Metrics:    registry,
-		SetFaults:  p.setFaults,
-		Logger:     p.config.Logger,
-	}
-	authOptions := p.configureAccess(&api, db, registry)
-	streamServer := framing.NewServer(map[string]framing.Service{batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream}, p.wrapAccepted)
-	grpcServer := grpc.NewServer(slices.Concat(authOptions, server.NewConnectionOptions(), transport.ServerOptions(), p.serverOptions,
-		[]grpc.ServerOption{streamServer.ShareListener(p.credentials)})...)
-	p.peerService.Register(grpcServer)
-	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
-	server.RegisterGRPC(grpcServer, api)
-	return streamServer, grpcServer, server.NewHTTPServer(api)
-}
-
-// serve runs the node and its servers until ctx is done or one of them fails.
-func (p *process) serve(ctx context.Context, grpcListener, httpListener net.Listener, noticeSocket net.PacketConn) error {
-	streamServer, grpcServer, httpServer := p.createServers()
-	ctx, stop := context.WithCancel(ctx)
-	group, ctx := errgroup.WithContext(ctx)
-	p.startExitNotices(ctx, group, noticeSocket)
-	httpListener = p.startSecurity(ctx, group, httpListener)
-	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
-	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
-	group.Go(func() error {
-		defer stop() // A decommissioned node returns nil, which does not cancel the group.
-		// The servers outlive the store, so that they deliver its answers to the requests in progress.
-		err := p.runAndDrain(ctx)
-		shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
-		defer cancel()
-		grpcServer.Stop()
-		streamServer.Close() // The streams of peers and clients never end by themselves.
-		if httpServer.Shutdown(shutdownContext) != nil {
-			_ = httpServer.Close()
-		}
-		return err
-	})
-	return group.Wait()
-}
-
-// runAndDrain keeps the node running after ctx is done, until it has handed over its leaderships.
-func (p *process) runAndDrain(ctx context.Context) error {
-	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
-	defer context.AfterFunc(ctx, func() {
-		defer stop()
-		drainContext, cancel := context.WithTimeout(runContext, drainTimeout)
-		defer cancel()
-		if err := p.node.Drain(drainContext); err != nil {
-			p.config.Logger.Warn("stopping before every leadership has been handed over", "error", err)
-		}
-	})()
-	return p.node.Run(runContext)
-}
-
-func ignoreError(err, expected error) error {
-	if errors.Is(err, expected) {
-		return nil
-	}
-	return err
 }

@@ -115,7 +115,7 @@ func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 // sendStep repeats only a request for the inventory: any other step may be outdated once it is refused.
 func (r *Rebuild) sendStep(ctx context.Context, nodeID uint64, step *wire.RebuildStep) (*wire.ReplicaInventory, error) {
 	node := r.Nodes[slices.IndexFunc(r.Nodes, func(node *wire.Node) bool { return node.Id == nodeID })]
-	for value := wire.EncodeResult(step, nil).Value; ; {
+	for value := wire.Marshal(step); ; {
 		response, err := r.Caller.Call(ctx, node.Address, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD_STEP, Value: value})
 		if err == nil {
 			err = response.Err()

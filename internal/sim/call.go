@@ -99,7 +99,7 @@ func executeCall[T any](ctx context.Context, from endpoint, target *Node, timeou
 // Call implements router.Caller.
 func (e endpoint) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
 	c, sent := e.cluster, request.CloneVT()
-	timeout := time.Duration(request.TimeoutMs)*time.Millisecond + expiryGrace
+	timeout := request.GetTimeout() + expiryGrace
 	return executeCall(ctx, e, c.findByAddress(address), timeout, func(server *instance, respond func(*wire.Response, error)) {
 		isAnswered, arrival := false, c.observeArrival(sent)
 		server.core.Submit([]*wire.Request{sent}, func(response *wire.Response) {

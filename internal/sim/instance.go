@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/node/core"
 )
 
@@ -65,7 +66,10 @@ func (i *instance) run(disk, memory *fileSystem) {
 	i.core, err = core.Open(core.Config{
 		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(node.index%c.config.ZoneCount), Seeds: c.addresses,
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
-		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, EngineMemoryBytes: engineMemoryBytes, CacheBytes: c.config.CacheBytes, ManualFlush: true,
+		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, CacheBytes: c.config.CacheBytes,
+		Engine: mvcc.Options{
+			MemoryBytes: engineMemoryBytes, ManualFlush: true, SimulateLatency: i.delayEngineCall, SeparatesEagerly: c.config.SeparatesEagerly,
+		},
 		SegmentBytes: c.config.SegmentBytes, LogKeepBytes: c.config.SegmentBytes, MinLease: c.config.MinLease,
 		FS: disk, BootFS: memory, ExitToken: i.exitToken, BootDirectory: "/",
 		Clock: i.clock, Runtime: &i.process, Caller: i.getEndpoint(), Exchanger: i.getEndpoint(),
@@ -73,8 +77,8 @@ func (i *instance) run(disk, memory *fileSystem) {
 			i.network = &peerNetwork{instance: i, config: config}
 			return i.network
 		},
-		OnStoreOpen: i.observeStore, SimulateEngineLatency: i.delayEngineCall, SeparatesEagerly: c.config.SeparatesEagerly,
-		Logger: slog.New(logHandler{instance: i}),
+		OnStoreOpen: i.observeStore,
+		Logger:      slog.New(logHandler{instance: i}),
 	})
 	if err == nil {
 		i.Go(i.flushPeriodically)

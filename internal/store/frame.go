@@ -71,8 +71,7 @@ const controlFlags = 0
 // appendMessage omits entry indexes, which count up from the message's index.
 func appendMessage(buffer []byte, id keyspace.ShardID, message consensus.Message) []byte {
 	if message.Control != nil {
-		data, _ := message.Control.MarshalVT() // No field can fail to encode.
-		return appendBytes(appendNumbers(buffer, uint64(id), controlFlags), data)
+		return appendBytes(appendNumbers(buffer, uint64(id), controlFlags), wire.Marshal(message.Control))
 	}
 	m := message.Raft
 	flags := uint64(m.GetType()) << 1

@@ -107,11 +107,7 @@ func (s *Store) syncLog() {
 // syncWithRecords syncs the log, and then permits acknowledgements of that. A record is nil if it has not changed.
 func (s *Store) syncWithRecords(record *wire.PeerRecord, bootRecord *wire.BootRecord) (raftlog.Sequence, error) {
 	if record != nil {
-		data, err := record.MarshalVT()
-		if err != nil {
-			return 0, err
-		}
-		s.config.Log.SetMetadata(data)
+		s.config.Log.SetMetadata(wire.Marshal(record))
 	}
 	sequence, err := s.config.Log.Sync()
 	if err != nil || sequence == s.syncer.getAcknowledgedSequence() {

@@ -121,7 +121,7 @@ func (s *Store) sendHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) {
 func (s *Store) newMessagesFrame(to keyspace.NodeID, bodyBytes int) []byte {
 	var heartbeat []byte
 	if s.peers.RecordMessages(to, s.config.Clock.Read()) {
-		heartbeat, _ = s.makeHeartbeat(to, true, false).MarshalVT() // No field can fail to encode.
+		heartbeat = wire.Marshal(s.makeHeartbeat(to, true, false))
 	}
 	return appendBytes(s.newFrame(frameMessages, len(heartbeat)+bodyBytes), heartbeat)
 }
@@ -155,8 +155,7 @@ func (s *Store) makeHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) *wir
 	return heartbeat
 }
 
-func (s *Store) sendUrgent(to keyspace.NodeID, kind frameKind, message interface{ MarshalVT() ([]byte, error) }) {
-	if body, err := message.MarshalVT(); s.check(err) {
-		s.config.Network.SendUrgent(to, append(s.newFrame(kind, len(body)), body...))
-	}
+func (s *Store) sendUrgent(to keyspace.NodeID, kind frameKind, message wire.Marshaler) {
+	body := wire.Marshal(message)
+	s.config.Network.SendUrgent(to, append(s.newFrame(kind, len(body)), body...))
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -27,12 +28,8 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	admitted := make([]*shard.Call, 0, len(requests))
 	var queued []*shard.Call
 	for index, request := range requests {
-		timeout := time.Duration(request.TimeoutMs) * time.Millisecond
-		if timeout == 0 {
-			timeout = defaultTimeout
-		}
 		call := &calls[index]
-		*call = shard.Call{Request: request, Deadline: now + timeout, Respond: finish}
+		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), defaultTimeout), Respond: finish}
 		switch refusal, err := s.admit(request, now), validateRequest(request); {
 		case err != nil:
 			call.Finish(wire.ErrorResponse(err))

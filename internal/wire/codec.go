@@ -113,3 +113,12 @@ func (p *bufferPool) Get(size int) *[]byte {
 
 // Put implements mem.BufferPool.
 func (p *bufferPool) Put(buffer *[]byte) { p[bits.Len(uint(cap(*buffer)))-1].Put(buffer) }
+
+// Marshaler is a generated message.
+type Marshaler interface{ MarshalVT() ([]byte, error) }
+
+// Marshal encodes message. The generated marshalers of proto3 messages never fail.
+func Marshal(message Marshaler) []byte {
+	data, _ := message.MarshalVT()
+	return data
+}

@@ -58,7 +58,7 @@ func ErrorResponse(err error) *Response {
 }
 
 // EncodeResult returns the response for err or, if that is nil, the one whose value is result.
-func EncodeResult(result interface{ MarshalVT() ([]byte, error) }, err error) *Response {
+func EncodeResult(result Marshaler, err error) *Response {
 	if err != nil {
 		return ErrorResponse(err)
 	}

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/driftproof/driftproof/internal/keyspace"
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
 
 // IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
 // administrative requests are exempt, because cleanup and rebalancing must continue under overload.
@@ -21,3 +25,6 @@ func (r *Request) IsWrite() bool {
 
 // MeasurePayload returns the bytes of the value, and of the keys and values of the steps.
 func (r *Request) MeasurePayload() int { return len(r.Value) + measureSteps(r.Steps) }
+
+// GetTimeout returns TimeoutMs as a duration. 0 selects the receiver's default.
+func (r *Request) GetTimeout() time.Duration { return time.Duration(r.TimeoutMs) * time.Millisecond }

@@ -115,7 +115,7 @@ func (c *Cluster) Call(ctx context.Context, address string, request *wire.Reques
 
 func (c *Cluster) execute(request *wire.Request) *wire.Response {
 	if request.Operation == wire.Operation_OPERATION_DIRECTORY {
-		value, _ := c.getDirectory().MarshalVT() // A directory has no field that can fail to encode.
+		value := wire.Marshal(c.getDirectory())
 		return &wire.Response{Value: value}
 	}
 	c.mutex.Lock()

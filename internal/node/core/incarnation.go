@@ -70,18 +70,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 		n.current.Store(nil)
 	}
 
-	var closeErr error
-	closed := n.config.Runtime.NewSignal()
-	n.config.Runtime.Go(func() {
-		closeErr = current.close()
-		closed.Set()
-	})
-	closeContext, cancel := n.config.Runtime.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	err := fmt.Errorf("the storage did not close within %s", closeTimeout)
-	if closed.Wait(closeContext) == nil {
-		err = closeErr
-	}
+	err := current.closeWithTimeout()
 	// A disk error is the cause of any error in closing.
 	if cause := current.tasks.getFailure(); err == nil || (cause != nil && !isIdentityLost(cause)) {
 		return cause
@@ -146,11 +135,9 @@ func (c *incarnation) open() (err error) {
 }
 
 func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
-	config := &c.node.config
-	return mvcc.Open(path, mvcc.Options{
-		FS: config.FS, MemoryBytes: config.EngineMemoryBytes, MaxOpenFiles: config.EngineFileLimit, ManualFlush: config.ManualFlush, Pace: config.Pace,
-		AdmitLargeValue: config.AdmitLargeValue, SeparatesEagerly: config.SeparatesEagerly, SimulateLatency: config.SimulateEngineLatency, Logger: c.logger, OnFatal: c.tasks.fail,
-	})
+	options := c.node.config.Engine
+	options.FS, options.Logger, options.OnFatal = c.node.config.FS, c.logger, c.tasks.fail
+	return mvcc.Open(path, options)
 }
 
 // bootstrapEngine creates an engine with the node's initial replicas. Only a founder has any.
@@ -218,8 +205,8 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 	return ids
 }
 
-// maintainDirectory deletes the data of former IDs once no shard needs it.
-// It is the only task that changes the identity.
+// maintainDirectory saves the cluster version, deletes the data of former IDs once no shard needs it,
+// and fails once this ID is lost. It is the only task that changes the identity.
 func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	directory, runtime := c.node.directory, c.node.config.Runtime
 	for runtime.Sleep(ctx, maintenanceInterval) == nil {
@@ -237,6 +224,22 @@ func (c *incarnation) maintainDirectory(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *incarnation) closeWithTimeout() error {
+	runtime := c.node.config.Runtime
+	var err error
+	closed := runtime.NewSignal()
+	runtime.Go(func() {
+		err = c.close()
+		closed.Set()
+	})
+	ctx, cancel := runtime.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if closed.Wait(ctx) != nil {
+		return fmt.Errorf("the storage did not close within %s", closeTimeout)
+	}
+	return err
 }
 
 // close requires that tasks.ctx is done.

@@ -64,21 +64,17 @@ type Config struct {
 
 	Retention, GCInterval, MaxClockSkew, MinLease time.Duration
 	WorkerCount                                   int
-	// These go to mvcc.Options, raftlog.Options, store.Config and controller.Config. Zero selects the default.
-	// AdmitLargeValue and Pace are those of mvcc.Options.
-	AdmitLargeValue                               func(byteCount int64) (release func())
-	Pace                                          func(urgency float64)
-	EngineMemoryBytes, CacheBytes, AdmissionBytes int64
-	Batcher                                       store.Batcher
-	EngineFileLimit                               int
-	ManualFlush                                   bool
-	SeparatesEagerly                              bool
-	SegmentBytes, LogKeepBytes                    int64
-	RepairDelay                                   time.Duration
-	Placement                                     controller.Policy
+	// Engine gets its FS, Logger and OnFatal from the node.
+	Engine mvcc.Options
+	// These go to raftlog.Options, store.Config and controller.Config. Zero selects the default.
+	SegmentBytes, LogKeepBytes int64
+	CacheBytes, AdmissionBytes int64
+	RepairDelay                time.Duration
+	Placement                  controller.Policy
 
 	FS vfs.FS
-	// These are the fields of store.Config.
+	// These go to store.Config.
+	Batcher           store.Batcher
 	ExitToken         []byte
 	ReadSegmentCounts func() health.SegmentCounts
 	// BootDirectory is a directory of BootFS that outlives the process, but not the boot.
@@ -92,8 +88,6 @@ type Config struct {
 	Exchanger membership.Exchanger
 	// OpenNetwork is called for each identity, after the Network of the previous one is closed.
 	OpenNetwork func(NetworkConfig) Network
-	// SimulateEngineLatency is mvcc.Options.SimulateLatency.
-	SimulateEngineLatency func()
 	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
 	OnStoreOpen func(Components)
 	// ReadCPUTime is controller.AgentConfig.ReadCPUTime.
@@ -123,7 +117,8 @@ type Node struct {
 	isDiskFull atomic.Bool
 	space      atomic.Pointer[datadir.Space]
 
-	directoryTasks, controlTasks, relayTasks taskLimit
+	// taskCounts holds the requests in progress.
+	taskCounts [taskKindCount]atomic.Int64
 }
 
 // Open locks the data directory. The caller must call Run, which releases it.
@@ -133,11 +128,8 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:         config,
-		directory:      directory,
-		directoryTasks: taskLimit{limit: maxDirectoryTasks},
-		relayTasks:     taskLimit{limit: maxRelayTasks},
-		controlTasks:   taskLimit{limit: maxControlTasks},
+		config:    config,
+		directory: directory,
 	}
 	n.space.Store(&datadir.Space{})
 	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone})

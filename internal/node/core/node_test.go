@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/node/core"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -56,7 +57,7 @@ func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
 	n.Node, err = core.Open(core.Config{
 		DataDirectory: "/data", Address: testAddress, Zone: "a",
 		Retention: time.Minute, GCInterval: time.Second, MaxClockSkew: time.Second,
-		WorkerCount: 1, EngineMemoryBytes: 16 << 20, SegmentBytes: 64 << 10,
+		WorkerCount: 1, Engine: mvcc.Options{MemoryBytes: 16 << 20}, SegmentBytes: 64 << 10,
 		FS: fileSystem, BootFS: vfs.NewMem(), BootDirectory: "/",
 		Clock: hlc.NewSystemClock(), Runtime: task.System{}, Caller: pool,
 		OpenNetwork: func(core.NetworkConfig) core.Network { return peerlessNetwork{} },

@@ -54,7 +54,7 @@ func (n *Node) newRebuild(ctx context.Context, lostIDs []uint64) (*rebuild.Rebui
 	hasNode := func(nodes []*wire.Node, id uint64) bool {
 		return slices.ContainsFunc(nodes, func(node *wire.Node) bool { return node.Id == id })
 	}
-	for _, id := range n.removeLost(lostIDs) {
+	for _, id := range n.excludeLostIDs(lostIDs) {
 		if !hasNode(nodes, id) {
 			return nil, wire.InvalidArgumentf("no node has ID %d", id)
 		}

@@ -1,0 +1,102 @@
+package core
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// handler executes a request for the node itself. It may block.
+type handler func(*incarnation, *wire.Request) *wire.Response
+
+// findHandler returns nil for a ping and for the operations of the local shards.
+func findHandler(request *wire.Request) (handler, taskKind) {
+	if request.RelayToNodeId != 0 {
+		return (*incarnation).relayRequest, relayTask
+	}
+	switch request.Operation {
+	case wire.Operation_OPERATION_DIRECTORY:
+		return (*incarnation).encodeDirectory, directoryTask
+	case wire.Operation_OPERATION_SCAN_APPLIED_CATALOG:
+		return (*incarnation).scanAppliedCatalog, directoryTask
+	case wire.Operation_OPERATION_INSPECT_NODE:
+		return newEncodingHandler((*incarnation).handleInspection), directoryTask
+	case wire.Operation_OPERATION_CONTROL:
+		return (*incarnation).handleControl, controlTask
+	case wire.Operation_OPERATION_SURVEY_STATUS:
+		return newEncodingHandler((*incarnation).getSurveyStatus), controlTask
+	case wire.Operation_OPERATION_DECLARE_LOST:
+		return newEncodingHandler((*incarnation).handleDeclaration), controlTask
+	case wire.Operation_OPERATION_REBUILD:
+		return newEncodingHandler((*incarnation).handleRebuild), controlTask
+	case wire.Operation_OPERATION_REBUILD_STEP:
+		return newEncodingHandler((*incarnation).handleRebuildStep), controlTask
+	}
+	return nil, 0
+}
+
+func newEncodingHandler[Result wire.Marshaler](handle func(*incarnation, *wire.Request) (Result, error)) handler {
+	return func(c *incarnation, request *wire.Request) *wire.Response {
+		return wire.EncodeResult(handle(c, request))
+	}
+}
+
+func (c *incarnation) withRequestTimeout(request *wire.Request) (context.Context, context.CancelFunc) {
+	return c.node.config.Runtime.WithTimeout(c.tasks.ctx, cmp.Or(request.GetTimeout(), router.DefaultTimeout))
+}
+
+func (c *incarnation) handleControl(request *wire.Request) *wire.Response {
+	ctx, cancel := c.withRequestTimeout(request)
+	defer cancel()
+	return c.controller.Handle(ctx, request)
+}
+
+func (c *incarnation) scanAppliedCatalog(request *wire.Request) *wire.Response {
+	if _, hasReplica := c.store.GetReplica(keyspace.CatalogShard); !hasReplica {
+		return wire.Refusef(wire.Code_CODE_REDIRECT, "node %d has no replica of the catalog", c.id)
+	}
+	span := keyspace.UserSpan(keyspace.CatalogTenant, request.Key, request.EndKey)
+	if span.IsEmpty() {
+		return &wire.Response{}
+	}
+	reader := c.engine.NewReader()
+	items, resumeKey, err := reader.Scan(span, hlc.Max, 0)
+	if err := errors.Join(err, reader.Close()); err != nil {
+		return wire.ErrorResponse(err)
+	}
+	return &wire.Response{Items: items, ResumeKey: resumeKey}
+}
+
+// directoryLifetime is how long one encoding of the directory answers all requests.
+const directoryLifetime = 100 * time.Millisecond
+
+// directoryCache makes the cost of encoding the directory independent of the number of clients.
+type directoryCache struct {
+	mutex sync.Mutex
+	// value is shared by responses, and never modified.
+	value     []byte
+	expiresAt time.Time
+}
+
+func (c *incarnation) encodeDirectory(*wire.Request) *wire.Response {
+	n, cache := c.node, &c.directoryCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if n.config.Runtime.Now().Before(cache.expiresAt) {
+		return &wire.Response{Value: cache.value}
+	}
+	local := &wire.Directory{}
+	for _, replica := range c.store.ListReplicas() {
+		local.Routes = append(local.Routes, replica.Route)
+	}
+	n.router.Learn(local)
+	cache.value, cache.expiresAt = wire.Marshal(n.router.Directory()), n.config.Runtime.Now().Add(directoryLifetime)
+	return &wire.Response{Value: cache.value}
+}

@@ -1,0 +1,87 @@
+package core
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The interval between two attempts to declare a former ID lost doubles within these limits.
+const minDeclarationInterval, maxDeclarationInterval = 100 * time.Millisecond, 5 * time.Second
+
+func decodeLostNodes(request *wire.Request) ([]uint64, error) {
+	absent := &wire.AbsentNodes{}
+	if err := absent.UnmarshalVT(request.Value); err != nil {
+		return nil, wire.InvalidArgumentf("decoding the node IDs: %v", err)
+	}
+	if len(absent.LostNodeIds) > membership.MaxNodeCount {
+		return nil, wire.InvalidArgumentf("the request has %d node IDs; the limit is %d", len(absent.LostNodeIds), membership.MaxNodeCount)
+	}
+	return absent.LostNodeIds, nil
+}
+
+// excludeLostIDs returns those of ids that this node has not durably recorded as lost.
+func (n *Node) excludeLostIDs(ids []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return n.member.IsLost(keyspace.NodeID(id)) })
+}
+
+// handleDeclaration executes OPERATION_DECLARE_LOST.
+func (c *incarnation) handleDeclaration(request *wire.Request) (*wire.Directory, error) {
+	ids, err := decodeLostNodes(request)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, wire.InvalidArgumentf("the request has no node ID")
+	}
+	unconfirmed, err := c.node.declareLost(c.tasks.ctx, ids, "an operator's command")
+	return &wire.Directory{Nodes: unconfirmed}, err
+}
+
+// declareLost makes every node record ids as lost, unless a survey shows that one of them may still be needed.
+func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node, err error) {
+	if err := n.takeSurvey(ctx).CheckLoss(n.excludeLostIDs(ids)); err != nil {
+		return nil, err
+	}
+	if ctx.Err() != nil { // A canceled survey reports live nodes as down.
+		return nil, n.describeUnavailable()
+	}
+	return n.announceLost(ctx, ids, cause), nil
+}
+
+// announceLost makes every node record ids as lost.
+func (n *Node) announceLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node) {
+	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
+	n.member.AddLostNodes(ids)
+	nodes := slices.DeleteFunc(n.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
+	for index, report := range n.inspectNodes(ctx, nodes, ids) {
+		if slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(report.GetLostNodeIds(), id) }) {
+			unconfirmed = append(unconfirmed, nodes[index])
+		}
+	}
+	return unconfirmed
+}
+
+// declareFormerIDsLost returns once each quarantined ID is lost or its data deleted, or when ctx is done. The declaration is checked
+// like an operator's: this node may have started on an old copy while the current disk, which a shard may need, still exists.
+func (n *Node) declareFormerIDsLost(ctx context.Context) error {
+	for interval := minDeclarationInterval; ; interval = min(2*interval, maxDeclarationInterval) {
+		pendingCount := 0
+		for _, id := range n.excludeLostIDs(n.directory.Identity().QuarantinedNodeIds) {
+			if _, err := n.declareLost(ctx, []uint64{id}, "this node has quarantined its data"); err != nil {
+				n.config.Logger.Info("keeping a former node ID for now", "error", err)
+				pendingCount++
+			}
+		}
+		if pendingCount == 0 {
+			return nil
+		}
+		if err := n.config.Runtime.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}
