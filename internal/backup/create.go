@@ -130,6 +130,7 @@ func copyCluster(ctx context.Context, job bulk.Job, output *destination, base *i
 	tenants := make([]*tenantCopy, len(infos))
 	for index, info := range infos {
 		tenants[index] = &tenantCopy{Tenant: job.Cluster.OpenTenant(info)}
+		backup.HasKeyGroups = backup.HasKeyGroups || info.ID.HasGroups()
 	}
 	if err := writeDataFiles(ctx, job, output, tenants, backup); err != nil {
 		return err

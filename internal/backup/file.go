@@ -25,16 +25,14 @@ import (
 //
 // The CRC stops a page that is misread after the file's verification from reaching the cluster.
 const (
+	fileHeader       = "driftproof backup 1\n"
 	frameHeaderBytes = 8
 	// maxPageBytes exceeds a scan page: 1 MiB, the largest item, and the overhead of 10,000 items.
 	maxPageBytes    = 8 << 20
 	fileBufferBytes = 256 << 10
 )
 
-var (
-	fileHeader = fmt.Sprintf("driftproof backup %d\n", formatVersion)
-	crcTable   = crc32.MakeTable(crc32.Castagnoli)
-)
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
 // fileWriter creates one file of pages. It is for one goroutine.
 type fileWriter struct {

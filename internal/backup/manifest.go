@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// formatVersion identifies the manifest and the files that it lists.
-	formatVersion = 1
-	manifestName  = "manifest.json"
+	// FormatVersion is the highest version of a manifest. It adds tenants with key groups.
+	FormatVersion = 2
+	// oldestFormatVersion is written as long as a directory has no such tenant, so that older builds can restore it.
+	oldestFormatVersion = 1
+	manifestName        = "manifest.json"
 )
 
 // Summary describes one backup of a directory.
@@ -49,6 +51,8 @@ type entry struct {
 	// ChecksumVersion identifies the meaning of CatalogChecksum and of the checksums in TenantsFile. With 0 there are none.
 	ChecksumVersion int    `json:"checksum_version"`
 	CatalogChecksum uint64 `json:"catalog_checksum,string"`
+	// HasKeyGroups is set if a tenant in TenantsFile has a key group rule.
+	HasKeyGroups bool `json:"has_key_groups,omitempty"`
 	// TenantsFile lists the tenants at Timestamp whose deletion had not begun. No key is in two of DataFiles.
 	TenantsFile fileEntry   `json:"tenants_file"`
 	DataFiles   []fileEntry `json:"data_files"`
@@ -84,8 +88,8 @@ func readManifest(directory string) (entries []entry, err error) {
 	switch err := json.Unmarshal(data, &stored); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	case stored.FormatVersion != formatVersion:
-		return nil, fmt.Errorf("%s has format version %d; this binary supports version %d", path, stored.FormatVersion, formatVersion)
+	case stored.FormatVersion < oldestFormatVersion || stored.FormatVersion > FormatVersion:
+		return nil, fmt.Errorf("%s has format version %d; this binary supports versions %d to %d", path, stored.FormatVersion, oldestFormatVersion, FormatVersion)
 	case computeChecksum(stored.Backups) != stored.SHA256:
 		return nil, fmt.Errorf("%s is damaged: its content does not match its sha256", path)
 	}
@@ -104,7 +108,11 @@ func writeManifest(path string, entries []entry) error {
 	if err != nil {
 		return err
 	}
-	data := fmt.Appendf(nil, `{"format_version": %d, "sha256": %q, "backups": %s}`, formatVersion, computeChecksum(backups), backups)
+	version := oldestFormatVersion
+	if slices.ContainsFunc(entries, func(backup entry) bool { return backup.HasKeyGroups }) {
+		version = FormatVersion
+	}
+	data := fmt.Appendf(nil, `{"format_version": %d, "sha256": %q, "backups": %s}`, version, computeChecksum(backups), backups)
 	if err := os.WriteFile(path, data, bulk.FileMode); err != nil {
 		return err
 	}

@@ -68,6 +68,26 @@ func TestUpgradeFromVersion1(t *testing.T) {
 		waitForLogLine(t, node, "another node refused this node", fullStopHint)
 	})
 
+	t.Run("later backups", func(t *testing.T) {
+		t.Parallel()
+		cluster, store := startCluster(t, localcluster.Config{NodeCount: 1})
+		target, directory := clustertest.Start(t, localcluster.Config{Binary: legacy, NodeCount: 1}), t.TempDir()
+		restoreNewBackup := func(name string) error {
+			runOnBackup(t, current, cluster, "backup", filepath.Join(directory, name))
+			_, err := runCommand(t, legacy, "restore", filepath.Join(directory, name), "--number", "1", "--endpoints", target.Nodes[0].Address)
+			return err
+		}
+		_, err := store.CreateTenant(t.Context(), "plain")
+		require.NoError(t, err)
+		grouped, err := store.CreateGroupedTenant(t.Context(), "grouped", "/", 1)
+		require.NoError(t, err)
+		require.ErrorContains(t, restoreNewBackup("first"), "has format version 2")
+		_, err = store.DeleteTenant(t.Context(), "grouped", grouped.Info().ID)
+		require.NoError(t, err)
+		require.ErrorContains(t, restoreNewBackup("first"), "has format version 2")
+		require.NoError(t, restoreNewBackup("second"))
+	})
+
 	// The workload and the other commands are programs that were compiled with that version's Go client.
 	t.Run("clients", func(t *testing.T) {
 		t.Parallel()
