@@ -55,7 +55,7 @@ func newStatusDocument(status client.Status) apijson.Status {
 			IsLive: node.IsLive, ClockOffsetMS: node.ClockOffset.Milliseconds(), IsClockHealthy: node.IsClockHealthy,
 			ReplicaCount: uint64(node.ReplicaCount), LeaderCount: uint64(node.LeaderCount), IsRetired: node.IsRetired,
 			Mode:  apijson.FormatNodeMode(wire.NodeMode(node.Mode)),
-			Build: apijson.Build(node.Build),
+			Build: apijson.Build(node.Build), DiskAvailableBytes: node.Health.DiskAvailableBytes, DiskTotalBytes: node.Health.DiskTotalBytes,
 		}
 	}
 	return document
@@ -71,7 +71,7 @@ func formatStatus(status client.Status) table {
 	rows = append(rows, formatHealth(status)...)
 	rows = append(rows, formatRecoveryWaits(status.RecoveryWaits)...)
 	rows.addRow()
-	rows.addRow("ID", "ADDRESS", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADERS", "CLOCK_OFFSET", "SKEW_BOUND", "HEADROOM", "REQUESTS/S", "VERSIONS", "BUILD")
+	rows.addRow("ID", "ADDRESS", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADERS", "CLOCK_OFFSET", "SKEW_BOUND", "HEADROOM", "REQUESTS/S", "FREE_DISK", "VERSIONS", "BUILD")
 	for _, node := range status.Nodes {
 		rows = append(rows, slices.Concat([]string{
 			fmt.Sprint(node.ID), formatText(node.Address), formatText(node.HTTPAddress), formatText(node.Zone),

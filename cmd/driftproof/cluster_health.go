@@ -100,17 +100,24 @@ func formatHealth(status client.Status) table {
 	return rows
 }
 
-// formatMeasurements returns the cells CLOCK_OFFSET, SKEW_BOUND, HEADROOM and REQUESTS/S.
+// formatMeasurements returns the cells CLOCK_OFFSET, SKEW_BOUND, HEADROOM, REQUESTS/S and FREE_DISK.
 func formatMeasurements(node client.NodeStatus) []string {
 	if !node.IsLive {
-		return []string{"-", "-", "-", "-"}
+		return []string{"-", "-", "-", "-", "-"}
 	}
 	if node.Health == (client.NodeHealth{}) {
-		return []string{node.ClockOffset.String(), "-", "-", "-"}
+		return []string{node.ClockOffset.String(), "-", "-", "-", "-"}
 	}
 	headroom := "-"
 	if node.LeaderCount > 0 && node.Health.CeilingHeadroom != 0 {
 		headroom = node.Health.CeilingHeadroom.String()
 	}
-	return []string{node.ClockOffset.String(), node.Health.MaxClockSkew.String(), headroom, fmt.Sprintf("%.0f", node.Health.RequestRate)}
+	return []string{node.ClockOffset.String(), node.Health.MaxClockSkew.String(), headroom, fmt.Sprintf("%.0f", node.Health.RequestRate), formatFreeDisk(node.Health)}
+}
+
+func formatFreeDisk(health client.NodeHealth) string {
+	if health.DiskTotalBytes == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f/%.1fGiB", float64(health.DiskAvailableBytes)/(1<<30), float64(health.DiskTotalBytes)/(1<<30))
 }

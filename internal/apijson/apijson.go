@@ -227,6 +227,9 @@ type Node struct {
 	IsRetired      bool   `json:"retired"`
 	Mode           string `json:"mode"`
 	Build          Build  `json:"build"`
+	// These two are 0 unless the node is live.
+	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+	DiskTotalBytes     uint64 `json:"disk_total_bytes"`
 }
 
 // Build is a node's binary, and the cluster versions that it supports.
@@ -249,12 +252,13 @@ func FormatNodeMode(mode wire.NodeMode) string {
 }
 
 func newNode(status *wire.NodeStatus) Node {
-	node, build := status.GetNode(), status.GetNode().GetBuild()
+	node, build, disk := status.GetNode(), status.GetNode().GetBuild(), status.GetHealth().GetDisk()
 	return Node{
 		ID: node.GetId(), Address: node.GetAddress(), HTTPAddress: node.GetHttpAddress(), Zone: node.GetZone(),
 		IsLive: status.Live, ClockOffsetMS: status.ClockOffsetMs, IsClockHealthy: status.ClockHealthy,
 		ReplicaCount: status.ReplicaCount, LeaderCount: status.LeaderCount, IsRetired: status.Retired, Mode: FormatNodeMode(status.Mode),
-		Build: Build{Name: build.GetName(), MinimumVersion: build.GetMinimumVersion(), MaximumVersion: build.GetMaximumVersion()},
+		Build:              Build{Name: build.GetName(), MinimumVersion: build.GetMinimumVersion(), MaximumVersion: build.GetMaximumVersion()},
+		DiskAvailableBytes: disk.GetAvailableBytes(), DiskTotalBytes: disk.GetTotalBytes(),
 	}
 }
 

@@ -119,13 +119,14 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 			})
 		}
 		for _, report := range status.GetNodes() {
-			node := report.GetNode()
+			node, disk := report.GetNode(), report.GetHealth().GetDisk()
 			response.Nodes = append(response.Nodes, &pb.Node{
 				Id: node.GetId(), Address: node.GetAddress(), HttpAddress: node.GetHttpAddress(), Zone: node.GetZone(),
 				Live: report.Live, ClockOffsetMs: report.ClockOffsetMs, ClockHealthy: report.ClockHealthy,
 				ReplicaCount: uint32(report.ReplicaCount), LeaderCount: uint32(report.LeaderCount), Retired: report.Retired,
 				Mode: apijson.FormatNodeMode(report.Mode), BuildName: node.GetBuild().GetName(),
 				MinimumClusterVersion: node.GetBuild().GetMinimumVersion(), MaximumClusterVersion: node.GetBuild().GetMaximumVersion(),
+				DiskAvailableBytes: disk.GetAvailableBytes(), DiskTotalBytes: disk.GetTotalBytes(),
 			})
 		}
 		return response, err

@@ -2999,8 +2999,11 @@ type Node struct {
 	BuildName             string `protobuf:"bytes,20,opt,name=build_name,json=buildName,proto3" json:"build_name,omitempty"`
 	MinimumClusterVersion uint32 `protobuf:"varint,21,opt,name=minimum_cluster_version,json=minimumClusterVersion,proto3" json:"minimum_cluster_version,omitempty"`
 	MaximumClusterVersion uint32 `protobuf:"varint,22,opt,name=maximum_cluster_version,json=maximumClusterVersion,proto3" json:"maximum_cluster_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The volume of its data directory. Both are 0 unless it is live.
+	DiskAvailableBytes uint64 `protobuf:"varint,23,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	DiskTotalBytes     uint64 `protobuf:"varint,24,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -3127,6 +3130,20 @@ func (x *Node) GetMinimumClusterVersion() uint32 {
 func (x *Node) GetMaximumClusterVersion() uint32 {
 	if x != nil {
 		return x.MaximumClusterVersion
+	}
+	return 0
+}
+
+func (x *Node) GetDiskAvailableBytes() uint64 {
+	if x != nil {
+		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *Node) GetDiskTotalBytes() uint64 {
+	if x != nil {
+		return x.DiskTotalBytes
 	}
 	return 0
 }
@@ -3648,7 +3665,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fUnconfirmedNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x12\n" +
-	"\x10GetStatusRequest\"\xcd\x03\n" +
+	"\x10GetStatusRequest\"\xa9\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3665,7 +3682,9 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"build_name\x18\x14 \x01(\tR\tbuildName\x126\n" +
 	"\x17minimum_cluster_version\x18\x15 \x01(\rR\x15minimumClusterVersion\x126\n" +
-	"\x17maximum_cluster_version\x18\x16 \x01(\rR\x15maximumClusterVersion\"\xc9\x04\n" +
+	"\x17maximum_cluster_version\x18\x16 \x01(\rR\x15maximumClusterVersion\x120\n" +
+	"\x14disk_available_bytes\x18\x17 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
+	"\x10disk_total_bytes\x18\x18 \x01(\x04R\x0ediskTotalBytes\"\xc9\x04\n" +
 	"\x11GetStatusResponse\x12)\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x13.driftproof.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
