@@ -28,7 +28,7 @@ Without the comparison, 3 of the first 10 random seeds fail.
 | --- | --- |
 | Empty `page_token` and `Driftproof-After` | The initial state of a value that a client carries from one response to the next request |
 | Empty `prefix`, `start`, `end`, `limit`, `timeout`, `allow_follower` | Documented, and they change neither the timestamp nor a guarantee |
-| An unset `value` over gRPC | Released stubs encode an empty value in the same way |
+| An unset `value` in gRPC's `Put` and `WriteBatch` | Released stubs omit an empty value from the message, so a field with presence would refuse their valid writes. `WriteAtomic` has no released stub, and does refuse it |
 | Repeated flags of `node` and `workload` | Launchers append overrides |
 
 Parameters and flags are strict unless listed, so a new one is safe by default. Flags are checked by parsing the arguments a second time.

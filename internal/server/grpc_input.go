@@ -30,6 +30,16 @@ func validateCall(ctx context.Context, request proto.Message) error {
 			}
 		}
 	}
+	if batch, isAtomic := request.(*pb.WriteAtomicRequest); isAtomic {
+		for index, item := range batch.Items {
+			if err := refuseUnknownFields(item); err != nil {
+				return err
+			}
+			if item.Value == nil && !item.Delete && !item.Check {
+				return wire.InvalidArgumentf("items[%d] has no value; set value, which may be empty, or delete, or check", index)
+			}
+		}
+	}
 	return refuseUnknownFields(request)
 }
 

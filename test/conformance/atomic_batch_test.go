@@ -122,6 +122,17 @@ func (f atomicFixture) testGRPC(t *testing.T) {
 	require.ErrorContains(t, err, "condition_failed")
 	metadata := status.Convert(err).Details()[0].(*errdetails.ErrorInfo).Metadata
 	require.Equal(t, []string{"1", formatDecimal(written)}, []string{metadata["failed_index"], metadata["current_version"]})
+
+	item := &pb.AtomicItem{Key: []byte("g/1")}
+	request.Items = []*pb.AtomicItem{item}
+	_, err = f.grpc.WriteAtomic(t.Context(), request)
+	require.ErrorContains(t, err, "invalid_argument: items[0] has no value")
+	item.Value = []byte{}
+	invoke(t, f.grpc.WriteAtomic, request)
+	require.Empty(t, invoke(t, f.grpc.Get, &pb.GetRequest{Tenant: "grpc", Key: item.Key}).Value)
+	item.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	_, err = f.grpc.WriteAtomic(t.Context(), request)
+	require.ErrorContains(t, err, "invalid_argument: AtomicItem has no field 15")
 }
 
 func (f atomicFixture) testGoClient(t *testing.T) {

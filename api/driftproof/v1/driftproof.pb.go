@@ -1197,12 +1197,13 @@ func (x *WriteBatchResponse) GetResults() []*WriteResult {
 
 // AtomicItem is a put, a delete or a check. The fields are those of Write.
 type AtomicItem struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value    []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Delete   bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
-	IfMatch  *uint64                `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
-	IfAbsent bool                   `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A put must set it, and it may be empty.
+	Value    []byte  `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Delete   bool    `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	IfMatch  *uint64 `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
+	IfAbsent bool    `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// Only evaluates if_match or if_absent. Excludes value and delete.
 	Check         bool `protobuf:"varint,7,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3523,15 +3524,16 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\"h\n" +
 	"\x12WriteBatchResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x124\n" +
-	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xac\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x1a.driftproof.v1.WriteResultR\aresults\"\xbb\x01\n" +
 	"\n" +
 	"AtomicItem\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x1e\n" +
-	"\bif_match\x18\x05 \x01(\x04H\x00R\aifMatch\x88\x01\x01\x12\x1b\n" +
+	"\bif_match\x18\x05 \x01(\x04H\x01R\aifMatch\x88\x01\x01\x12\x1b\n" +
 	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\x12\x14\n" +
-	"\x05check\x18\a \x01(\bR\x05checkB\v\n" +
+	"\x05check\x18\a \x01(\bR\x05checkB\b\n" +
+	"\x06_valueB\v\n" +
 	"\t_if_match\"\xb9\x01\n" +
 	"\x12WriteAtomicRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +

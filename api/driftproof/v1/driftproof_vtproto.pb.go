@@ -2148,7 +2148,7 @@ func (m *AtomicItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Value) > 0 {
+	if m.Value != nil {
 		i -= len(m.Value)
 		copy(dAtA[i:], m.Value)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Value)))
@@ -4416,8 +4416,8 @@ func (m *AtomicItem) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Value)
-	if l > 0 {
+	if m.Value != nil {
+		l = len(m.Value)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Delete {
