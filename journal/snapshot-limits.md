@@ -42,3 +42,9 @@ that a predecessor existed at a timestamp, because a scan of changes across a re
 
 Allowing deleted tenants removed the check that the tenant still exists at the commit. That check had also stopped a snapshot from holding a successor that was created
 between the two reads of its preparation. 1,500 seeds missed this, and one of `TestUnwitnessedCopySeeds` found it.
+
+## Results of requests
+
+Each creation and deletion stores its result for retries. Those records expired ten minutes behind the safe point, so one snapshot of the cluster, or a long retention,
+kept all of them, and the controller loaded them all every minute. They now expire by their own age, after at most 70 minutes, one page at a time.
+A loop of creations and deletions still holds that many minutes of records: no limit applies to its rate.

@@ -157,3 +157,27 @@ func TestResultsExpireOnlyAfterTheirLifetime(t *testing.T) {
 		requireCode(f, wire.Code_CODE_TENANT_EXISTS, create())
 	})
 }
+
+func TestResultsExpireWhileASnapshotStopsTheSafePoint(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		origins := make([]catalog.Origin, 1200) // Their results fill more than one page.
+		create := func(origin catalog.Origin) (id uint64) {
+			snapshot, err := f.catalog.CreateSnapshot(f.ctx, origin, &wire.CreateSnapshotRequest{TtlMs: time.Hour.Milliseconds()})
+			require.NoError(f, err)
+			return snapshot.Id
+		}
+		for index := range origins {
+			origins[index] = f.newOrigin()
+			create(origins[index])
+		}
+		time.Sleep(time.Hour) // The running time counts little of it.
+		f.advanceFor(time.Minute)
+		require.NoError(f, f.catalog.ExpireResults(f.ctx))
+		require.EqualValues(f, 1, create(origins[0]))
+		f.advanceFor(10 * time.Minute)
+		require.NoError(f, f.catalog.ExpireResults(f.ctx))
+		for _, origin := range origins {
+			require.Greater(f, create(origin), uint64(len(origins)))
+		}
+	})
+}

@@ -91,7 +91,7 @@ func (c *Catalog) commitDeletion(ctx context.Context, id keyspace.TenantID, mark
 		t.removeLimit(deletion.TenantId)
 		t.delete(namePrefix + deletion.Name)
 		t.delete(makeIDKey(tenantPrefix, deletion.TenantId))
-		t.put(makeResultKey(resultDeleteTenant, keyspace.RequestID(deletion.RequestId)), &wire.ResultRecord{})
+		t.putResult(makeResultKey(resultDeleteTenant, keyspace.RequestID(deletion.RequestId)), &wire.ResultRecord{})
 		return nil
 	}, deletionKey)
 	return err

@@ -36,7 +36,7 @@ func (c *Catalog) ChangeReservation(ctx context.Context, origin Origin, request 
 		tenant, err := t.changeReservation(origin, request)
 		if err == nil {
 			result = &wire.ResultRecord{Tenant: tenant}
-			t.put(resultKey, result)
+			t.putResult(resultKey, result)
 		}
 		return err
 	}, resultKey)

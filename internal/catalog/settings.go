@@ -48,7 +48,7 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 			err = wire.InvalidArgumentf("the request changes no setting that this node knows")
 		}
 		if err == nil {
-			t.put(resultKey, &wire.ResultRecord{})
+			t.putResult(resultKey, &wire.ResultRecord{})
 		}
 		return err
 	}, resultKey, settingsKey)

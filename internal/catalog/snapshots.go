@@ -48,7 +48,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		}
 		t.root.LastSnapshotId++
 		result = &wire.ResultRecord{Snapshot: stored.Snapshot}
-		t.put(resultKey, result)
+		t.putResult(resultKey, result)
 		return nil
 	}, resultKey)
 	if err != nil {
@@ -161,7 +161,7 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
 		}
 		t.deleteSnapshot(stored)
-		t.put(resultKey, &wire.ResultRecord{})
+		t.putResult(resultKey, &wire.ResultRecord{})
 		return nil
 	}, snapshotKey, resultKey)
 	if err != nil {

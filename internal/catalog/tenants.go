@@ -38,7 +38,7 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 			result.Tenant = &wire.Tenant{Id: uint64(keyspace.MakeTenantID(t.root.LastTenantId, rule)), Name: name}
 			t.putTenant(result.Tenant)
 		}
-		t.put(resultKey, result)
+		t.putResult(resultKey, result)
 		return nil
 	}, nameKey, resultKey)
 	switch {

@@ -3067,8 +3067,10 @@ func (x *DeletionRecord) GetCreatedAt() uint64 {
 type ResultRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset for a create that found the name taken.
-	Tenant        *Tenant   `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Snapshot      *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Tenant   *Tenant   `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The CatalogRoot.running_ns of its commit.
+	RunningNs     int64 `protobuf:"varint,3,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3115,6 +3117,13 @@ func (x *ResultRecord) GetSnapshot() *Snapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *ResultRecord) GetRunningNs() int64 {
+	if x != nil {
+		return x.RunningNs
+	}
+	return 0
 }
 
 type SnapshotRecord struct {
@@ -3825,10 +3834,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tcommitted\x18\x04 \x01(\bR\tcommitted\x12$\n" +
 	"\x0edue_running_ns\x18( \x01(\x03R\fdueRunningNs\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x05 \x01(\x06R\tcreatedAt\"\x84\x01\n" +
+	"created_at\x18\x05 \x01(\x06R\tcreatedAt\"\xa3\x01\n" +
 	"\fResultRecord\x126\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x12<\n" +
-	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\"\xd3\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"running_ns\x18\x03 \x01(\x03R\trunningNs\"\xd3\x01\n" +
 	"\x0eSnapshotRecord\x12<\n" +
 	"\bsnapshot\x18\x01 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\x12$\n" +
 	"\x0eheld_tenant_id\x18\x02 \x01(\x04R\fheldTenantId\x12,\n" +
