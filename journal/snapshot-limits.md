@@ -32,7 +32,8 @@ The rejected options were reasoned about and not built.
 | Let a snapshot by a tenant's token end within 7 days of its creation and of the tenant's deletion (chosen) | Bounds both. The daily recipe needs 49 hours |
 | A request that renews a snapshot | Released clients renew by creating another, which now works for a deleted tenant too |
 
-A `read-all` token counts as an administrator here: it may release any snapshot, so a separate limit would protect nothing.
+A `read-all` token shares the administrators' limits. At first it could also release any snapshot, such as the one that holds a tenant deleted by mistake,
+so a read-only role could destroy history. It now releases only those of its role. Ownership by token ID would have left a backup's base behind at each rotation.
 
 ## A token and other tenants of its name
 

@@ -69,6 +69,16 @@ func (p *Principal) GetTenant() kv.TenantInfo {
 	return kv.TenantInfo{ID: keyspace.TenantID(tenant.GetId()), Name: tenant.GetName(), CreatedAt: hlc.Timestamp(tenant.GetCreatedAt())}
 }
 
+func (p *Principal) isReadAll() bool { return p.token.GetRole() == wire.TokenRole_TOKEN_ROLE_READ_ALL }
+
+// NewSession returns a session of db with the principal's limits. p may be nil.
+func (p *Principal) NewSession(db *kv.DB, after hlc.Timestamp) *kv.Session {
+	if p == nil {
+		return db.NewSession(after)
+	}
+	return db.NewScopedSession(after, p.GetTenant(), p.isReadAll())
+}
+
 // IsNode reports whether the caller has proved a node certificate. p may be nil.
 func (p *Principal) IsNode() bool { return p == nodePrincipal }
 

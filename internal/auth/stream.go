@@ -12,8 +12,11 @@ import (
 // maxControlBytes bounds the control request of a token, which is decoded before it is authorized.
 const maxControlBytes = 1 << 20
 
-// tenantTokenField sets is_tenant_token when it is appended to an encoded wire.ControlRequest: the last value of a field counts.
-var tenantTokenField = wire.Marshal(&wire.ControlRequest{IsTenantToken: true})
+// Each of these sets its field when it is appended to an encoded wire.ControlRequest: the last value counts.
+var (
+	tenantTokenField  = wire.Marshal(&wire.ControlRequest{IsTenantToken: true})
+	readAllTokenField = wire.Marshal(&wire.ControlRequest{IsReadAllToken: true})
+)
 
 // guard authorizes the requests of one stream of package batchconn.
 type guard struct {
@@ -56,6 +59,9 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
 			request.Value = slices.Concat(request.Value, tenantTokenField)
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterControl))
+		case request.Operation == wire.Operation_OPERATION_CONTROL && g.principal.isReadAll():
+			request.Value = slices.Concat(request.Value, readAllTokenField)
+			permitted = append(permitted, request)
 		default:
 			permitted = append(permitted, request)
 		}

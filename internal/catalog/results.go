@@ -25,6 +25,8 @@ type Origin struct {
 	After hlc.Timestamp
 	// IsTenantToken limits the request to the tenant ID that it names.
 	IsTenantToken bool
+	// IsReadAllToken limits the snapshots that the request may release.
+	IsReadAllToken bool
 }
 
 func (t *transaction) putResult(key string, result *wire.ResultRecord) {

@@ -38,7 +38,8 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).
 				ExpiresAt: uint64(min(t.clock.Timestamp(), t.readAt.Add(c.config.MaxClockSkew)).Add(ttl)),
 			},
-			HeldTenantId: heldTenant, ExpiresRunningNs: t.root.RunningNs + int64(ttl), IsFromTenantToken: origin.IsTenantToken,
+			HeldTenantId: heldTenant, ExpiresRunningNs: t.root.RunningNs + int64(ttl),
+			IsFromTenantToken: origin.IsTenantToken, IsFromReadAllToken: origin.IsReadAllToken,
 		}
 		if err := t.checkSnapshot(stored); err != nil {
 			return err
@@ -159,6 +160,8 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "no snapshot has ID %d", request.Id)
 		case !isInScope(stored, origin, request.TenantId):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
+		case (origin.IsReadAllToken || origin.IsTenantToken) && origin.IsReadAllToken != stored.IsFromReadAllToken:
+			return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "snapshot %d was created by another role; release it with that role or an admin token", request.Id)
 		}
 		t.deleteSnapshot(stored)
 		t.putResult(resultKey, &wire.ResultRecord{})

@@ -79,7 +79,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 
 // decodeOrigin leaves out the request ID.
 func decodeOrigin(request *wire.ControlRequest) catalog.Origin {
-	return catalog.Origin{After: hlc.Timestamp(request.After), IsTenantToken: request.IsTenantToken}
+	return catalog.Origin{After: hlc.Timestamp(request.After), IsTenantToken: request.IsTenantToken, IsReadAllToken: request.IsReadAllToken}
 }
 
 // handleChange executes the operations that are deduplicated by request ID.

@@ -62,7 +62,8 @@ type Session struct {
 	db        *DB
 	timestamp atomic.Uint64
 	// scope, unless it is zero, is the only tenant that a handle from Tenant can reach.
-	scope TenantInfo
+	scope          TenantInfo
+	isReadAllToken bool
 }
 
 // NewSession returns a session that has seen after, which may be 0.
@@ -74,9 +75,9 @@ func (db *DB) NewSession(after hlc.Timestamp) *Session {
 
 // NewScopedSession is NewSession for a caller that is limited to one tenant, unless scope is zero.
 // Its handles never reach another tenant of that name, and need no name resolution.
-func (db *DB) NewScopedSession(after hlc.Timestamp, scope TenantInfo) *Session {
+func (db *DB) NewScopedSession(after hlc.Timestamp, scope TenantInfo, isReadAllToken bool) *Session {
 	session := db.NewSession(after)
-	session.scope = scope
+	session.scope, session.isReadAllToken = scope, isReadAllToken
 	return session
 }
 
@@ -95,7 +96,7 @@ func (s *Session) Observe(timestamp hlc.Timestamp) {
 
 // callController sends request above the session's timestamp, and observes the response's.
 func (s *Session) callController(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
-	request.After, request.IsTenantToken = uint64(s.Timestamp()), s.scope.ID != 0
+	request.After, request.IsTenantToken, request.IsReadAllToken = uint64(s.Timestamp()), s.scope.ID != 0, s.isReadAllToken
 	response, err := s.db.router.Control(ctx, request)
 	s.Observe(hlc.Timestamp(response.GetTimestamp()))
 	return response, err

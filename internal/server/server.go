@@ -66,12 +66,8 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var scope kv.TenantInfo
-	if principal := auth.GetPrincipal(ctx); principal != nil {
-		scope = principal.GetTenant()
-	}
 	for {
-		if result, err = operation(ctx, db.NewScopedSession(after, scope)); wire.CodeOf(err) != wire.Code_CODE_OVERLOADED {
+		if result, err = operation(ctx, auth.GetPrincipal(ctx).NewSession(db, after)); wire.CodeOf(err) != wire.Code_CODE_OVERLOADED {
 			return result, err
 		}
 		if !hasMemory || !memory.awaitRefusedBytes(ctx) {

@@ -84,6 +84,8 @@ type ControlRequest struct {
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The caller has a token for one tenant ID. The node that authenticated the caller sets it.
 	IsTenantToken bool `protobuf:"varint,97,opt,name=is_tenant_token,json=isTenantToken,proto3" json:"is_tenant_token,omitempty"`
+	// The same for a token with the role read-all.
+	IsReadAllToken bool `protobuf:"varint,96,opt,name=is_read_all_token,json=isReadAllToken,proto3" json:"is_read_all_token,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*ControlRequest_CreateTenant
@@ -165,6 +167,13 @@ func (x *ControlRequest) GetRequestId() []byte {
 func (x *ControlRequest) GetIsTenantToken() bool {
 	if x != nil {
 		return x.IsTenantToken
+	}
+	return false
+}
+
+func (x *ControlRequest) GetIsReadAllToken() bool {
+	if x != nil {
+		return x.IsReadAllToken
 	}
 	return false
 }
@@ -3134,9 +3143,10 @@ type SnapshotRecord struct {
 	// The CatalogRoot.running_ns at which the TTL has elapsed.
 	ExpiresRunningNs int64 `protobuf:"varint,3,opt,name=expires_running_ns,json=expiresRunningNs,proto3" json:"expires_running_ns,omitempty"`
 	// Selects the limit that the snapshot counts toward.
-	IsFromTenantToken bool `protobuf:"varint,10,opt,name=is_from_tenant_token,json=isFromTenantToken,proto3" json:"is_from_tenant_token,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	IsFromTenantToken  bool `protobuf:"varint,10,opt,name=is_from_tenant_token,json=isFromTenantToken,proto3" json:"is_from_tenant_token,omitempty"`
+	IsFromReadAllToken bool `protobuf:"varint,11,opt,name=is_from_read_all_token,json=isFromReadAllToken,proto3" json:"is_from_read_all_token,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotRecord) Reset() {
@@ -3193,6 +3203,13 @@ func (x *SnapshotRecord) GetExpiresRunningNs() int64 {
 func (x *SnapshotRecord) GetIsFromTenantToken() bool {
 	if x != nil {
 		return x.IsFromTenantToken
+	}
+	return false
+}
+
+func (x *SnapshotRecord) GetIsFromReadAllToken() bool {
+	if x != nil {
+		return x.IsFromReadAllToken
 	}
 	return false
 }
@@ -3564,12 +3581,13 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x92\x11\n" +
+	"\x1binternal/wire/control.proto\x12\x16driftproof.internal.v1\x1a\x1ainternal/wire/backup.proto\x1a\x1binternal/wire/monitor.proto\x1a\x1binternal/wire/rebuild.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/restart.proto\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xbd\x11\n" +
 	"\x0eControlRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12&\n" +
-	"\x0fis_tenant_token\x18a \x01(\bR\risTenantToken\x12R\n" +
+	"\x0fis_tenant_token\x18a \x01(\bR\risTenantToken\x12)\n" +
+	"\x11is_read_all_token\x18` \x01(\bR\x0eisReadAllToken\x12R\n" +
 	"\rcreate_tenant\x18\x03 \x01(\v2+.driftproof.internal.v1.CreateTenantRequestH\x00R\fcreateTenant\x12R\n" +
 	"\rdelete_tenant\x18\x04 \x01(\v2+.driftproof.internal.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12U\n" +
 	"\x0eresolve_tenant\x18\x05 \x01(\v2,.driftproof.internal.v1.ResolveTenantRequestH\x00R\rresolveTenant\x12O\n" +
@@ -3839,13 +3857,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\v2\x1e.driftproof.internal.v1.TenantR\x06tenant\x12<\n" +
 	"\bsnapshot\x18\x02 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\x03 \x01(\x03R\trunningNs\"\xd3\x01\n" +
+	"running_ns\x18\x03 \x01(\x03R\trunningNs\"\x87\x02\n" +
 	"\x0eSnapshotRecord\x12<\n" +
 	"\bsnapshot\x18\x01 \x01(\v2 .driftproof.internal.v1.SnapshotR\bsnapshot\x12$\n" +
 	"\x0eheld_tenant_id\x18\x02 \x01(\x04R\fheldTenantId\x12,\n" +
 	"\x12expires_running_ns\x18\x03 \x01(\x03R\x10expiresRunningNs\x12/\n" +
 	"\x14is_from_tenant_token\x18\n" +
-	" \x01(\bR\x11isFromTenantToken\"\xa4\x01\n" +
+	" \x01(\bR\x11isFromTenantToken\x122\n" +
+	"\x16is_from_read_all_token\x18\v \x01(\bR\x12isFromReadAllToken\"\xa4\x01\n" +
 	"\x10RetentionSamples\x12I\n" +
 	"\asamples\x18\x01 \x03(\v2/.driftproof.internal.v1.RetentionSamples.SampleR\asamples\x1aE\n" +
 	"\x06Sample\x12\x1c\n" +

@@ -29,6 +29,7 @@ func (m *ControlRequest) CloneVT() *ControlRequest {
 	r := new(ControlRequest)
 	r.After = m.After
 	r.IsTenantToken = m.IsTenantToken
+	r.IsReadAllToken = m.IsReadAllToken
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1151,6 +1152,7 @@ func (m *SnapshotRecord) CloneVT() *SnapshotRecord {
 	r.HeldTenantId = m.HeldTenantId
 	r.ExpiresRunningNs = m.ExpiresRunningNs
 	r.IsFromTenantToken = m.IsFromTenantToken
+	r.IsFromReadAllToken = m.IsFromReadAllToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1322,6 +1324,18 @@ func (m *ControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0x88
+	}
+	if m.IsReadAllToken {
+		i--
+		if m.IsReadAllToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -4378,6 +4392,16 @@ func (m *SnapshotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFromReadAllToken {
+		i--
+		if m.IsFromReadAllToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsFromTenantToken {
 		i--
 		if m.IsFromTenantToken {
@@ -4715,6 +4739,9 @@ func (m *ControlRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IsReadAllToken {
+		n += 3
 	}
 	if m.IsTenantToken {
 		n += 3
@@ -6008,6 +6035,9 @@ func (m *SnapshotRecord) SizeVT() (n int) {
 	if m.IsFromTenantToken {
 		n += 2
 	}
+	if m.IsFromReadAllToken {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7271,6 +7301,26 @@ func (m *ControlRequest) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &ControlRequest_Upgrade{Upgrade: v}
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadAllToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadAllToken = bool(v != 0)
 		case 97:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsTenantToken", wireType)
@@ -13524,6 +13574,26 @@ func (m *SnapshotRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFromTenantToken = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromReadAllToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromReadAllToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15315,6 +15385,26 @@ func (m *ControlRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &ControlRequest_Upgrade{Upgrade: v}
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadAllToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadAllToken = bool(v != 0)
 		case 97:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsTenantToken", wireType)
@@ -21608,6 +21698,26 @@ func (m *SnapshotRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFromTenantToken = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromReadAllToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromReadAllToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,10 @@ const acceptedRevokedToken = `expected: "un\w+"\s+actual  : "ok"`
 // securitySafeguards guard the promises of docs/security.md.
 var securitySafeguards = []safeguard{
 	{
+		name: "snapshot-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
+		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsReadAllToken != stored.IsFromReadAllToken", "false"}},
+	},
+	{
 		name: "revocation-from-peers", guard: test{"internal/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,
 		edits: []edit{{"internal/auth/authenticator.go", "a.pullFromNeighbors(ctx)", "false"}},
 	},

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/localcluster"
 )
 
@@ -47,5 +49,29 @@ func TestReadAllTokenExportsAndBacksUpEveryTenant(t *testing.T) {
 	restored.runCommand(administrator.Token, "restore", directory)
 	for _, name := range []string{"kept", "added"} {
 		require.Contains(t, restored.runCommand(administrator.Token, "get", "--tenant", name, "k"), name)
+	}
+}
+
+func TestReadAllTokenSharesSnapshotsOnlyWithItsRole(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	tenant := f.createTenant("own")
+	administrator, _ := f.createToken(client.RoleAdmin, "")
+	owner, _ := f.createToken(client.RoleReadOnly, "own")
+	billing, _ := f.createToken(client.RoleReadAll, "")
+	rotated, _ := f.createToken(client.RoleReadAll, "")
+	for _, test := range []struct{ creator, refused, permitted auth.Credentials }{
+		{administrator, billing, owner}, {owner, billing, owner}, {billing, owner, rotated}, {billing, owner, administrator},
+	} {
+		viaClient, err := f.connect(test.creator).OpenTenant(tenant).CreateSnapshot(f.ctx, time.Hour)
+		require.NoError(t, err)
+		viaGRPC, err := pb.NewDriftproofClient(f.dial(test.creator)).CreateSnapshot(f.ctx, &pb.CreateSnapshotRequest{Tenant: "own", Ttl: "1h"})
+		require.NoError(t, err)
+		for _, id := range []uint64{viaClient.ID, viaGRPC.Id} {
+			require.ErrorIs(t, f.connect(test.refused).OpenTenant(tenant).DeleteSnapshot(f.ctx, id), client.ErrPermissionDenied, "released by another role")
+			code, _ := f.sendHTTP(f.Nodes[0], test.refused, fmt.Sprintf("DELETE %s/snapshots/%d", ownPath, id))
+			require.Equal(t, "permission_denied", code)
+			require.NoError(t, f.connect(test.permitted).OpenTenant(tenant).DeleteSnapshot(f.ctx, id))
+		}
 	}
 }
