@@ -1,9 +1,14 @@
 package client
 
-import "context"
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/kv"
+)
 
 // Usage is a tenant's size and traffic.
 type Usage struct {
+	Name      string
 	TenantID  TenantID
 	Timestamp Timestamp
 	// These are exact: the totals of a scan at Timestamp, without older versions, replication or compression.
@@ -17,4 +22,21 @@ type Usage struct {
 func (t *Tenant) GetUsage(ctx context.Context, options ...ReadOption) (Usage, error) {
 	usage, err := t.handle.GetUsage(ctx, mergeReadOptions(options))
 	return Usage(usage), wrapError(ctx, err)
+}
+
+// UsagePage has consecutive tenants in name order. It may be short, or even empty, without being the last.
+type UsagePage struct {
+	// Timestamp is the same for all pages.
+	Timestamp Timestamp
+	Tenants   []Usage
+	// NextPageToken is empty on the last page.
+	NextPageToken string
+}
+
+// ListUsage is [Tenant.GetUsage] for one page of all tenants. pageToken is empty for the first page, and the only option is [At].
+// A page ends early at the deadline of ctx. A list that may outlast the retention period needs a [Snapshot].
+func (c *Client) ListUsage(ctx context.Context, pageToken string, options ...ReadOption) (UsagePage, error) {
+	page, err := c.session.ListUsage(ctx, pageToken, mergeReadOptions(options).At)
+	tenants := convertSlice(page.Tenants, func(usage kv.Usage) Usage { return Usage(usage) })
+	return UsagePage{Timestamp: page.Timestamp, Tenants: tenants, NextPageToken: page.NextPageToken}, wrapError(ctx, err)
 }

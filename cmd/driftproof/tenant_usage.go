@@ -5,24 +5,15 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/bulk"
 )
 
-// usageConcurrency bounds the tenants that are measured at once.
-const usageConcurrency = 16
-
-type tenantUsage struct {
-	Name string `json:"name"`
-	apijson.Usage
-}
-
 type usageReport struct {
 	Timestamp client.Timestamp `json:"timestamp"`
-	Tenants   []tenantUsage    `json:"tenants"`
+	Tenants   []apijson.Usage  `json:"tenants"`
 }
 
 func newTenantUsageCommand() *cobra.Command {
@@ -60,34 +51,31 @@ func newTenantUsageCommand() *cobra.Command {
 // measureTenants measures selected, or every tenant if it is nil. It holds the timestamp, because the count may outlast the retention.
 func measureTenants(ctx context.Context, job bulk.Job, selected *client.Tenant, at client.Timestamp) (usageReport, error) {
 	var scope bulk.SnapshotScope = job.Cluster
-	var tenants []client.TenantInfo
 	if selected != nil {
-		scope, tenants = selected, []client.TenantInfo{selected.Info()}
+		scope = selected
 	}
 	hold, err := job.StartHold(ctx, scope, at, bulk.HoldTTL)
 	if err != nil {
 		return usageReport{}, err
 	}
 	defer hold.Release()
-	if selected == nil {
-		if tenants, err = job.ListTenants(ctx, hold.Timestamp); err != nil {
+	report, pageToken := usageReport{Timestamp: hold.Timestamp, Tenants: []apijson.Usage{}}, ""
+	for {
+		page, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.UsagePage, error) {
+			if selected == nil {
+				return job.Cluster.ListUsage(ctx, pageToken, client.At(hold.Timestamp))
+			}
+			usage, err := selected.GetUsage(ctx, client.At(hold.Timestamp))
+			return client.UsagePage{Tenants: []client.Usage{usage}}, err
+		})
+		if err != nil {
 			return usageReport{}, err
 		}
+		for _, usage := range page.Tenants {
+			report.Tenants = append(report.Tenants, apijson.Usage(usage))
+		}
+		if pageToken = page.NextPageToken; pageToken == "" {
+			return report, nil
+		}
 	}
-	report := usageReport{Timestamp: hold.Timestamp, Tenants: make([]tenantUsage, len(tenants))}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(usageConcurrency)
-	for index, info := range tenants {
-		group.Go(func() error {
-			usage, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.Usage, error) {
-				return job.Cluster.OpenTenant(info).GetUsage(ctx, client.At(hold.Timestamp))
-			})
-			if err != nil {
-				return fmt.Errorf("tenant %s: %w", info.Name, err)
-			}
-			report.Tenants[index] = tenantUsage{info.Name, apijson.Usage(usage)}
-			return nil
-		})
-	}
-	return report, group.Wait()
 }

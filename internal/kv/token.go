@@ -29,7 +29,7 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 type pageToken struct {
 	timestamp hlc.Timestamp
 	tenant    keyspace.TenantID
-	// position is the next user key of a scan, or the next timestamp of a history.
+	// position is the next user key of a scan, the next timestamp of a history, or the next name of a usage list, whose tenant is 0.
 	position []byte
 }
 
@@ -75,21 +75,29 @@ func decodePageToken(text string, query queryDigest) (pageToken, error) {
 		tenant:    keyspace.TenantID(binary.BigEndian.Uint64(payload[9:])),
 		position:  payload[tokenHeaderBytes:],
 	}
-	if binary.BigEndian.Uint64(checksum) != query.computeChecksum(payload) || token.tenant == keyspace.CatalogTenant {
+	if binary.BigEndian.Uint64(checksum) != query.computeChecksum(payload) {
 		return pageToken{}, errTokenMismatch
 	}
 	return token, nil
 }
 
+func decodePageTokenAt(text string, query queryDigest, at OptionalTimestamp) (pageToken, error) {
+	token, err := decodePageToken(text, query)
+	if err == nil && at.IsSet && at.Value != token.timestamp {
+		err = wire.InvalidArgumentf("at is %d, but page_token continues a read at %d", at.Value, token.timestamp)
+	}
+	return token, err
+}
+
 // resumeQuery decodes a token and returns a handle that is pinned to the token's tenant.
 // The name is still resolved by N3, so a token cannot reach a tenant of another name.
 func (t *Tenant) resumeQuery(text string, query queryDigest, at OptionalTimestamp) (*Tenant, pageToken, error) {
-	token, err := decodePageToken(text, query)
+	token, err := decodePageTokenAt(text, query, at)
 	switch {
 	case err != nil:
 		return nil, token, err
-	case at.IsSet && at.Value != token.timestamp:
-		return nil, token, wire.InvalidArgumentf("at is %d, but page_token continues a read at %d", at.Value, token.timestamp)
+	case token.tenant == keyspace.CatalogTenant:
+		return nil, token, errTokenMismatch
 	case !t.matchesPin(token.tenant):
 		return nil, token, wire.InvalidArgumentf("the tenant ID is %d, but page_token continues a read of tenant ID %d", t.pinnedID, token.tenant)
 	}

@@ -18,6 +18,7 @@ const (
 
 // Usage describes one tenant.
 type Usage struct {
+	Name      string
 	TenantID  keyspace.TenantID
 	Timestamp hlc.Timestamp
 	// These equal the totals of a scan at Timestamp.
@@ -41,7 +42,7 @@ func (t *Tenant) GetUsage(ctx context.Context, options ReadOptions) (Usage, erro
 		return Usage{}, err
 	}
 	return Usage{
-		TenantID: tenant, Timestamp: hlc.Timestamp(totals.Timestamp),
+		Name: t.name, TenantID: tenant, Timestamp: hlc.Timestamp(totals.Timestamp),
 		KeyCount: totals.ItemCount, KeyBytes: totals.KeyBytes, ValueBytes: totals.ValueBytes, RequestRate: response.TenantRate,
 	}, nil
 }

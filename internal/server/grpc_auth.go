@@ -44,6 +44,7 @@ var methodAccess = map[string]auth.Access{
 	pb.Driftproof_GetWatermark_FullMethodName:   auth.AccessRead,
 	pb.Driftproof_GetUsage_FullMethodName:       auth.AccessRead,
 	pb.Driftproof_Locate_FullMethodName:         auth.AccessRead,
+	pb.Driftproof_ListUsage_FullMethodName:      auth.AccessReadAll,
 	pb.Driftproof_ListTenants_FullMethodName:    auth.AccessReadAll,
 	pb.Driftproof_GetStatus_FullMethodName:      auth.AccessMonitor,
 }

@@ -70,6 +70,7 @@ func listAPIRoutes(config *Config) []route {
 		{method: "GET", pattern: "/v1/snapshots", access: auth.AccessReadAll, decode: decodeListSnapshots},
 		{method: "DELETE", pattern: "/v1/snapshots/{id}", access: auth.AccessReadAll, decode: decodeDeleteSnapshot},
 		{method: "GET", pattern: tenant + "/usage", access: auth.AccessRead, decode: decodeGetUsage, parameters: read},
+		{method: "GET", pattern: "/v1/usage", access: auth.AccessReadAll, decode: decodeListUsage, parameters: []string{"at", "page_token"}},
 		{method: "GET", pattern: tenant + "/watermark", access: auth.AccessRead, decode: decodeGetWatermark, parameters: pinned},
 		{method: "GET", pattern: tenant + "/locate/{key}", access: auth.AccessRead, decode: decodeLocate, parameters: pinned},
 		{method: "DELETE", pattern: "/v1/tokens/{id}", decode: config.decodeRevokeToken},

@@ -19,9 +19,32 @@ func decodeGetUsage(in *input) operation {
 func (s *grpcService) GetUsage(ctx context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
 	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.GetUsageResponse, error) {
 		usage, err := tenant.GetUsage(ctx, options)
-		return &pb.GetUsageResponse{
-			Timestamp: uint64(usage.Timestamp), TenantId: uint64(usage.TenantID),
-			KeyCount: usage.KeyCount, KeyBytes: usage.KeyBytes, ValueBytes: usage.ValueBytes, RequestsPerSecond: usage.RequestRate,
-		}, err
+		return encodeUsage(usage), err
 	})
+}
+
+func decodeListUsage(in *input) operation {
+	at := in.parseTimestamp("at", in.query.Get("at"))
+	return func(ctx context.Context, session *kv.Session) (response, error) {
+		page, err := session.ListUsage(ctx, in.query.Get("page_token"), at)
+		return response{timestamp: page.Timestamp, document: apijson.NewUsagePage(page)}, err
+	}
+}
+
+func (s *grpcService) ListUsage(ctx context.Context, request *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
+	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.ListUsageResponse, error) {
+		page, err := session.ListUsage(ctx, request.PageToken, decodeOptionalTimestamp(request.At))
+		response := &pb.ListUsageResponse{Timestamp: uint64(page.Timestamp), NextPageToken: page.NextPageToken}
+		for _, usage := range page.Tenants {
+			response.Tenants = append(response.Tenants, encodeUsage(usage))
+		}
+		return response, err
+	})
+}
+
+func encodeUsage(usage kv.Usage) *pb.GetUsageResponse {
+	return &pb.GetUsageResponse{
+		Name: usage.Name, Timestamp: uint64(usage.Timestamp), TenantId: uint64(usage.TenantID),
+		KeyCount: usage.KeyCount, KeyBytes: usage.KeyBytes, ValueBytes: usage.ValueBytes, RequestsPerSecond: usage.RequestRate,
+	}
 }

@@ -62,16 +62,49 @@ func TestUsageCompletesWithMorePagesThanTheRateLimitAdmits(t *testing.T) {
 		for _, key := range []string{"m", "p", "s"} {
 			client.MustSplit(tenant.ID, key)
 		}
-		setLimit := func(rate float64) {
-			require.NoError(c, client.session.ChangeSettings(context.Background(), &wire.ChangeSettingsRequest{
-				Change: &wire.ChangeSettingsRequest_Limit{Limit: &wire.TenantRate{TenantId: uint64(tenant.ID), Rate: rate}},
-			}))
-			c.Sleep(2 * time.Second)
-		}
-		setLimit(1)
+		setTenantLimit(client, tenant, 1)
 		usage, err := client.session.PinTenant(tenant).GetUsage(context.Background(), kv.ReadOptions{})
 		require.NoError(c, err)
 		require.EqualValues(c, 1, usage.KeyCount)
-		setLimit(0)
+		setTenantLimit(client, tenant, 0)
 	})
+}
+
+func TestUsageListStopsAtAFailedTenantAndResumes(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		var tenants []kv.TenantInfo
+		for _, name := range []string{"a", "b", "c"} {
+			tenants = append(tenants, client.OpenTenant(name))
+			client.MustPut(tenants[len(tenants)-1], "key")
+		}
+		for _, key := range []string{"m", "n", "o", "p", "q", "r", "s", "t"} {
+			client.MustSplit(tenants[1].ID, key)
+		}
+		snapshot := client.CreateSnapshot(kv.TenantInfo{}, time.Hour, 0)
+		listUsage := func(token string) (kv.UsagePage, error) {
+			ctx, cancel := c.driver.WithTimeout(context.Background(), 500*time.Millisecond)
+			defer cancel()
+			return client.session.ListUsage(ctx, token, kv.Explicit(snapshot.Timestamp))
+		}
+		setTenantLimit(client, tenants[1], 1)
+		first, err := listUsage("")
+		require.NoError(c, err)
+		require.Len(c, first.Tenants, 1)
+		_, err = listUsage(first.NextPageToken)
+		require.ErrorContains(c, err, `tenant "b"`)
+		setTenantLimit(client, tenants[1], 0)
+		second, err := listUsage(first.NextPageToken)
+		require.NoError(c, err)
+		require.Len(c, second.Tenants, 2)
+		require.Equal(c, []any{"b", uint64(1), ""}, []any{second.Tenants[0].Name, second.Tenants[0].KeyCount, second.NextPageToken})
+		require.Equal(c, wire.Code_CODE_OK, client.DeleteSnapshot(kv.TenantInfo{}, snapshot.SnapshotID).Code)
+	})
+}
+
+func setTenantLimit(client *Client, tenant kv.TenantInfo, rate float64) {
+	require.NoError(client.cluster, client.session.ChangeSettings(context.Background(), &wire.ChangeSettingsRequest{
+		Change: &wire.ChangeSettingsRequest_Limit{Limit: &wire.TenantRate{TenantId: uint64(tenant.ID), Rate: rate}},
+	}))
+	client.cluster.Sleep(2 * time.Second)
 }

@@ -50,7 +50,7 @@ func TestRetentionChangesOnlineAndOutlivesFlags(t *testing.T) {
 	requireCLI(t, cluster, "cluster set-retention 48h")
 	cluster.Nodes[2].Command = append(cluster.Nodes[2].Command, "--max-clock-skew", "500ms")
 	harness.RestartNodes(t, cluster, cluster.Nodes...)
-	require.Regexp(t, `Retention: +48h`, requireCLI(t, cluster, "cluster status"))
+	require.Regexp(t, `(?s)Retention: +48h.*FREE_DISK.* [\d.]+/[\d.]+GiB `, requireCLI(t, cluster, "cluster status"))
 	waitForStatusText(t, cluster, "--max-clock-skew differs between nodes: 500ms on node")
 	_, err = tenant.Get(ctx, key, client.At(first))
 	require.ErrorIs(t, err, client.ErrBelowWatermark)

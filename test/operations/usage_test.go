@@ -3,9 +3,11 @@ package operations
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -92,4 +94,54 @@ func TestUsageEqualsTheTotalsOfAScan(t *testing.T) {
 	response, err := pb.NewDriftproofClient(connection).GetUsage(ctx, &pb.GetUsageRequest{Tenant: "acme", At: new(uint64(first.Timestamp))})
 	require.NoError(t, err)
 	require.Equal(t, expected, [3]uint64{response.KeyCount, response.KeyBytes, response.ValueBytes})
+}
+
+func TestUsageListCoversAllTenantsAtOneTimestamp(t *testing.T) {
+	t.Parallel()
+	const tenantCount = 1001 // The list needs two pages.
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, Retention: harness.WaitTimeout * 10})
+	ctx, db, node := t.Context(), connectClient(t, cluster), cluster.Nodes[0]
+	empty, err := db.ListUsage(ctx, "")
+	require.NoError(t, err)
+	require.Empty(t, empty.Tenants)
+	expected := make([]string, tenantCount)
+	var creations errgroup.Group
+	creations.SetLimit(64)
+	for index := range expected {
+		expected[index] = fmt.Sprintf("t%04d %d", index, index)
+		creations.Go(func() error {
+			tenant, err := db.CreateTenant(ctx, fmt.Sprintf("t%04d", index))
+			if err == nil {
+				_, err = tenant.Put(ctx, []byte("key"), make([]byte, index))
+			}
+			return err
+		})
+	}
+	require.NoError(t, creations.Wait())
+	require.Len(t, regexp.MustCompile(`(?m)^t\d+ +\d+ +1 +3 `).FindAllString(requireCLI(t, cluster, "tenant usage"), -1), tenantCount)
+
+	first, err := connectClient(t, cluster).ListUsage(ctx, "")
+	require.NoError(t, err)
+	requireCLI(t, cluster, "tenant delete t1000")
+	requireCLI(t, cluster, "tenant create t1001")
+	request := harness.Request{Method: http.MethodGet, Path: "/v1/usage"}.AddParameter("page_token", first.NextPageToken)
+	second := harness.DecodeBody[apijson.UsagePage](t, request.RequireSuccess(t, node))
+	require.Empty(t, second.NextPageToken)
+	require.Len(t, second.Tenants, 1)
+	var actual []string
+	for _, usage := range append(first.Tenants, client.Usage(second.Tenants[0])) {
+		require.Equal(t, first.Timestamp, usage.Timestamp)
+		actual = append(actual, fmt.Sprint(usage.Name, " ", usage.ValueBytes))
+	}
+	require.Equal(t, expected, actual)
+
+	connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	response, err := pb.NewDriftproofClient(connection).ListUsage(ctx, &pb.ListUsageRequest{PageToken: first.NextPageToken})
+	require.NoError(t, err)
+	require.Len(t, response.Tenants, 1)
+	require.Equal(t, expected[tenantCount-1], fmt.Sprint(response.Tenants[0].Name, " ", response.Tenants[0].ValueBytes))
+	_, err = db.ListUsage(ctx, first.NextPageToken, client.At(first.Timestamp+1))
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
 }

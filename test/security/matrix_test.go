@@ -73,7 +73,7 @@ var httpAudiences = map[string]audience{
 	"GET /endpoints": monitors, "GET /dashboard/status": monitors, "GET /dashboard/dashboard.js": monitors,
 	"GET /absent": authenticated, "PATCH /v1/status": authenticated,
 	"PUT /debug/faults {}": admins, "GET /debug/pprof/cmdline": admins, "GET /debug/pprof/threadcreate": admins, "GET /debug/pprof/": admins,
-	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": clusterReaders, "DELETE " + ownPath + "?id=999": admins,
+	`POST /v1/tenants {"name":"own"}`: admins, "GET /v1/tenants": clusterReaders, "GET /v1/usage": clusterReaders, "DELETE " + ownPath + "?id=999": admins,
 	`POST /v1/snapshots {"ttl":"1m"}`: clusterReaders, "GET /v1/snapshots": clusterReaders, "DELETE /v1/snapshots/999": clusterReaders, "DELETE /v1/tokens/999": admins,
 	"PUT " + ownPath + "/keys/w v": writers, "DELETE " + ownPath + "/keys/w": writers,
 	"POST " + ownPath + `/write-atomic {"items":[{"key":"dw=="}]}`: writers,
@@ -92,7 +92,7 @@ var namedAudiences = map[string]audience{
 
 	"Put": writers, "Delete": writers, "WriteBatch": writers, "WriteAtomic": writers, "GetStatus": monitors,
 	"Get": readers, "MultiGet": readers, "Scan": readers, "History": readers, "GetTenant": readers, "GetWatermark": readers, "Locate": readers,
-	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders, "GetUsage": readers,
+	"CreateSnapshot": readers, "DeleteSnapshot": readers, "ListSnapshots": readers, "ListTenants": clusterReaders, "GetUsage": readers, "ListUsage": clusterReaders,
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
 	"OPERATION_INSPECT_NODE": nodes, "OPERATION_REBUILD_STEP": nodes, "OPERATION_SURVEY_STATUS": monitors,

@@ -495,6 +495,7 @@ type GetUsageResponse struct {
 	ValueBytes uint64 `protobuf:"varint,5,opt,name=value_bytes,json=valueBytes,proto3" json:"value_bytes,omitempty"`
 	// An estimate for about the last minute, whatever the timestamp is.
 	RequestsPerSecond float64 `protobuf:"fixed64,6,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	Name              string  `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -571,6 +572,136 @@ func (x *GetUsageResponse) GetRequestsPerSecond() float64 {
 	return 0
 }
 
+func (x *GetUsageResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ListUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// As in GetUsageRequest.
+	At *uint64 `protobuf:"varint,2,opt,name=at,proto3,oneof" json:"at,omitempty"`
+	// Empty for the first page.
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsageRequest) Reset() {
+	*x = ListUsageRequest{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsageRequest) ProtoMessage() {}
+
+func (x *ListUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsageRequest.ProtoReflect.Descriptor instead.
+func (*ListUsageRequest) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListUsageRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListUsageRequest) GetAt() uint64 {
+	if x != nil && x.At != nil {
+		return *x.At
+	}
+	return 0
+}
+
+func (x *ListUsageRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListUsageResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Tenants   []*GetUsageResponse    `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsageResponse) Reset() {
+	*x = ListUsageResponse{}
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsageResponse) ProtoMessage() {}
+
+func (x *ListUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsageResponse.ProtoReflect.Descriptor instead.
+func (*ListUsageResponse) Descriptor() ([]byte, []int) {
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListUsageResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ListUsageResponse) GetTenants() []*GetUsageResponse {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *ListUsageResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type DeleteTenantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -584,7 +715,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +727,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[7]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +740,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{7}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteTenantRequest) GetName() string {
@@ -643,7 +774,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +786,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[8]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +799,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{8}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteTenantResponse) GetDeletedAt() uint64 {
@@ -702,7 +833,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +845,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[9]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +858,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{9}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutRequest) GetTenant() string {
@@ -802,7 +933,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +945,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[10]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +958,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{10}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteRequest) GetTenant() string {
@@ -889,7 +1020,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1032,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[11]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1045,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{11}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetTimestamp() uint64 {
@@ -940,7 +1071,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1083,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[12]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1096,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{12}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1023,7 +1154,7 @@ type WriteBatchRequest struct {
 
 func (x *WriteBatchRequest) Reset() {
 	*x = WriteBatchRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1166,7 @@ func (x *WriteBatchRequest) String() string {
 func (*WriteBatchRequest) ProtoMessage() {}
 
 func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[13]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1179,7 @@ func (x *WriteBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchRequest.ProtoReflect.Descriptor instead.
 func (*WriteBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{13}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteBatchRequest) GetTenant() string {
@@ -1092,7 +1223,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1235,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[14]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1248,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{14}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResult) GetTimestamp() uint64 {
@@ -1153,7 +1284,7 @@ type WriteBatchResponse struct {
 
 func (x *WriteBatchResponse) Reset() {
 	*x = WriteBatchResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1296,7 @@ func (x *WriteBatchResponse) String() string {
 func (*WriteBatchResponse) ProtoMessage() {}
 
 func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[15]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1309,7 @@ func (x *WriteBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBatchResponse.ProtoReflect.Descriptor instead.
 func (*WriteBatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{15}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteBatchResponse) GetTimestamp() uint64 {
@@ -1212,7 +1343,7 @@ type AtomicItem struct {
 
 func (x *AtomicItem) Reset() {
 	*x = AtomicItem{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1355,7 @@ func (x *AtomicItem) String() string {
 func (*AtomicItem) ProtoMessage() {}
 
 func (x *AtomicItem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[16]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1368,7 @@ func (x *AtomicItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AtomicItem.ProtoReflect.Descriptor instead.
 func (*AtomicItem) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{16}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AtomicItem) GetKey() []byte {
@@ -1297,7 +1428,7 @@ type WriteAtomicRequest struct {
 
 func (x *WriteAtomicRequest) Reset() {
 	*x = WriteAtomicRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1440,7 @@ func (x *WriteAtomicRequest) String() string {
 func (*WriteAtomicRequest) ProtoMessage() {}
 
 func (x *WriteAtomicRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[17]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1453,7 @@ func (x *WriteAtomicRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAtomicRequest.ProtoReflect.Descriptor instead.
 func (*WriteAtomicRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{17}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteAtomicRequest) GetTenant() string {
@@ -1378,7 +1509,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1521,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[18]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1534,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{18}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRequest) GetTenant() string {
@@ -1468,7 +1599,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1611,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[19]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1624,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{19}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetResponse) GetTimestamp() uint64 {
@@ -1534,7 +1665,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1677,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[20]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1690,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{20}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MultiGetRequest) GetTenant() string {
@@ -1625,7 +1756,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1768,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[21]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1781,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{21}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetResult) GetKey() []byte {
@@ -1693,7 +1824,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1836,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[22]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1849,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{22}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MultiGetResponse) GetTimestamp() uint64 {
@@ -1769,7 +1900,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1912,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[23]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1925,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{23}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanRequest) GetTenant() string {
@@ -1909,7 +2040,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2052,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[24]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2065,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{24}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1978,7 +2109,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2121,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[25]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2134,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{25}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScanResponse) GetTimestamp() uint64 {
@@ -2046,7 +2177,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2189,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[26]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2202,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{26}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -2149,7 +2280,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2292,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[27]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2305,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{27}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -2211,7 +2342,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2354,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2367,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HistoryResponse) GetTimestamp() uint64 {
@@ -2277,7 +2408,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2420,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2433,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Snapshot) GetId() uint64 {
@@ -2360,7 +2491,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2503,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2516,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateSnapshotRequest) GetTenant() string {
@@ -2442,7 +2573,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2585,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2598,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeleteSnapshotRequest) GetTenant() string {
@@ -2499,7 +2630,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2642,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2655,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 type ListSnapshotsRequest struct {
@@ -2538,7 +2669,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2681,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2694,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListSnapshotsRequest) GetTenant() string {
@@ -2589,7 +2720,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2732,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2745,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2634,7 +2765,7 @@ type GetWatermarkRequest struct {
 
 func (x *GetWatermarkRequest) Reset() {
 	*x = GetWatermarkRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2777,7 @@ func (x *GetWatermarkRequest) String() string {
 func (*GetWatermarkRequest) ProtoMessage() {}
 
 func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2790,7 @@ func (x *GetWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*GetWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetWatermarkRequest) GetTenant() string {
@@ -2688,7 +2819,7 @@ type GetWatermarkResponse struct {
 
 func (x *GetWatermarkResponse) Reset() {
 	*x = GetWatermarkResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2831,7 @@ func (x *GetWatermarkResponse) String() string {
 func (*GetWatermarkResponse) ProtoMessage() {}
 
 func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2844,7 @@ func (x *GetWatermarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarkResponse.ProtoReflect.Descriptor instead.
 func (*GetWatermarkResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetWatermarkResponse) GetWatermark() uint64 {
@@ -2741,7 +2872,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2884,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2897,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LocateRequest) GetTenant() string {
@@ -2802,7 +2933,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2945,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2958,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LocateResponse) GetShardId() uint64 {
@@ -2861,7 +2992,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3004,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3017,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeTokenRequest) GetId() uint64 {
@@ -2906,7 +3037,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3049,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3062,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []*RevokeTokenResponse_UnconfirmedNode {
@@ -2949,7 +3080,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3092,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3105,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 type Node struct {
@@ -3009,7 +3140,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3152,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3165,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Node) GetId() uint64 {
@@ -3178,7 +3309,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3321,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3334,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetStatusResponse) GetNodes() []*Node {
@@ -3313,7 +3444,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3456,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3469,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -3387,7 +3518,7 @@ type RevokeTokenResponse_UnconfirmedNode struct {
 
 func (x *RevokeTokenResponse_UnconfirmedNode) Reset() {
 	*x = RevokeTokenResponse_UnconfirmedNode{}
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3530,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) String() string {
 func (*RevokeTokenResponse_UnconfirmedNode) ProtoMessage() {}
 
 func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_api_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3543,7 @@ func (x *RevokeTokenResponse_UnconfirmedNode) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use RevokeTokenResponse_UnconfirmedNode.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse_UnconfirmedNode) Descriptor() ([]byte, []int) {
-	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
+	return file_api_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *RevokeTokenResponse_UnconfirmedNode) GetId() uint64 {
@@ -3467,7 +3598,7 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02at\x18\x04 \x01(\x04H\x00R\x02at\x88\x01\x01\x12<\n" +
 	"\vconsistency\x18\x05 \x01(\x0e2\x1a.driftproof.v1.ConsistencyR\vconsistency\x12%\n" +
 	"\x0eallow_follower\x18\x06 \x01(\bR\rallowFollowerB\x05\n" +
-	"\x03_at\"\xd8\x01\n" +
+	"\x03_at\"\xec\x01\n" +
 	"\x10GetUsageResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1b\n" +
@@ -3475,7 +3606,18 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tkey_bytes\x18\x04 \x01(\x04R\bkeyBytes\x12\x1f\n" +
 	"\vvalue_bytes\x18\x05 \x01(\x04R\n" +
 	"valueBytes\x12.\n" +
-	"\x13requests_per_second\x18\x06 \x01(\x01R\x11requestsPerSecond\"O\n" +
+	"\x13requests_per_second\x18\x06 \x01(\x01R\x11requestsPerSecond\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\"c\n" +
+	"\x10ListUsageRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x13\n" +
+	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageTokenB\x05\n" +
+	"\x03_at\"\x94\x01\n" +
+	"\x11ListUsageResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x129\n" +
+	"\atenants\x18\x02 \x03(\v2\x1f.driftproof.v1.GetUsageResponseR\atenants\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"O\n" +
 	"\x13DeleteTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -3713,13 +3855,14 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_LEASE\x10\x01\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x022\xa9\f\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x022\xf9\f\n" +
 	"\n" +
 	"Driftproof\x12I\n" +
 	"\fCreateTenant\x12\".driftproof.v1.CreateTenantRequest\x1a\x15.driftproof.v1.Tenant\x12C\n" +
 	"\tGetTenant\x12\x1f.driftproof.v1.GetTenantRequest\x1a\x15.driftproof.v1.Tenant\x12T\n" +
 	"\vListTenants\x12!.driftproof.v1.ListTenantsRequest\x1a\".driftproof.v1.ListTenantsResponse\x12K\n" +
-	"\bGetUsage\x12\x1e.driftproof.v1.GetUsageRequest\x1a\x1f.driftproof.v1.GetUsageResponse\x12W\n" +
+	"\bGetUsage\x12\x1e.driftproof.v1.GetUsageRequest\x1a\x1f.driftproof.v1.GetUsageResponse\x12N\n" +
+	"\tListUsage\x12\x1f.driftproof.v1.ListUsageRequest\x1a .driftproof.v1.ListUsageResponse\x12W\n" +
 	"\fDeleteTenant\x12\".driftproof.v1.DeleteTenantRequest\x1a#.driftproof.v1.DeleteTenantResponse\x12>\n" +
 	"\x03Put\x12\x19.driftproof.v1.PutRequest\x1a\x1c.driftproof.v1.WriteResponse\x12D\n" +
 	"\x06Delete\x12\x1c.driftproof.v1.DeleteRequest\x1a\x1c.driftproof.v1.WriteResponse\x12Q\n" +
@@ -3751,7 +3894,7 @@ func file_api_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_api_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_api_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Consistency)(0),                            // 0: driftproof.v1.Consistency
 	(*Tenant)(nil),                              // 1: driftproof.v1.Tenant
@@ -3761,108 +3904,113 @@ var file_api_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ListTenantsResponse)(nil),                 // 5: driftproof.v1.ListTenantsResponse
 	(*GetUsageRequest)(nil),                     // 6: driftproof.v1.GetUsageRequest
 	(*GetUsageResponse)(nil),                    // 7: driftproof.v1.GetUsageResponse
-	(*DeleteTenantRequest)(nil),                 // 8: driftproof.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),                // 9: driftproof.v1.DeleteTenantResponse
-	(*PutRequest)(nil),                          // 10: driftproof.v1.PutRequest
-	(*DeleteRequest)(nil),                       // 11: driftproof.v1.DeleteRequest
-	(*WriteResponse)(nil),                       // 12: driftproof.v1.WriteResponse
-	(*Write)(nil),                               // 13: driftproof.v1.Write
-	(*WriteBatchRequest)(nil),                   // 14: driftproof.v1.WriteBatchRequest
-	(*WriteResult)(nil),                         // 15: driftproof.v1.WriteResult
-	(*WriteBatchResponse)(nil),                  // 16: driftproof.v1.WriteBatchResponse
-	(*AtomicItem)(nil),                          // 17: driftproof.v1.AtomicItem
-	(*WriteAtomicRequest)(nil),                  // 18: driftproof.v1.WriteAtomicRequest
-	(*GetRequest)(nil),                          // 19: driftproof.v1.GetRequest
-	(*GetResponse)(nil),                         // 20: driftproof.v1.GetResponse
-	(*MultiGetRequest)(nil),                     // 21: driftproof.v1.MultiGetRequest
-	(*GetResult)(nil),                           // 22: driftproof.v1.GetResult
-	(*MultiGetResponse)(nil),                    // 23: driftproof.v1.MultiGetResponse
-	(*ScanRequest)(nil),                         // 24: driftproof.v1.ScanRequest
-	(*Item)(nil),                                // 25: driftproof.v1.Item
-	(*ScanResponse)(nil),                        // 26: driftproof.v1.ScanResponse
-	(*HistoryRequest)(nil),                      // 27: driftproof.v1.HistoryRequest
-	(*Version)(nil),                             // 28: driftproof.v1.Version
-	(*HistoryResponse)(nil),                     // 29: driftproof.v1.HistoryResponse
-	(*Snapshot)(nil),                            // 30: driftproof.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),               // 31: driftproof.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),               // 32: driftproof.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),              // 33: driftproof.v1.DeleteSnapshotResponse
-	(*ListSnapshotsRequest)(nil),                // 34: driftproof.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),               // 35: driftproof.v1.ListSnapshotsResponse
-	(*GetWatermarkRequest)(nil),                 // 36: driftproof.v1.GetWatermarkRequest
-	(*GetWatermarkResponse)(nil),                // 37: driftproof.v1.GetWatermarkResponse
-	(*LocateRequest)(nil),                       // 38: driftproof.v1.LocateRequest
-	(*LocateResponse)(nil),                      // 39: driftproof.v1.LocateResponse
-	(*RevokeTokenRequest)(nil),                  // 40: driftproof.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),                 // 41: driftproof.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                    // 42: driftproof.v1.GetStatusRequest
-	(*Node)(nil),                                // 43: driftproof.v1.Node
-	(*GetStatusResponse)(nil),                   // 44: driftproof.v1.GetStatusResponse
-	(*RecoveryWait)(nil),                        // 45: driftproof.v1.RecoveryWait
-	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 46: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	(*ListUsageRequest)(nil),                    // 8: driftproof.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),                   // 9: driftproof.v1.ListUsageResponse
+	(*DeleteTenantRequest)(nil),                 // 10: driftproof.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),                // 11: driftproof.v1.DeleteTenantResponse
+	(*PutRequest)(nil),                          // 12: driftproof.v1.PutRequest
+	(*DeleteRequest)(nil),                       // 13: driftproof.v1.DeleteRequest
+	(*WriteResponse)(nil),                       // 14: driftproof.v1.WriteResponse
+	(*Write)(nil),                               // 15: driftproof.v1.Write
+	(*WriteBatchRequest)(nil),                   // 16: driftproof.v1.WriteBatchRequest
+	(*WriteResult)(nil),                         // 17: driftproof.v1.WriteResult
+	(*WriteBatchResponse)(nil),                  // 18: driftproof.v1.WriteBatchResponse
+	(*AtomicItem)(nil),                          // 19: driftproof.v1.AtomicItem
+	(*WriteAtomicRequest)(nil),                  // 20: driftproof.v1.WriteAtomicRequest
+	(*GetRequest)(nil),                          // 21: driftproof.v1.GetRequest
+	(*GetResponse)(nil),                         // 22: driftproof.v1.GetResponse
+	(*MultiGetRequest)(nil),                     // 23: driftproof.v1.MultiGetRequest
+	(*GetResult)(nil),                           // 24: driftproof.v1.GetResult
+	(*MultiGetResponse)(nil),                    // 25: driftproof.v1.MultiGetResponse
+	(*ScanRequest)(nil),                         // 26: driftproof.v1.ScanRequest
+	(*Item)(nil),                                // 27: driftproof.v1.Item
+	(*ScanResponse)(nil),                        // 28: driftproof.v1.ScanResponse
+	(*HistoryRequest)(nil),                      // 29: driftproof.v1.HistoryRequest
+	(*Version)(nil),                             // 30: driftproof.v1.Version
+	(*HistoryResponse)(nil),                     // 31: driftproof.v1.HistoryResponse
+	(*Snapshot)(nil),                            // 32: driftproof.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),               // 33: driftproof.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),               // 34: driftproof.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),              // 35: driftproof.v1.DeleteSnapshotResponse
+	(*ListSnapshotsRequest)(nil),                // 36: driftproof.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),               // 37: driftproof.v1.ListSnapshotsResponse
+	(*GetWatermarkRequest)(nil),                 // 38: driftproof.v1.GetWatermarkRequest
+	(*GetWatermarkResponse)(nil),                // 39: driftproof.v1.GetWatermarkResponse
+	(*LocateRequest)(nil),                       // 40: driftproof.v1.LocateRequest
+	(*LocateResponse)(nil),                      // 41: driftproof.v1.LocateResponse
+	(*RevokeTokenRequest)(nil),                  // 42: driftproof.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),                 // 43: driftproof.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                    // 44: driftproof.v1.GetStatusRequest
+	(*Node)(nil),                                // 45: driftproof.v1.Node
+	(*GetStatusResponse)(nil),                   // 46: driftproof.v1.GetStatusResponse
+	(*RecoveryWait)(nil),                        // 47: driftproof.v1.RecoveryWait
+	(*RevokeTokenResponse_UnconfirmedNode)(nil), // 48: driftproof.v1.RevokeTokenResponse.UnconfirmedNode
 }
 var file_api_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 0: driftproof.v1.ListTenantsResponse.tenants:type_name -> driftproof.v1.Tenant
 	0,  // 1: driftproof.v1.GetUsageRequest.consistency:type_name -> driftproof.v1.Consistency
-	13, // 2: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
-	15, // 3: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
-	17, // 4: driftproof.v1.WriteAtomicRequest.items:type_name -> driftproof.v1.AtomicItem
-	0,  // 5: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
-	0,  // 6: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
-	22, // 7: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
-	0,  // 8: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
-	25, // 9: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
-	0,  // 10: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
-	28, // 11: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
-	30, // 12: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
-	46, // 13: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
-	43, // 14: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
-	45, // 15: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
-	2,  // 16: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
-	3,  // 17: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
-	4,  // 18: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
-	6,  // 19: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
-	8,  // 20: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
-	10, // 21: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
-	11, // 22: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
-	14, // 23: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
-	18, // 24: driftproof.v1.Driftproof.WriteAtomic:input_type -> driftproof.v1.WriteAtomicRequest
-	19, // 25: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
-	21, // 26: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
-	24, // 27: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
-	27, // 28: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
-	31, // 29: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
-	32, // 30: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
-	34, // 31: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
-	36, // 32: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
-	38, // 33: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
-	42, // 34: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
-	40, // 35: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
-	1,  // 36: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
-	1,  // 37: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
-	5,  // 38: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
-	7,  // 39: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
-	9,  // 40: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
-	12, // 41: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
-	12, // 42: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
-	16, // 43: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
-	12, // 44: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
-	20, // 45: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
-	23, // 46: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
-	26, // 47: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
-	29, // 48: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
-	30, // 49: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
-	33, // 50: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
-	35, // 51: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
-	37, // 52: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
-	39, // 53: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
-	44, // 54: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
-	41, // 55: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
-	36, // [36:56] is the sub-list for method output_type
-	16, // [16:36] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 2: driftproof.v1.ListUsageResponse.tenants:type_name -> driftproof.v1.GetUsageResponse
+	15, // 3: driftproof.v1.WriteBatchRequest.writes:type_name -> driftproof.v1.Write
+	17, // 4: driftproof.v1.WriteBatchResponse.results:type_name -> driftproof.v1.WriteResult
+	19, // 5: driftproof.v1.WriteAtomicRequest.items:type_name -> driftproof.v1.AtomicItem
+	0,  // 6: driftproof.v1.GetRequest.consistency:type_name -> driftproof.v1.Consistency
+	0,  // 7: driftproof.v1.MultiGetRequest.consistency:type_name -> driftproof.v1.Consistency
+	24, // 8: driftproof.v1.MultiGetResponse.results:type_name -> driftproof.v1.GetResult
+	0,  // 9: driftproof.v1.ScanRequest.consistency:type_name -> driftproof.v1.Consistency
+	27, // 10: driftproof.v1.ScanResponse.items:type_name -> driftproof.v1.Item
+	0,  // 11: driftproof.v1.HistoryRequest.consistency:type_name -> driftproof.v1.Consistency
+	30, // 12: driftproof.v1.HistoryResponse.items:type_name -> driftproof.v1.Version
+	32, // 13: driftproof.v1.ListSnapshotsResponse.snapshots:type_name -> driftproof.v1.Snapshot
+	48, // 14: driftproof.v1.RevokeTokenResponse.unconfirmed_nodes:type_name -> driftproof.v1.RevokeTokenResponse.UnconfirmedNode
+	45, // 15: driftproof.v1.GetStatusResponse.nodes:type_name -> driftproof.v1.Node
+	47, // 16: driftproof.v1.GetStatusResponse.recovery_waits:type_name -> driftproof.v1.RecoveryWait
+	2,  // 17: driftproof.v1.Driftproof.CreateTenant:input_type -> driftproof.v1.CreateTenantRequest
+	3,  // 18: driftproof.v1.Driftproof.GetTenant:input_type -> driftproof.v1.GetTenantRequest
+	4,  // 19: driftproof.v1.Driftproof.ListTenants:input_type -> driftproof.v1.ListTenantsRequest
+	6,  // 20: driftproof.v1.Driftproof.GetUsage:input_type -> driftproof.v1.GetUsageRequest
+	8,  // 21: driftproof.v1.Driftproof.ListUsage:input_type -> driftproof.v1.ListUsageRequest
+	10, // 22: driftproof.v1.Driftproof.DeleteTenant:input_type -> driftproof.v1.DeleteTenantRequest
+	12, // 23: driftproof.v1.Driftproof.Put:input_type -> driftproof.v1.PutRequest
+	13, // 24: driftproof.v1.Driftproof.Delete:input_type -> driftproof.v1.DeleteRequest
+	16, // 25: driftproof.v1.Driftproof.WriteBatch:input_type -> driftproof.v1.WriteBatchRequest
+	20, // 26: driftproof.v1.Driftproof.WriteAtomic:input_type -> driftproof.v1.WriteAtomicRequest
+	21, // 27: driftproof.v1.Driftproof.Get:input_type -> driftproof.v1.GetRequest
+	23, // 28: driftproof.v1.Driftproof.MultiGet:input_type -> driftproof.v1.MultiGetRequest
+	26, // 29: driftproof.v1.Driftproof.Scan:input_type -> driftproof.v1.ScanRequest
+	29, // 30: driftproof.v1.Driftproof.History:input_type -> driftproof.v1.HistoryRequest
+	33, // 31: driftproof.v1.Driftproof.CreateSnapshot:input_type -> driftproof.v1.CreateSnapshotRequest
+	34, // 32: driftproof.v1.Driftproof.DeleteSnapshot:input_type -> driftproof.v1.DeleteSnapshotRequest
+	36, // 33: driftproof.v1.Driftproof.ListSnapshots:input_type -> driftproof.v1.ListSnapshotsRequest
+	38, // 34: driftproof.v1.Driftproof.GetWatermark:input_type -> driftproof.v1.GetWatermarkRequest
+	40, // 35: driftproof.v1.Driftproof.Locate:input_type -> driftproof.v1.LocateRequest
+	44, // 36: driftproof.v1.Driftproof.GetStatus:input_type -> driftproof.v1.GetStatusRequest
+	42, // 37: driftproof.v1.Driftproof.RevokeToken:input_type -> driftproof.v1.RevokeTokenRequest
+	1,  // 38: driftproof.v1.Driftproof.CreateTenant:output_type -> driftproof.v1.Tenant
+	1,  // 39: driftproof.v1.Driftproof.GetTenant:output_type -> driftproof.v1.Tenant
+	5,  // 40: driftproof.v1.Driftproof.ListTenants:output_type -> driftproof.v1.ListTenantsResponse
+	7,  // 41: driftproof.v1.Driftproof.GetUsage:output_type -> driftproof.v1.GetUsageResponse
+	9,  // 42: driftproof.v1.Driftproof.ListUsage:output_type -> driftproof.v1.ListUsageResponse
+	11, // 43: driftproof.v1.Driftproof.DeleteTenant:output_type -> driftproof.v1.DeleteTenantResponse
+	14, // 44: driftproof.v1.Driftproof.Put:output_type -> driftproof.v1.WriteResponse
+	14, // 45: driftproof.v1.Driftproof.Delete:output_type -> driftproof.v1.WriteResponse
+	18, // 46: driftproof.v1.Driftproof.WriteBatch:output_type -> driftproof.v1.WriteBatchResponse
+	14, // 47: driftproof.v1.Driftproof.WriteAtomic:output_type -> driftproof.v1.WriteResponse
+	22, // 48: driftproof.v1.Driftproof.Get:output_type -> driftproof.v1.GetResponse
+	25, // 49: driftproof.v1.Driftproof.MultiGet:output_type -> driftproof.v1.MultiGetResponse
+	28, // 50: driftproof.v1.Driftproof.Scan:output_type -> driftproof.v1.ScanResponse
+	31, // 51: driftproof.v1.Driftproof.History:output_type -> driftproof.v1.HistoryResponse
+	32, // 52: driftproof.v1.Driftproof.CreateSnapshot:output_type -> driftproof.v1.Snapshot
+	35, // 53: driftproof.v1.Driftproof.DeleteSnapshot:output_type -> driftproof.v1.DeleteSnapshotResponse
+	37, // 54: driftproof.v1.Driftproof.ListSnapshots:output_type -> driftproof.v1.ListSnapshotsResponse
+	39, // 55: driftproof.v1.Driftproof.GetWatermark:output_type -> driftproof.v1.GetWatermarkResponse
+	41, // 56: driftproof.v1.Driftproof.Locate:output_type -> driftproof.v1.LocateResponse
+	46, // 57: driftproof.v1.Driftproof.GetStatus:output_type -> driftproof.v1.GetStatusResponse
+	43, // 58: driftproof.v1.Driftproof.RevokeToken:output_type -> driftproof.v1.RevokeTokenResponse
+	38, // [38:59] is the sub-list for method output_type
+	17, // [17:38] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_driftproof_v1_driftproof_proto_init() }
@@ -3872,22 +4020,23 @@ func file_api_driftproof_v1_driftproof_proto_init() {
 	}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_driftproof_v1_driftproof_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_driftproof_v1_driftproof_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_driftproof_v1_driftproof_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_driftproof_v1_driftproof_proto_rawDesc), len(file_api_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,7 @@ const (
 	Driftproof_GetTenant_FullMethodName      = "/driftproof.v1.Driftproof/GetTenant"
 	Driftproof_ListTenants_FullMethodName    = "/driftproof.v1.Driftproof/ListTenants"
 	Driftproof_GetUsage_FullMethodName       = "/driftproof.v1.Driftproof/GetUsage"
+	Driftproof_ListUsage_FullMethodName      = "/driftproof.v1.Driftproof/ListUsage"
 	Driftproof_DeleteTenant_FullMethodName   = "/driftproof.v1.Driftproof/DeleteTenant"
 	Driftproof_Put_FullMethodName            = "/driftproof.v1.Driftproof/Put"
 	Driftproof_Delete_FullMethodName         = "/driftproof.v1.Driftproof/Delete"
@@ -70,6 +71,8 @@ type DriftproofClient interface {
 	ListTenants(ctx context.Context, in *ListTenantsRequest, opts ...grpc.CallOption) (*ListTenantsResponse, error)
 	// Counts a tenant's keys and bytes at one timestamp, without reading the values. Its duration grows with the number of keys.
 	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error)
+	// GetUsage for one page of all tenants, in name order. All pages are at one timestamp. A page ends early at the deadline.
+	ListUsage(ctx context.Context, in *ListUsageRequest, opts ...grpc.CallOption) (*ListUsageResponse, error)
 	// Deletes a tenant with its data and frees its name.
 	DeleteTenant(ctx context.Context, in *DeleteTenantRequest, opts ...grpc.CallOption) (*DeleteTenantResponse, error)
 	// Writes a value. It returns once a majority of the shard's replicas have logged the write durably.
@@ -147,6 +150,16 @@ func (c *driftproofClient) GetUsage(ctx context.Context, in *GetUsageRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetUsageResponse)
 	err := c.cc.Invoke(ctx, Driftproof_GetUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *driftproofClient) ListUsage(ctx context.Context, in *ListUsageRequest, opts ...grpc.CallOption) (*ListUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListUsageResponse)
+	err := c.cc.Invoke(ctx, Driftproof_ListUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -327,6 +340,8 @@ type DriftproofServer interface {
 	ListTenants(context.Context, *ListTenantsRequest) (*ListTenantsResponse, error)
 	// Counts a tenant's keys and bytes at one timestamp, without reading the values. Its duration grows with the number of keys.
 	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
+	// GetUsage for one page of all tenants, in name order. All pages are at one timestamp. A page ends early at the deadline.
+	ListUsage(context.Context, *ListUsageRequest) (*ListUsageResponse, error)
 	// Deletes a tenant with its data and frees its name.
 	DeleteTenant(context.Context, *DeleteTenantRequest) (*DeleteTenantResponse, error)
 	// Writes a value. It returns once a majority of the shard's replicas have logged the write durably.
@@ -381,6 +396,9 @@ func (UnimplementedDriftproofServer) ListTenants(context.Context, *ListTenantsRe
 }
 func (UnimplementedDriftproofServer) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
+}
+func (UnimplementedDriftproofServer) ListUsage(context.Context, *ListUsageRequest) (*ListUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListUsage not implemented")
 }
 func (UnimplementedDriftproofServer) DeleteTenant(context.Context, *DeleteTenantRequest) (*DeleteTenantResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteTenant not implemented")
@@ -519,6 +537,24 @@ func _Driftproof_GetUsage_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DriftproofServer).GetUsage(ctx, req.(*GetUsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Driftproof_ListUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DriftproofServer).ListUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Driftproof_ListUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DriftproofServer).ListUsage(ctx, req.(*ListUsageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -833,6 +869,10 @@ var Driftproof_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetUsage",
 			Handler:    _Driftproof_GetUsage_Handler,
+		},
+		{
+			MethodName: "ListUsage",
+			Handler:    _Driftproof_ListUsage_Handler,
 		},
 		{
 			MethodName: "DeleteTenant",
