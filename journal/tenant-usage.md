@@ -16,6 +16,10 @@ The first version failed as a whole at the first refused page, so a rate limit k
 On nine local nodes with 9,009 tenants and 113,000 keys, under 2,000 operations a second on a heavily shared machine, `tenant usage` took 2.3 s and 1.3 s.
 It has not been run on 300 million keys.
 
+The checker recomputes each usage from the recorded writes. Writes with an unknown outcome make that a range, so the workloads scan at the same timestamp to narrow it.
+
+A list of all tenants is paged by time as well as by count: a page ends before the first tenant that missed the deadline. With a fixed page size, one timeout would have to cover a thousand tenants.
+
 ## Request rates
 
 A counter for each tenant would add a map lookup to every request. Each leader already keeps the key of every 17th request, to find split keys.

@@ -57,8 +57,9 @@ func (t *tenant) visitObservations(visit func(*key, observation)) {
 			visit(t.findKey(r.Key), observeItem(r, r.Timestamp, item))
 		case history.KindScan:
 			t.visitScanPage(r, visit)
-		default:
+		case history.KindHistory:
 			t.visitHistoryPage(r, visit)
+		default:
 		}
 	}
 }

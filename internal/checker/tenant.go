@@ -131,10 +131,13 @@ func (t *tenant) checkKey(k *key) {
 	checkWriteOrder(t.appliedWrites[first:], "key", t.options, &t.results)
 }
 
-// checkServedRead checks the timestamp of a read or a snapshot.
+// checkServedRead checks the timestamp of a read or a snapshot, and the totals of a usage.
 func (t *tenant) checkServedRead(r *history.Record, snapshots *snapshotIndex) {
 	t.checkWithinLifetime(r, r.Timestamp)
 	t.checkAboveWatermark(r, snapshots)
+	if r.Kind == history.KindUsage {
+		t.checkUsage(r)
+	}
 	if r.At == 0 {
 		checkIssuedTimestamp(r, r.Timestamp, r.Returned, t.options, &t.results)
 		t.checkCurrentRead(r)

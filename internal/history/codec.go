@@ -10,7 +10,8 @@ import (
 // A file is the magic string, a version byte, and blocks of (uint32 length, uint32 CRC-32C, payload).
 // The first block is the Header as JSON. Each later one holds whole entries, and an empty one ends the file.
 // An entry is a call ID and a record. A call's first entry has no return time and its second
-// replaces the first. A call ID of zero marks a record with only one entry. Version 1 differs in having only the first of a Detail's flags.
+// replaces the first. A call ID of zero marks a record with only one entry.
+// Version 1 has only the first of a Detail's flags, and no ValueBytes.
 const (
 	magic            = "driftproof-history\n"
 	formatVersion    = 2
@@ -27,6 +28,7 @@ type codec struct {
 	origin     Time
 	base       hlc.Timestamp // origin.Timestamp()
 	isDecoding bool
+	isVersion1 bool
 	// isMalformed is set by the first decoding error. Later fields decode as zero.
 	isMalformed bool
 	// interned makes equal decoded strings share their bytes.
@@ -48,6 +50,9 @@ func (c *codec) codeRecord(r *Record) {
 		codeInteger(c, &r.Condition)
 		codeDelta(c, &r.Expected, c.base)
 		codeInteger(c, &r.IdempotencyID)
+		if !c.isVersion1 {
+			codeInteger(c, &r.ValueBytes)
+		}
 		if r.Tenant.HasGroups() { // No file of version 1 has such a tenant.
 			codeInteger(c, &r.BatchID)
 		}
@@ -61,6 +66,11 @@ func (c *codec) codeRecord(r *Record) {
 			r.Detail = &Detail{}
 		}
 		c.codeDetail(r.Detail)
+	}
+	if r.Kind == KindUsage {
+		codeInteger(c, &r.Usage.KeyCount)
+		codeInteger(c, &r.Usage.KeyBytes)
+		codeInteger(c, &r.Usage.ValueBytes)
 	}
 }
 

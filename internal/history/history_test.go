@@ -18,7 +18,7 @@ const testOrigin = Time(1_800_000_000 * time.Second)
 
 func newTestPut() *Record {
 	return &Record{
-		Kind: KindPut, Tenant: 7, Shard: 3, Key: "parcel-000000000042", Digest: math.MaxUint64, IdempotencyID: 5,
+		Kind: KindPut, Tenant: 7, Shard: 3, Key: "parcel-000000000042", Digest: math.MaxUint64, ValueBytes: 300, IdempotencyID: 5,
 		Condition: wire.Condition_CONDITION_MATCH, Expected: testOrigin.Timestamp() - 1, After: testOrigin.Timestamp(),
 		Timestamp: testOrigin.Add(time.Minute).Timestamp(), Invoked: testOrigin.Add(time.Minute), Returned: testOrigin.Add(time.Minute + time.Millisecond),
 	}
@@ -39,6 +39,7 @@ func TestRecordsSurviveARoundTrip(t *testing.T) {
 	records := slices.Repeat([]*Record{
 		newTestPut(),
 		{Kind: KindGet, Code: wire.Code_CODE_KEY_NOT_FOUND, Key: "\x00\xff", At: hlc.Max, Version: 1, Invoked: testOrigin, Returned: testOrigin},
+		{Kind: KindUsage, Invoked: 1, Returned: 2, Detail: &Detail{Usage: Usage{1, 2, 3}}},
 		{Kind: KindScan, Invoked: 1, Returned: 2, Detail: &Detail{IsReverse: true}},
 		{Kind: KindScan, IsFinal: true, Invoked: 1, Returned: 2, Detail: &Detail{
 			Name: "acme", End: "z", Before: 4, HasMore: true, IsKeysOnly: true, SnapshotID: 9, TTL: time.Hour, SafePoint: 6,

@@ -123,7 +123,7 @@ func NewReader(input io.Reader) (_ *Reader, err error) {
 
 // VisitEntries calls visit for each Writer.Begin and Writer.Finish in order, up to the end marker.
 func (r *Reader) VisitEntries(visit func(CallID, Record)) (err error) {
-	decoder := codec{origin: r.Header.Origin, base: r.Header.Origin.Timestamp(), isDecoding: true, interned: map[string]string{}}
+	decoder := codec{origin: r.Header.Origin, base: r.Header.Origin.Timestamp(), isDecoding: true, isVersion1: r.blocks.version == 1, interned: map[string]string{}}
 	for {
 		if decoder.data, err = r.blocks.readBlock(); err != nil {
 			return err
@@ -147,6 +147,8 @@ func (r *Reader) VisitEntries(visit func(CallID, Record)) (err error) {
 type blockReader struct {
 	input  *bufio.Reader
 	buffer []byte
+	// version is set by readHeader.
+	version byte
 }
 
 func (b *blockReader) readHeader() (Header, error) {
@@ -158,8 +160,8 @@ func (b *blockReader) readHeader() (Header, error) {
 	if string(prefix[:len(magic)]) != magic {
 		return header, fmt.Errorf("file does not start with %q", magic)
 	}
-	if version := prefix[len(magic)]; version < 1 || version > formatVersion {
-		return header, fmt.Errorf("format version %d is not in the supported range 1 to %d", version, formatVersion)
+	if b.version = prefix[len(magic)]; b.version < 1 || b.version > formatVersion {
+		return header, fmt.Errorf("format version %d is not in the supported range 1 to %d", b.version, formatVersion)
 	}
 	payload, err := b.readBlock()
 	if err != nil {

@@ -16,10 +16,10 @@ import (
 type Kind uint8
 
 const (
-	// KindPut is Tenant, Shard, Key, Digest, Condition, Expected, IdempotencyID, After -> Timestamp.
+	// KindPut is Tenant, Shard, Key, Digest, ValueBytes, Condition, Expected, IdempotencyID, After -> Timestamp.
 	// With CODE_CONDITION_FAILED, Timestamp is the one at which the condition was evaluated, or zero.
 	KindPut Kind = iota + 1
-	// KindDelete is as KindPut, without Digest.
+	// KindDelete is as KindPut, without Digest and ValueBytes.
 	KindDelete
 	// KindGet is Tenant, Key, At, After -> Timestamp, Version, Digest; or CODE_KEY_NOT_FOUND with Timestamp.
 	KindGet
@@ -40,12 +40,14 @@ const (
 	KindDeleteSnapshot
 	// KindWatermark is Tenant -> Timestamp (the watermark), SafePoint.
 	KindWatermark
+	// KindUsage is Tenant, At, After -> Timestamp, Usage. The history must cover every key of the tenant.
+	KindUsage
 )
 
 var kindNames = [...]string{
 	KindPut: "put", KindDelete: "delete", KindGet: "get", KindScan: "scan", KindHistory: "history",
 	KindCreateTenant: "create_tenant", KindResolveTenant: "resolve_tenant", KindDeleteTenant: "delete_tenant",
-	KindCreateSnapshot: "create_snapshot", KindDeleteSnapshot: "delete_snapshot", KindWatermark: "watermark",
+	KindCreateSnapshot: "create_snapshot", KindDeleteSnapshot: "delete_snapshot", KindWatermark: "watermark", KindUsage: "usage",
 }
 
 // IsValid reports whether k is one of the declared kinds.
@@ -55,7 +57,9 @@ func (k Kind) IsValid() bool { return k >= KindPut && int(k) < len(kindNames) }
 func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete }
 
 // IsRead reports whether k reads keys at a timestamp.
-func (k Kind) IsRead() bool { return k == KindGet || k == KindScan || k == KindHistory }
+func (k Kind) IsRead() bool {
+	return k == KindGet || k == KindScan || k == KindHistory || k == KindUsage
+}
 
 // HasDetail reports whether a record of kind k needs a Detail.
 func (k Kind) HasDetail() bool { return k > KindGet }
@@ -89,7 +93,9 @@ type Record struct {
 	Condition wire.Condition
 	// IsByName says that the call gave only Tenant's name. Tenant is the last ID that it tried. Files do not store the flag.
 	IsByName bool
-	Tenant   keyspace.TenantID
+	// ValueBytes is the length of a put's value.
+	ValueBytes int32
+	Tenant     keyspace.TenantID
 	// Shard stamped the write, if any shard did. Zero means unknown.
 	Shard keyspace.ShardID
 	Key   string
@@ -138,7 +144,11 @@ type Detail struct {
 	SnapshotID uint64
 	TTL        time.Duration
 	SafePoint  hlc.Timestamp
+	Usage      Usage
 }
+
+// Usage holds the totals of a tenant's keys and values.
+type Usage struct{ KeyCount, KeyBytes, ValueBytes uint64 }
 
 // Item is one version on a scan or history page. A history item has no Key.
 type Item struct {
@@ -200,6 +210,7 @@ func (r *Record) String() string {
 	writeField(&text, "has_more=%t", detail.HasMore)
 	writeField(&text, "snapshot=%d", detail.SnapshotID)
 	writeField(&text, "safe_point=%d", detail.SafePoint)
+	writeField(&text, "usage=%+v", detail.Usage)
 	return text.String()
 }
 

@@ -141,7 +141,7 @@ func (c *Client) prepareWrite(tenant kv.TenantInfo, key string, write Write) (*h
 	}
 	if !write.IsDelete {
 		request.Value = makeValue(cmp.Or(write.IdempotencyID, c.cluster.NewIdempotencyID()), write.PaddingBytes)
-		r.Kind, r.Digest = history.KindPut, xxhash.Sum64(request.Value)
+		r.Kind, r.Digest, r.ValueBytes = history.KindPut, xxhash.Sum64(request.Value), int32(len(request.Value))
 	}
 	return r, request
 }

@@ -135,3 +135,15 @@ func (c *Client) ReadWatermark(tenant kv.TenantInfo) *history.Record {
 	})
 	return c.addRecord(r)
 }
+
+// ReadUsage counts the tenant's keys and bytes.
+func (c *Client) ReadUsage(tenant kv.TenantInfo, read Read) *history.Record {
+	r := &history.Record{Kind: history.KindUsage, Tenant: tenant.ID, At: read.At, Detail: &history.Detail{}}
+	c.execute(r, func(ctx context.Context) error {
+		usage, err := c.session.PinTenant(tenant).GetUsage(ctx, read.getOptions())
+		r.Timestamp, r.Usage = usage.Timestamp, history.Usage{KeyCount: usage.KeyCount, KeyBytes: usage.KeyBytes, ValueBytes: usage.ValueBytes}
+		return err
+	})
+	c.cluster.counts["usage "+r.Code.Name()]++
+	return c.addRecord(r)
+}

@@ -44,6 +44,7 @@ var allOperations = []action[*worker]{
 	{weight: 1, run: (*worker).useStaleName},
 	{weight: 3, run: (*worker).scanChanges},
 	{weight: 2, run: (*worker).holdExactSnapshot},
+	{weight: 2, run: (*worker).readUsage},
 }
 
 func (w *worker) prepare() {
@@ -175,6 +176,14 @@ func (w *worker) scan() {
 		end = ""
 	}
 	w.observe(w.client.Scan(w.drawHandle(), start, end, w.drawPagedRead())[0])
+}
+
+// readUsage also scans at the result's timestamp, which shows the checker the writes with an unknown outcome.
+func (w *worker) readUsage() {
+	tenant := w.drawTenant()
+	if usage := w.client.ReadUsage(tenant, w.drawPagedRead()); usage.IsServed() {
+		w.client.Scan(tenant, "", "", Read{At: usage.Timestamp})
+	}
 }
 
 // holdSnapshot reads at a snapshot until after the retention would have passed it.

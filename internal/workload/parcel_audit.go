@@ -12,6 +12,8 @@ import (
 const (
 	auditPageItems    = 16
 	auditHistoryPages = 3
+	// One audit in usageAuditPeriod also reads a churned tenant's usage.
+	usageAuditPeriod = 16
 )
 
 // runAudits gives the checker its evidence on cleanup, which the foreground stays too recent to provide.
@@ -23,7 +25,21 @@ func (p *parcelWorkload) runAudits(ctx, running context.Context) {
 			s = p.churned[random.IntN(len(p.churned))].Load()
 		}
 		p.callInBackground(ctx, func(ctx context.Context) error { return s.filterExpectedError(p.auditTenant(ctx, random, s)) })
+		// A standalone history omits the hot keys, which the usage counts.
+		if count%usageAuditPeriod == 0 && len(p.churned) > 0 && !p.target.IsHistoryStandalone {
+			churned := p.churned[random.IntN(len(p.churned))].Load()
+			p.callInBackground(ctx, func(ctx context.Context) error { return churned.filterExpectedError(p.auditUsage(ctx, churned.tenant)) })
+		}
 	}
+}
+
+// auditUsage also scans at the result's timestamp, which shows the checker the writes with an unknown outcome.
+func (p *parcelWorkload) auditUsage(ctx context.Context, t *tenant) error {
+	at, err := p.session.readUsage(ctx, t)
+	if err == nil {
+		_, err = p.session.scanPage(ctx, &cursor{tenant: t, at: at})
+	}
+	return ignoreBelowWatermark(err)
 }
 
 // auditTenant reads on both sides of the watermark, then one key's history and fresh scan pages on both sides of it.

@@ -84,7 +84,7 @@ func (s *session) computeDigest(value []byte) uint64 {
 
 // write puts value, or deletes key if value is nil. expected applies to CONDITION_MATCH.
 func (s *session) write(ctx context.Context, t *tenant, key, value []byte, condition wire.Condition, expected hlc.Timestamp) (hlc.Timestamp, error) {
-	r := history.Record{Kind: history.KindPut, Tenant: t.id, Digest: s.computeDigest(value), Condition: condition, Expected: expected}
+	r := history.Record{Kind: history.KindPut, Tenant: t.id, Digest: s.computeDigest(value), ValueBytes: int32(len(value)), Condition: condition, Expected: expected}
 	receipt := router.GetReceipt(ctx)
 	if receipt == nil && s.writer != nil {
 		receipt = &router.Receipt{}
@@ -327,6 +327,15 @@ func (s *session) readWatermark(ctx context.Context, t *tenant) (client.Watermar
 	watermark, err := t.handle.Watermark(ctx)
 	r.Timestamp, r.SafePoint = watermark.Watermark, watermark.SafePoint
 	return watermark, s.finish(id, &r, nil, err)
+}
+
+// readUsage requires that the history covers every key of t. It returns the timestamp that it read at.
+func (s *session) readUsage(ctx context.Context, t *tenant) (hlc.Timestamp, error) {
+	r := history.Record{Kind: history.KindUsage, Tenant: t.id, Detail: &history.Detail{}}
+	id := s.begin(&r, nil)
+	usage, err := t.handle.GetUsage(ctx)
+	r.Timestamp, r.Usage = usage.Timestamp, history.Usage{KeyCount: usage.KeyCount, KeyBytes: usage.KeyBytes, ValueBytes: usage.ValueBytes}
+	return usage.Timestamp, s.finish(id, &r, nil, err)
 }
 
 func getTenantID(t *tenant) keyspace.TenantID {
