@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
@@ -23,11 +24,23 @@ func (c *cluster) rebootNode(ctx context.Context, e *event) bool {
 		c.recorder.logf(e.name, "%s for %s", n.Name, downtime)
 		return n.PowerOff()
 	})
+	c.waitForConfirmation(ctx, n.Name)
 	return true
 }
 
 func (c *cluster) rebootAll(ctx context.Context, e *event) bool {
-	return c.interruptAll(ctx, e, func(n *node) { c.recorder.fail(n.PowerOff()) })
+	c.interruptAll(ctx, e, func(n *node) { c.recorder.fail(n.PowerOff()) })
+	c.waitForConfirmation(ctx, "all nodes")
+	return true
+}
+
+// waitForConfirmation delays the next disk loss until every rebooted replica is confirmed (R3), which its checksum of a new entry shows.
+// An unconfirmed replica would wait for the lost disk until an operator declares it lost.
+func (c *cluster) waitForConfirmation(ctx context.Context, rebooted string) {
+	c.waitForRepair(ctx, "the reboot of "+rebooted, func(ctx context.Context, _ client.Status) error {
+		_, err := c.compareReplicas(ctx, requestTimeout)
+		return err
+	})
 }
 
 // rollBackWithoutWitness lets two replicas of a shard acknowledge writes that the third misses. One of
