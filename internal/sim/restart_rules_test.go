@@ -34,6 +34,18 @@ var rollbackMethods = map[string]func(*Cluster, *Node) func(){
 	},
 }
 
+// requireUnavailableAfterRollback removes a write from one of its two replicas, and kills the other.
+func (f *splitFixture) requireUnavailableAfterRollback(c *Cluster, rollBack func()) {
+	f.waitForWrite("two nodes take a write")
+	f.leader.Kill()
+	rollBack()
+	f.acknowledging.mayKeepID = true // The witness was killed before it stored what it saw.
+	f.acknowledging.Start()
+	c.HealNetwork()
+	c.Sleep(10 * time.Second)
+	f.requireUnavailable()
+}
+
 func TestRolledBackDiskWaitsForItsWitness(t *testing.T) {
 	for name, method := range rollbackMethods {
 		t.Run(name, func(t *testing.T) {
@@ -41,14 +53,7 @@ func TestRolledBackDiskWaitsForItsWitness(t *testing.T) {
 				f := newSettledFixture(c)
 				rollBack := method(c, f.acknowledging)
 				c.Partition(f.lagging)
-				f.waitForWrite("two nodes take a write")
-				f.leader.Kill()
-				rollBack()
-				f.acknowledging.mayKeepID = true // The witness was killed before it stored what it saw.
-				f.acknowledging.Start()
-				c.HealNetwork()
-				c.Sleep(10 * time.Second)
-				f.requireUnavailable()
+				f.requireUnavailableAfterRollback(c, rollBack)
 			})
 		})
 	}
@@ -62,14 +67,7 @@ func TestRolledBackDiskWithACheckpointWaitsForItsWitness(t *testing.T) {
 				f := newSplitFixture(c)
 				c.Sleep(5 * time.Second)
 				rollBack := method(c, f.acknowledging)
-				f.waitForWrite("two nodes take a write")
-				f.leader.Kill()
-				rollBack()
-				f.acknowledging.mayKeepID = true // The witness was killed before it stored what it saw.
-				f.acknowledging.Start()
-				c.HealNetwork()
-				c.Sleep(10 * time.Second)
-				f.requireUnavailable()
+				f.requireUnavailableAfterRollback(c, rollBack)
 			})
 		})
 	}
