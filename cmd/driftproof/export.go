@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -85,15 +84,11 @@ func newImportCommand() *cobra.Command {
 	flags, tenantFlags := addClientFlags(command, bulkTimeout), addTenantFlags(command, "name of the tenant (required)")
 	command.PreRunE = func(*cobra.Command, []string) error { return tenantFlags.requireName() }
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		input := command.InOrStdin()
-		if arguments[0] != "-" {
-			file, err := os.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			input = file
+		input, closeInput, err := openInput(command, arguments[0])
+		if err != nil {
+			return err
 		}
+		defer closeInput()
 		return flags.runJob(command, !isTerminal(input), func(ctx context.Context, job bulk.Job, output printer) error {
 			tenant, err := tenantFlags.openTenantInJob(ctx, job, 0)
 			if errors.Is(err, client.ErrTenantNotFound) {

@@ -7,7 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"maps"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -35,15 +36,11 @@ func newWriteAtomicCommand() *cobra.Command {
 	flags.register(command)
 	idempotencyKey := command.Flags().String("idempotency-key", "", "make a repeat of this batch return the first result")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		source := command.InOrStdin()
-		if arguments[0] != "-" {
-			file, err := os.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			source = file
+		source, closeInput, err := openInput(command, arguments[0])
+		if err != nil {
+			return err
 		}
+		defer closeInput()
 		items, err := readAtomicItems(source, &flags)
 		if err != nil {
 			return err
@@ -114,8 +111,9 @@ func decodeAtomicItem(document any, flags *dataFlags) (item client.AtomicItem, e
 	isDelete, _ := takeField[bool](fields, "delete")
 	isCheck, _ := takeField[bool](fields, "check")
 	condition, conditionError := takeCondition(fields)
-	for name := range fields {
-		return item, fmt.Errorf("field %.64q is unknown or has the wrong type; key, value, encoding and if_match are strings, and delete, check and if_absent are booleans", name)
+	if len(fields) > 0 {
+		return item, fmt.Errorf("field %.64q is unknown or has the wrong type; "+
+			"key, value, encoding and if_match are strings, and delete, check and if_absent are booleans", slices.Sorted(maps.Keys(fields))[0])
 	}
 	key, keyError := flags.decodeKey(keyText)
 	value := []byte(valueText)

@@ -39,23 +39,9 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 		return Summary{}, err
 	}
 	defer hold.Release()
-	info, err := job.GetCatalogInfo(ctx, hold.Timestamp)
+	backup, err := newEntry(ctx, job, len(output.entries)+1, hold.Timestamp)
 	if err != nil {
 		return Summary{}, err
-	}
-	if info.IsRestoring {
-		return Summary{}, errors.New("the cluster has an incomplete restore, so its data is partial")
-	}
-	settings, err := bulk.Fetch(ctx, job, job.Cluster.GetSettings)
-	if err != nil {
-		return Summary{}, err
-	}
-	backup := entry{
-		Summary:      Summary{Number: len(output.entries) + 1, ClusterID: info.ClusterID, Timestamp: hold.Timestamp},
-		LastTenantID: info.LastTenantID, Retention: settings.Retention, TenantLimits: settings.TenantLimits,
-	}
-	if info.Checksum != 0 { // A node that predates the checksums returns none.
-		backup.ChecksumVersion, backup.CatalogChecksum = checksumVersion, info.Checksum
 	}
 	var previous entry
 	if len(output.entries) > 0 {
@@ -64,9 +50,9 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 	var base *incrementalBase
 	switch {
 	case previous.Number == 0 || options.IsFull:
-	case previous.ClusterID != info.ClusterID:
+	case previous.ClusterID != backup.ClusterID:
 		return Summary{}, fmt.Errorf("backup %d in %s is of cluster %s, but this is cluster %s; use --full or another directory",
-			previous.Number, directory, previous.ClusterID, info.ClusterID)
+			previous.Number, directory, previous.ClusterID, backup.ClusterID)
 	case previous.ChecksumVersion != checksumVersion || backup.ChecksumVersion != checksumVersion:
 		job.Progress.Printf("Taking a full backup: backup %d or the cluster has no checksums of version %d, which an incremental backup must compare",
 			previous.Number, checksumVersion)
@@ -86,10 +72,33 @@ func Create(ctx context.Context, job bulk.Job, directory string, options Options
 	if err := commitBackup(ctx, job, output, &backup, options.KeepBase); err != nil {
 		return Summary{}, err
 	}
-	if previous.ClusterID == info.ClusterID {
+	if previous.ClusterID == backup.ClusterID {
 		job.ReleaseRecordedSnapshot(ctx, previous.BaseSnapshotID, previous.Timestamp)
 	}
 	return backup.Summary, nil
+}
+
+// newEntry describes the cluster at timestamp at. The result has no files yet.
+func newEntry(ctx context.Context, job bulk.Job, number int, at client.Timestamp) (entry, error) {
+	info, err := job.GetCatalogInfo(ctx, at)
+	if err != nil {
+		return entry{}, err
+	}
+	if info.IsRestoring {
+		return entry{}, errors.New("the cluster has an incomplete restore, so its data is partial")
+	}
+	settings, err := bulk.Fetch(ctx, job, job.Cluster.GetSettings)
+	if err != nil {
+		return entry{}, err
+	}
+	backup := entry{
+		Summary:      Summary{Number: number, ClusterID: info.ClusterID, Timestamp: at},
+		LastTenantID: info.LastTenantID, Retention: settings.Retention, TenantLimits: settings.TenantLimits,
+	}
+	if info.Checksum != 0 { // A node that predates the checksums returns none.
+		backup.ChecksumVersion, backup.CatalogChecksum = checksumVersion, info.Checksum
+	}
+	return backup, nil
 }
 
 func commitBackup(ctx context.Context, job bulk.Job, output *destination, backup *entry, keepBase time.Duration) error {

@@ -13,11 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	// renewalsPerTTL lets several renewals in a row fail before the reservation expires.
-	renewalsPerTTL = 5
-	abortTimeout   = 5 * time.Second
-)
+const abortTimeout = 5 * time.Second
 
 // TenantSource is one tenant of a backup.
 type TenantSource struct {
@@ -106,17 +102,12 @@ func (s *TenantSource) loadReserved(ctx context.Context, job bulk.Job, reserved 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	renewer.Go(func() {
-		for ticks := time.Tick(ttl / renewalsPerTTL); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
+		bulk.RenewPeriodically(ctx, ttl, func() {
 			_, err := changeReservation(ctx, job, &wire.TenantReservationRequest{TenantId: uint64(reserved.ID), TtlMs: ttl.Milliseconds()})
 			if err != nil && ctx.Err() == nil {
 				job.Progress.Printf("warning: the reservation of tenant ID %d was not renewed: %v", reserved.ID, err)
 			}
-		}
+		})
 	})
 	return s.loadData(ctx, job, map[client.TenantID]*client.Tenant{s.TenantID: job.Cluster.OpenTenant(reserved)})
 }

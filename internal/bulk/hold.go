@@ -11,7 +11,7 @@ import (
 const (
 	// HoldTTL bounds how long the snapshots of a killed command keep their versions.
 	HoldTTL = 5 * time.Minute
-	// renewalsPerTTL lets several renewals in a row fail before the snapshot expires.
+	// renewalsPerTTL lets several renewals in a row fail within one TTL.
 	renewalsPerTTL = 5
 	releaseTimeout = 5 * time.Second
 )
@@ -39,24 +39,30 @@ func (j Job) StartHold(ctx context.Context, scope SnapshotScope, at client.Times
 	hold := &Hold{Timestamp: current.Timestamp, cancel: cancel, released: make(chan struct{})}
 	go func() {
 		defer close(hold.released)
-		for ticks := time.Tick(ttl / renewalsPerTTL); ; {
-			select {
-			case <-ctx.Done():
-				j.ReleaseSnapshot(ctx, scope, current.ID)
-				return
-			case <-ticks:
-			}
+		RenewPeriodically(ctx, ttl, func() {
 			// A canceled renewal could leave a snapshot whose ID is unknown.
 			next, err := j.CreateSnapshot(context.WithoutCancel(ctx), scope, hold.Timestamp, ttl)
 			if err != nil {
 				j.Progress.Printf("warning: snapshot %d was not renewed: %v", current.ID, err)
-				continue
+				return
 			}
 			j.ReleaseSnapshot(ctx, scope, current.ID)
 			current = next
-		}
+		})
+		j.ReleaseSnapshot(ctx, scope, current.ID)
 	}()
 	return hold, nil
+}
+
+// RenewPeriodically calls renew several times in each ttl, until ctx is done.
+func RenewPeriodically(ctx context.Context, ttl time.Duration, renew func()) {
+	for ticks := time.Tick(ttl / renewalsPerTTL); ; renew() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
 }
 
 // Release deletes the snapshot.
