@@ -175,7 +175,7 @@ func BenchmarkAuthenticate(b *testing.B) {
 	secret, creation := newCreation()
 	entry := wire.Marshal(&wire.TokenLogEntry{FormatVersion: logFormatVersion, Creation: creation})
 	require.NoError(b, a.table.applyItem(&wire.Item{Key: makeLogKey(1), Value: entry}))
-	a.isLoaded.Store(true)
+	a.table.isLoaded.Store(true)
 	headers := []string{"Bearer " + secret}
 	for b.Loop() {
 		if _, err := a.Authenticate(b.Context(), nil, headers); err != nil {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -53,8 +52,10 @@ type Config struct {
 
 // Authenticator holds a node's copy of the tokens. It is safe for concurrent use.
 type Authenticator struct {
-	config Config
-	table  *table
+	config     Config
+	table      *table
+	revocation *savedRevocation
+	replicator *replicator
 	// nextRefresh has not started, so it will see every token that exists now.
 	nextRefresh atomic.Pointer[refresh]
 	// refreshRequests has capacity 1.
@@ -63,14 +64,6 @@ type Authenticator struct {
 	refreshedAt atomic.Pointer[time.Time]
 	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
 	confirmedAt atomic.Pointer[time.Time]
-	// isLoaded is set permanently once the table holds the whole log of the catalog's leader, or that of another
-	// replica or a peer if it includes entry savedRevocation. Until then no token is accepted.
-	isLoaded atomic.Bool
-	// savedRevocation is the sequence number in Storage.
-	savedRevocation atomic.Uint64
-	saves           singleflight.Group
-	// pullCount selects the next neighbors to pull from. Only Run uses it.
-	pullCount int
 	// appendLock keeps this node's changes from competing for one sequence number.
 	appendLock *semaphore.Weighted
 }
@@ -86,8 +79,10 @@ type refresh struct {
 func NewAuthenticator(config Config) *Authenticator {
 	a := &Authenticator{config: config, table: newTable(), refreshRequests: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
 	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
+	a.revocation = &savedRevocation{table: a.table, storage: config.Storage}
+	a.replicator = &replicator{table: a.table, peers: config.Peers, revocation: a.revocation}
 	if config.Storage != nil {
-		a.loadRevocation()
+		a.revocation.load(config.Logger)
 	}
 	return a
 }
@@ -99,7 +94,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 		wasReady := a.config.CheckReady() == nil
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
-			a.isLoaded.Store(true)
+			a.table.isLoaded.Store(true)
 		} else if wasCurrent && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers", "error", current.err)
 		}
@@ -107,7 +102,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 			a.readLogCopies(ctx)
 		}
 		close(current.finished)
-		if err := a.saveRevocation(ctx, refreshSaveTimeout); err != nil {
+		if err := a.revocation.save(ctx, refreshSaveTimeout); err != nil {
 			return err
 		}
 		sleep(ctx, minRefreshInterval, nil)
@@ -121,9 +116,9 @@ func (a *Authenticator) Run(ctx context.Context) error {
 // readLogCopies reads the log without the catalog's leader. Only a node that starts adds load to the catalog's replicas.
 func (a *Authenticator) readLogCopies(ctx context.Context) {
 	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readAppliedLog(ctx)
-	hasPeerLog := a.pullFromNeighbors(ctx)
-	if (hasReplicaLog || hasPeerLog) && a.table.countEntries() >= a.savedRevocation.Load() {
-		a.isLoaded.Store(true)
+	hasPeerLog := a.replicator.pullFromNeighbors(ctx)
+	if (hasReplicaLog || hasPeerLog) && a.table.countEntries() >= a.revocation.sequence.Load() {
+		a.table.isLoaded.Store(true)
 	}
 }
 
@@ -208,7 +203,7 @@ func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
 }
 
 // HasTokens reports whether the node has read the tokens since its start, with every revocation that it knew before.
-func (a *Authenticator) HasTokens() bool { return a.isLoaded.Load() }
+func (a *Authenticator) HasTokens() bool { return a.table.isLoaded.Load() }
 
 // GetRefreshTime returns when the tokens were last known to be current, or the zero time.
 func (a *Authenticator) GetRefreshTime() time.Time {

@@ -27,19 +27,19 @@ func getRemainingTime(ctx context.Context) time.Duration {
 }
 
 // confirmRevocation returns the nodes that have not confirmed the entry with sequence. ctx has a deadline.
-func (a *Authenticator) confirmRevocation(ctx context.Context, sequence uint64, nodes []*wire.Node) []*wire.Node {
+func (r *replicator) confirmRevocation(ctx context.Context, sequence uint64, nodes []*wire.Node) []*wire.Node {
 	roundTimeout := min(getRemainingTime(ctx)*2/5, maxRoundTimeout) // The last fifth is for the response.
 	firstRound, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	_, others := partitionNodes(nodes, []uint64{a.config.Peers.GetNodeID()})
-	confirmedIDs := a.collectConfirmations(firstRound, sequence, others)
+	_, others := partitionNodes(nodes, []uint64{r.peers.GetNodeID()})
+	confirmedIDs := r.collectConfirmations(firstRound, sequence, others)
 
 	// A node that its parent cannot reach may be reachable from others, so a sample of the confirmed nodes tries too.
 	if relays, remaining := partitionNodes(others, confirmedIDs); len(remaining) > 0 {
 		secondRound, cancel := context.WithTimeout(ctx, roundTimeout)
 		defer cancel()
 		confirmedIDs = append(confirmedIDs, collectFromParts(relays, func(part []*wire.Node) []uint64 {
-			ids, _ := a.pushRevocation(secondRound, sequence, part[0], remaining) // A failure confirms no node.
+			ids, _ := r.pushRevocation(secondRound, sequence, part[0], remaining) // A failure confirms no node.
 			return ids
 		})...)
 	}
@@ -73,34 +73,34 @@ func collectFromParts(nodes []*wire.Node, collect func(part []*wire.Node) []uint
 }
 
 // collectConfirmations returns the IDs of those among this node and descendants that confirm the entry with sequence.
-func (a *Authenticator) collectConfirmations(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {
+func (r *replicator) collectConfirmations(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {
 	var save sync.WaitGroup
-	save.Go(func() { _ = a.saveRevocation(ctx, getRemainingTime(ctx)) }) // Run repeats a failed write, and reports its error.
-	confirmedIDs := a.forwardRevocation(ctx, sequence, descendants)
-	if save.Wait(); a.savedRevocation.Load() >= sequence {
-		confirmedIDs = append(confirmedIDs, a.config.Peers.GetNodeID())
+	save.Go(func() { _ = r.revocation.save(ctx, getRemainingTime(ctx)) }) // Run repeats a failed write, and reports its error.
+	confirmedIDs := r.forwardRevocation(ctx, sequence, descendants)
+	if save.Wait(); r.revocation.sequence.Load() >= sequence {
+		confirmedIDs = append(confirmedIDs, r.peers.GetNodeID())
 	}
 	return confirmedIDs
 }
 
-func (a *Authenticator) forwardRevocation(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {
+func (r *replicator) forwardRevocation(ctx context.Context, sequence uint64, descendants []*wire.Node) []uint64 {
 	return collectFromParts(descendants, func(part []*wire.Node) []uint64 {
-		confirmedIDs, err := a.pushRevocation(ctx, sequence, part[0], part[1:])
+		confirmedIDs, err := r.pushRevocation(ctx, sequence, part[0], part[1:])
 		if err != nil {
-			return a.forwardRevocation(ctx, sequence, part[1:])
+			return r.forwardRevocation(ctx, sequence, part[1:])
 		}
 		return confirmedIDs
 	})
 }
 
 // pushRevocation gives node the log up to sequence, and returns the confirmations of node and its descendants.
-func (a *Authenticator) pushRevocation(ctx context.Context, sequence uint64, node *wire.Node, descendants []*wire.Node) ([]uint64, error) {
-	request := &wire.TokenSyncRequest{Entries: a.table.listItems(sequence-1, 1), RevocationSequence: sequence, ForwardTo: descendants}
+func (r *replicator) pushRevocation(ctx context.Context, sequence uint64, node *wire.Node, descendants []*wire.Node) ([]uint64, error) {
+	request := &wire.TokenSyncRequest{Entries: r.table.listItems(sequence-1, 1), RevocationSequence: sequence, ForwardTo: descendants}
 	for {
-		response, err := a.sendSync(ctx, node, request, getRemainingTime(ctx))
+		response, err := r.sendSync(ctx, node, request, getRemainingTime(ctx))
 		if err != nil || response.EntryCount >= sequence {
 			return response.GetConfirmedNodeIds(), err
 		}
-		request.Entries = a.table.listItems(response.EntryCount, syncPageLength)
+		request.Entries = r.table.listItems(response.EntryCount, syncPageLength)
 	}
 }

@@ -23,7 +23,7 @@ func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, re
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.GetTimeout(), router.DefaultTimeout))
 	defer cancel()
 	if request.Operation == wire.Operation_OPERATION_TOKEN_SYNC {
-		return a.handleSync(ctx, request.Value)
+		return a.replicator.handleSync(ctx, request.Value)
 	}
 	decoded := &wire.TokenRequest{}
 	if err := decoded.UnmarshalVT(request.Value); err != nil {
@@ -76,7 +76,7 @@ func (a *Authenticator) RevokeAndConfirm(ctx context.Context, caller *Principal,
 	if err != nil {
 		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "token %d is revoked, but no node has confirmed it: list the nodes: %v", id, err)
 	}
-	unconfirmed := a.confirmRevocation(ctx, revoked.revocationSequence.Load(), nodes)
+	unconfirmed := a.replicator.confirmRevocation(ctx, revoked.revocationSequence.Load(), nodes)
 	return &wire.TokenResponse{Tokens: []*wire.Token{revoked.token}, UnconfirmedNodes: unconfirmed}, nil
 }
 

@@ -6,8 +6,12 @@ package auth
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // refreshSaveTimeout keeps a stalled disk from delaying the next read of the log.
@@ -19,33 +23,42 @@ type Storage interface {
 	SaveSequence(sequence uint64) error
 }
 
-func (a *Authenticator) loadRevocation() {
-	sequence, err := a.config.Storage.LoadSequence()
-	if err != nil {
-		a.config.Logger.Warn("cannot read the last revocation; accepting no token until the catalog's leader answers", "error", err)
-		sequence = math.MaxUint64
-	}
-	a.savedRevocation.Store(sequence)
+// savedRevocation keeps that number in Storage.
+type savedRevocation struct {
+	table   *table
+	storage Storage
+	// sequence is the number in storage, or math.MaxUint64 if that was unreadable.
+	sequence atomic.Uint64
+	saves    singleflight.Group
 }
 
-// findUnsavedRevocation lowers the saved number only for a loaded table, which then holds the log of the catalog's leader.
-func (a *Authenticator) findUnsavedRevocation() (sequence uint64, isUnsaved bool) {
-	isLoaded, saved := a.HasTokens(), a.savedRevocation.Load()
-	sequence = a.table.lastRevocation.Load()
+func (r *savedRevocation) load(logger *slog.Logger) {
+	sequence, err := r.storage.LoadSequence()
+	if err != nil {
+		logger.Warn("cannot read the last revocation; accepting no token until the catalog's leader answers", "error", err)
+		sequence = math.MaxUint64
+	}
+	r.sequence.Store(sequence)
+}
+
+// findUnsavedSequence lowers the saved number only for a loaded table, which then holds the log of the catalog's leader.
+func (r *savedRevocation) findUnsavedSequence() (sequence uint64, isUnsaved bool) {
+	isLoaded, saved := r.table.isLoaded.Load(), r.sequence.Load()
+	sequence = r.table.lastRevocation.Load()
 	return sequence, sequence > saved || (isLoaded && sequence < saved)
 }
 
-// saveRevocation saves the table's last revocation, and returns only errors of the disk. After timeout, or once ctx
+// save stores the table's last revocation, and returns only errors of the disk. After timeout, or once ctx
 // is done, the write continues in the background.
-func (a *Authenticator) saveRevocation(ctx context.Context, timeout time.Duration) error {
+func (r *savedRevocation) save(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		if _, isUnsaved := a.findUnsavedRevocation(); !isUnsaved {
+		if _, isUnsaved := r.findUnsavedSequence(); !isUnsaved {
 			return nil
 		}
 		select {
-		case result := <-a.saves.DoChan("", func() (any, error) { return nil, a.writeRevocation() }):
+		case result := <-r.saves.DoChan("", func() (any, error) { return nil, r.writeSequence() }):
 			if result.Err != nil {
 				return result.Err
 			}
@@ -55,13 +68,13 @@ func (a *Authenticator) saveRevocation(ctx context.Context, timeout time.Duratio
 	}
 }
 
-// writeRevocation is not called concurrently.
-func (a *Authenticator) writeRevocation() error {
-	if sequence, isUnsaved := a.findUnsavedRevocation(); isUnsaved {
-		if err := a.config.Storage.SaveSequence(sequence); err != nil {
+// writeSequence is not called concurrently.
+func (r *savedRevocation) writeSequence() error {
+	if sequence, isUnsaved := r.findUnsavedSequence(); isUnsaved {
+		if err := r.storage.SaveSequence(sequence); err != nil {
 			return fmt.Errorf("save the last revocation of a token: %w", err)
 		}
-		a.savedRevocation.Store(sequence)
+		r.sequence.Store(sequence)
 	}
 	return nil
 }

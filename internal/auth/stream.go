@@ -51,9 +51,9 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		}
 		switch {
 		case err != nil:
-			respond(setRequestID(wire.ErrorResponse(err), request.Id))
+			respond(wire.ErrorResponse(err).WithID(request.Id))
 		case request.Operation == wire.Operation_OPERATION_TOKEN, request.Operation == wire.Operation_OPERATION_TOKEN_SYNC:
-			go func() { respond(setRequestID(g.authenticator.handleRequest(g.ctx, g.principal, request), request.Id)) }()
+			go func() { respond(g.authenticator.handleRequest(g.ctx, g.principal, request).WithID(request.Id)) }()
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_DIRECTORY:
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
@@ -69,11 +69,6 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 	if len(permitted) > 0 {
 		g.submit(permitted, respond)
 	}
-}
-
-func setRequestID(response *wire.Response, id uint64) *wire.Response {
-	response.Id = id
-	return response
 }
 
 func (g *guard) authorizeRequest(request *wire.Request) error {

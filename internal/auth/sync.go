@@ -39,6 +39,15 @@ type Peers interface {
 	ListMembers(ctx context.Context) ([]*wire.Node, error)
 }
 
+// replicator exchanges the log's entries with other nodes, without the catalog.
+type replicator struct {
+	table      *table
+	peers      Peers
+	revocation *savedRevocation
+	// pullCount selects the next neighbors. It belongs to pullFromNeighbors.
+	pullCount int
+}
+
 // listNeighbors returns the nodes that share a shard with self, and randomNeighborCount others.
 // The choice depends only on the IDs, which bounds a node's connections during a long outage.
 func listNeighbors(directory *wire.Directory, self uint64) []*wire.Node {
@@ -66,15 +75,15 @@ func listNeighbors(directory *wire.Directory, self uint64) []*wire.Node {
 }
 
 // pullFromNeighbors asks the next neighbors, and reports whether it has read a loaded table to its end.
-func (a *Authenticator) pullFromNeighbors(ctx context.Context) bool {
-	neighbors := listNeighbors(a.config.Peers.GetDirectory(), a.config.Peers.GetNodeID())
+func (r *replicator) pullFromNeighbors(ctx context.Context) bool {
+	neighbors := listNeighbors(r.peers.GetDirectory(), r.peers.GetNodeID())
 	var hasLoadedLog atomic.Bool
 	var pulls sync.WaitGroup
 	for range min(len(neighbors), pullsPerRefresh) {
-		neighbor := neighbors[a.pullCount%len(neighbors)]
-		a.pullCount++
+		neighbor := neighbors[r.pullCount%len(neighbors)]
+		r.pullCount++
 		pulls.Go(func() {
-			if a.pullLog(ctx, neighbor) {
+			if r.pullLog(ctx, neighbor) {
 				hasLoadedLog.Store(true)
 			}
 		})
@@ -83,27 +92,27 @@ func (a *Authenticator) pullFromNeighbors(ctx context.Context) bool {
 	return hasLoadedLog.Load()
 }
 
-func (a *Authenticator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded bool) {
+func (r *replicator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded bool) {
 	for {
-		response, err := a.sendSync(ctx, neighbor, &wire.TokenSyncRequest{}, lookupTimeout)
+		response, err := r.sendSync(ctx, neighbor, &wire.TokenSyncRequest{}, lookupTimeout)
 		if err != nil {
 			return false
 		}
-		if a.table.countEntries() >= response.EntryCount {
+		if r.table.countEntries() >= response.EntryCount {
 			return response.IsLoaded
 		}
 	}
 }
 
 // sendSync makes one attempt, and applies the entries in the response. The last quarter of timeout is for the round trip.
-func (a *Authenticator) sendSync(ctx context.Context, node *wire.Node, request *wire.TokenSyncRequest, timeout time.Duration) (*wire.TokenSyncResponse, error) {
+func (r *replicator) sendSync(ctx context.Context, node *wire.Node, request *wire.TokenSyncRequest, timeout time.Duration) (*wire.TokenSyncResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	request.EntryCount = a.table.countEntries()
-	encoded, err := a.config.Peers.Call(ctx, node.Address, &wire.Request{
+	request.EntryCount = r.table.countEntries()
+	encoded, err := r.peers.Call(ctx, node.Address, &wire.Request{
 		Operation: wire.Operation_OPERATION_TOKEN_SYNC, Value: wire.Marshal(request), TimeoutMs: uint32((timeout * 3 / 4).Milliseconds()) + 1,
 	})
 	if err != nil {
@@ -116,23 +125,23 @@ func (a *Authenticator) sendSync(ctx context.Context, node *wire.Node, request *
 	if err := response.UnmarshalVT(encoded.Value); err != nil {
 		return nil, fmt.Errorf("decode the token sync response: %w", err)
 	}
-	return response, a.table.applyItems(response.Entries)
+	return response, r.table.applyItems(response.Entries)
 }
 
 // handleSync executes OPERATION_TOKEN_SYNC. ctx has a deadline.
-func (a *Authenticator) handleSync(ctx context.Context, value []byte) *wire.Response {
+func (r *replicator) handleSync(ctx context.Context, value []byte) *wire.Response {
 	request := &wire.TokenSyncRequest{}
 	if err := request.UnmarshalVT(value); err != nil {
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token sync request: %v", err)
 	}
-	if err := a.table.applyItems(request.Entries); err != nil && !errors.Is(err, errMissingEntry) {
+	if err := r.table.applyItems(request.Entries); err != nil && !errors.Is(err, errMissingEntry) {
 		return wire.ErrorResponse(err)
 	}
 	// The flag is read first, so that the count covers the log that was loaded.
-	response := &wire.TokenSyncResponse{IsLoaded: a.HasTokens(), EntryCount: a.table.countEntries()}
-	response.Entries = a.table.listItems(request.EntryCount, syncPageLength)
+	response := &wire.TokenSyncResponse{IsLoaded: r.table.isLoaded.Load(), EntryCount: r.table.countEntries()}
+	response.Entries = r.table.listItems(request.EntryCount, syncPageLength)
 	if sequence := request.RevocationSequence; sequence != 0 && sequence <= response.EntryCount {
-		response.ConfirmedNodeIds = a.collectConfirmations(ctx, sequence, request.ForwardTo)
+		response.ConfirmedNodeIds = r.collectConfirmations(ctx, sequence, request.ForwardTo)
 	}
 	return wire.EncodeResult(response, nil)
 }

@@ -52,6 +52,9 @@ type table struct {
 	mutex sync.RWMutex
 	// entries is kept for peers. The entry at index i has the sequence number i+1.
 	entries []logEntry
+	// isLoaded is set permanently once the table holds the whole log of the catalog's leader, or that of another
+	// replica or a peer if it includes the saved revocation. Until then no token is accepted.
+	isLoaded atomic.Bool
 	// lastRevocation is the sequence number of the last entry that revokes a token, or 0.
 	lastRevocation atomic.Uint64
 	// idsByHash keeps revoked tokens, so that a delayed creation cannot restore one.

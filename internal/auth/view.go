@@ -52,7 +52,7 @@ func (v *tenantView) filterRoutes(respond func(*wire.Response)) func(*wire.Respo
 func filterValue(respond func(*wire.Response), filter func(value []byte) *wire.Response) func(*wire.Response) {
 	return func(response *wire.Response) {
 		if response.Code == wire.Code_CODE_OK {
-			response = setRequestID(filter(response.Value), response.Id)
+			response = filter(response.Value).WithID(response.Id)
 		}
 		respond(response)
 	}

@@ -212,8 +212,8 @@ func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBat
 		case !isReserved && s.deferRead(batch, response.Id, int64(queued.cost)):
 			return false
 		case s.unsentBytes > s.limits.dropBytes:
-			queued.response = describeRefusal(wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN,
-				"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.unsentBytes, s.limits.dropBytes), response.Id)
+			queued.response = wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
+				"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.unsentBytes, s.limits.dropBytes).WithID(response.Id)
 			queued.cost = queued.response.SizeVT() + responseOverheadBytes
 		}
 	}

@@ -49,7 +49,7 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, heldB
 	}
 	if id, isLarge := findLargeRequest(prefix, size); isLarge {
 		if heldBytes, err = s.admitFrame(size); err != nil {
-			s.sendResponse(describeRefusal(err, id))
+			s.sendResponse(wire.ErrorResponse(err).WithID(id))
 			return nil, 0, stream.DiscardFrame(size)
 		}
 		defer s.budget.WatchTransfer(int64(size), stream.Close)()
@@ -74,12 +74,6 @@ func (s *serverStream) admitFrame(size int) (heldBytes int64, err error) {
 			s.sendResponse(&wire.Response{})
 		}
 	}
-}
-
-func describeRefusal(err error, id uint64) *wire.Response {
-	response := wire.ErrorResponse(err)
-	response.Id = id
-	return response
 }
 
 // sendResponse takes a response without data.
@@ -132,7 +126,7 @@ func (s *serverStream) repeatDeferredReads(ctx context.Context) {
 		read := s.deferred[0]
 		s.mutex.Unlock()
 		if err := s.budget.Acquire(ctx, read.byteCount, time.Until(read.deadline)); err != nil {
-			s.finishRequest(read.batch, describeRefusal(err, read.request.Id), 0)
+			s.finishRequest(read.batch, wire.ErrorResponse(err).WithID(read.request.Id), 0)
 		} else {
 			read.batch.submit([]*wire.Request{read.request}, func(response *wire.Response) { s.finishRequest(read.batch, response, read.byteCount) })
 		}

@@ -76,3 +76,9 @@ func (r *Response) Err() error {
 	}
 	return &Error{Code: r.Code, Message: r.Message}
 }
+
+// WithID makes r the response to the request with id, and returns it.
+func (r *Response) WithID(id uint64) *Response {
+	r.Id = id
+	return r
+}

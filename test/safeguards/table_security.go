@@ -11,10 +11,10 @@ var securitySafeguards = []safeguard{
 	},
 	{
 		name: "revocation-from-peers", guard: test{"internal/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", "a.pullFromNeighbors(ctx)", "false"}},
+		edits: []edit{{"internal/auth/authenticator.go", "a.replicator.pullFromNeighbors(ctx)", "false"}},
 	},
 	{
 		name: "revocation-after-restart", guard: test{"internal/auth", "TestRestartedNodeWaitsForItsLastRevocation"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", " && a.table.countEntries() >= a.savedRevocation.Load()", ""}},
+		edits: []edit{{"internal/auth/authenticator.go", " && a.table.countEntries() >= a.revocation.sequence.Load()", ""}},
 	},
 }

@@ -43,7 +43,7 @@ func (n *Node) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	}
 	err := n.describeUnavailable()
 	for _, request := range requests {
-		respond(setRequestID(wire.ErrorResponse(err), request))
+		respond(wire.ErrorResponse(err).WithID(request.Id))
 	}
 }
 
@@ -57,7 +57,7 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 	case handle == nil: // It is a ping.
 		respond(&wire.Response{Id: request.Id})
 	case current == nil && kind != relayTask && request.Operation == wire.Operation_OPERATION_INSPECT_NODE:
-		respond(setRequestID(wire.EncodeResult(n.describeProcess(), nil), request))
+		respond(wire.EncodeResult(n.describeProcess(), nil).WithID(request.Id))
 	default:
 		n.startTask(current, kind, request, respond, handle)
 	}
@@ -67,7 +67,7 @@ func (n *Node) submitToNode(current *incarnation, request *wire.Request, respond
 func (n *Node) startTask(current *incarnation, kind taskKind, request *wire.Request, respond func(*wire.Response), handle handler) {
 	finish := func(response *wire.Response) {
 		n.taskCounts[kind].Add(-1)
-		respond(setRequestID(response, request))
+		respond(response.WithID(request.Id))
 	}
 	if n.taskCounts[kind].Add(1) > maxTaskCounts[kind] {
 		finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
@@ -75,9 +75,4 @@ func (n *Node) startTask(current *incarnation, kind taskKind, request *wire.Requ
 	} else if current == nil || !current.tasks.group.Go(func() { finish(handle(current, request)) }) {
 		finish(wire.ErrorResponse(n.describeUnavailable()))
 	}
-}
-
-func setRequestID(response *wire.Response, request *wire.Request) *wire.Response {
-	response.Id = request.Id
-	return response
 }
