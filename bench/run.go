@@ -100,7 +100,8 @@ func (s *loadSession) receiveSummaries() ([]*workload.Summary, error) {
 		group.Go(func() error {
 			var event loadEvent
 			err := process.events.Decode(&event)
-			if summaries[index], process.measurement = event.Summary, event.Measurement; event.Summary != nil {
+			summaries[index], process.measurement = event.Summary, event.Measurement
+			if event.Summary != nil {
 				err = event.Summary.Err()
 			}
 			if err != nil {

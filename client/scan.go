@@ -91,7 +91,8 @@ func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOptio
 		for isFirst := true; err == nil; isFirst = false {
 			page := next
 			// Many callers stop within the first page, and need no second.
-			if query.PageToken = page.NextPageToken; page.NextPageToken != "" && !isFirst {
+			query.PageToken = page.NextPageToken
+			if page.NextPageToken != "" && !isFirst {
 				readAhead.Go(fetchPage)
 			}
 			for _, item := range page.Items {
@@ -103,7 +104,8 @@ func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOptio
 				return
 			}
 			// If ctx has ended since the read-ahead, fetchPage reports that.
-			if readAhead.Wait(); isFirst || (err == nil && ctx.Err() != nil) {
+			readAhead.Wait()
+			if isFirst || (err == nil && ctx.Err() != nil) {
 				fetchPage()
 			}
 		}

@@ -111,7 +111,8 @@ func (c *Client) ListTokens(ctx context.Context) ([]TokenInfo, error) {
 		if err != nil {
 			return nil, err
 		}
-		if tokens = append(tokens, convertSlice(response.Tokens, convertToken)...); !response.HasMore {
+		tokens = append(tokens, convertSlice(response.Tokens, convertToken)...)
+		if !response.HasMore {
 			return tokens, nil
 		}
 	}

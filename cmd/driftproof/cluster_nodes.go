@@ -136,7 +136,8 @@ func awaitNodeMode(ctx context.Context, cluster *client.Client, id uint64, progr
 		}
 		pollCtx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		next, err := cluster.GetNodeProgress(pollCtx, id)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			next = progress
 			next.Blocker = fmt.Sprintf("the catalog does not answer: %v", err)
 		}

@@ -74,7 +74,8 @@ func measureTenants(ctx context.Context, job bulk.Job, selected *client.Tenant, 
 		for _, usage := range page.Tenants {
 			report.Tenants = append(report.Tenants, apijson.Usage(usage))
 		}
-		if pageToken = page.NextPageToken; pageToken == "" {
+		pageToken = page.NextPageToken
+		if pageToken == "" {
 			return report, nil
 		}
 	}

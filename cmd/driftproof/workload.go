@@ -124,7 +124,8 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 			return runSchedule(command, *runsPath, c, report, func() (*workload.Summary, error) { return run(command.Context(), target) })
 		}
 		result, err := run(command.Context(), target)
-		if err = describeInterruption(command, err); result == nil {
+		err = describeInterruption(command, err)
+		if result == nil {
 			return err
 		}
 		return errors.Join(report(result), err)

@@ -39,7 +39,8 @@ func (c *memoryCatalog) send(_ context.Context, request *wire.Request) *wire.Res
 	case c.isDown:
 		return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the catalog has no leader")
 	case request.Operation == wire.Operation_OPERATION_SCAN:
-		if c.scanCount++; len(following) > 2 {
+		c.scanCount++
+		if len(following) > 2 {
 			return &wire.Response{Items: following[:2], ResumeKey: following[2].Key}
 		}
 		return &wire.Response{Items: following}

@@ -106,7 +106,8 @@ func (a *Authenticator) Run(ctx context.Context) error {
 			return err
 		}
 		sleep(ctx, minRefreshInterval, nil)
-		if wasCurrent = current.err == nil; wasCurrent {
+		wasCurrent = current.err == nil
+		if wasCurrent {
 			a.awaitNextRefresh(ctx)
 		}
 	}

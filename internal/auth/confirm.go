@@ -77,7 +77,8 @@ func (r *replicator) collectConfirmations(ctx context.Context, sequence uint64, 
 	var save sync.WaitGroup
 	save.Go(func() { _ = r.revocation.save(ctx, getRemainingTime(ctx)) }) // Run repeats a failed write, and reports its error.
 	confirmedIDs := r.forwardRevocation(ctx, sequence, descendants)
-	if save.Wait(); r.revocation.sequence.Load() >= sequence {
+	save.Wait()
+	if r.revocation.sequence.Load() >= sequence {
 		confirmedIDs = append(confirmedIDs, r.peers.GetNodeID())
 	}
 	return confirmedIDs

@@ -88,7 +88,8 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 	case wire.Operation_OPERATION_READ_TIMESTAMP:
 		access = AccessRead
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
-		if access = AccessWrite; request.TenantId == uint64(keyspace.CatalogTenant) {
+		access = AccessWrite
+		if request.TenantId == uint64(keyspace.CatalogTenant) {
 			access = AccessNode
 		} else if request.IgnoresGroupLimit {
 			access = AccessAdmin

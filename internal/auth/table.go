@@ -178,7 +178,8 @@ func (t *table) applyItem(item *wire.Item) error {
 		t.activeCounts[getOwner(creation.Token)]++
 	case revoked != nil:
 		stored := &t.entries[revoked.Id-1]
-		if stored.revocationSequence = sequence; stored.principal != nil {
+		stored.revocationSequence = sequence
+		if stored.principal != nil {
 			stored.principal.revocationSequence.Store(sequence)
 		}
 		t.lastRevocation.Store(sequence)

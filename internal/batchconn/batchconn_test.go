@@ -173,7 +173,8 @@ type gatedSocket struct {
 func (s gatedSocket) Write(buffer []byte) (int, error) {
 	for rest := buffer; len(rest) > 0; {
 		count, err := s.Conn.Write(s.gate(rest))
-		if rest = rest[count:]; err != nil {
+		rest = rest[count:]
+		if err != nil {
 			return len(buffer) - len(rest), err
 		}
 	}

@@ -165,7 +165,8 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 			}
 		}
 	}
-	if batch.unansweredCount = len(admitted); len(admitted) < len(requests) {
+	batch.unansweredCount = len(admitted)
+	if len(admitted) < len(requests) {
 		s.writer.ScheduleWrite()
 	}
 	if len(admitted) == 0 {
@@ -186,7 +187,8 @@ func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response
 		return
 	}
 	s.activeCount--
-	if batch.unansweredCount--; batch.unansweredCount == 0 {
+	batch.unansweredCount--
+	if batch.unansweredCount == 0 {
 		s.activeBytes -= batch.size
 		s.budget.Release(batch.heldBytes)
 	}
@@ -220,7 +222,8 @@ func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBat
 	s.unsentBytes += queued.cost
 	s.queue = append(s.queue, queued)
 	if queued.memory != (heldMemory{}) {
-		if s.holderCount++; s.stopWatch == nil {
+		s.holderCount++
+		if s.stopWatch == nil {
 			s.watchWrite(maxBatchBytes)
 		}
 	}
@@ -243,7 +246,8 @@ func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bo
 		}
 	}
 	s.watchWrite(cost)
-	if hasMore = len(responses) < len(s.queue); hasMore {
+	hasMore = len(responses) < len(s.queue)
+	if hasMore {
 		clear(s.queue[:len(responses)])
 		s.queue = s.queue[len(responses):]
 	} else {

@@ -64,7 +64,8 @@ func (c *connection) runWatchdog(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if silentTicks++; c.hasReceived.Swap(false) {
+		silentTicks++
+		if c.hasReceived.Swap(false) {
 			c.silences.record(silentTicks - 1)
 			silentTicks = 0
 		}
@@ -88,7 +89,8 @@ func (c *connection) runWatchdog(ctx context.Context) error {
 func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.tick++; c.tick%expiryScanTicks == 0 {
+	c.tick++
+	if c.tick%expiryScanTicks == 0 {
 		for id, pending := range c.calls {
 			if pending.expiryTick <= c.tick {
 				c.finishCall(id, callResult{err: fmt.Errorf("node at %s: %w", c.address, errExpired)})
@@ -110,7 +112,8 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
 	}
-	if isIdle = c.failure == nil && len(c.calls) == 0 && silentTicks == 0; isIdle {
+	isIdle = c.failure == nil && len(c.calls) == 0 && silentTicks == 0
+	if isIdle {
 		select {
 		case <-c.watchdogSignal: // Left by a call that has finished.
 		default:

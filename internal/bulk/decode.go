@@ -71,7 +71,8 @@ func (r *lineReader) readChunk() {
 	if r.isWithinLine = errors.Is(r.err, bufio.ErrBufferFull); r.isWithinLine {
 		r.err = nil
 	}
-	if r.recordBytes += len(r.rest); r.recordBytes > maxRecordBytes {
+	r.recordBytes += len(r.rest)
+	if r.recordBytes > maxRecordBytes {
 		r.rest, r.err = nil, fmt.Errorf("the record is longer than the limit of %d bytes", maxRecordBytes)
 	}
 }

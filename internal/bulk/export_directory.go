@@ -67,7 +67,8 @@ func (d exportDirectory) readManifest() (manifest *Manifest, isComplete bool, er
 	}
 	path := d.getPath(manifestName)
 	if isComplete = slices.Contains(names, manifestName); !isComplete {
-		if path = d.getPath(incompleteManifestName); !slices.Contains(names, incompleteManifestName) {
+		path = d.getPath(incompleteManifestName)
+		if !slices.Contains(names, incompleteManifestName) {
 			return nil, false, fmt.Errorf("%s is not empty and holds no export to resume; choose a new directory", d.Name())
 		}
 	}

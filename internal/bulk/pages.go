@@ -42,7 +42,8 @@ func (j Job) ReadPages(ctx context.Context, tenant *client.Tenant, query client.
 			return ScanSummary{}, err
 		}
 		summary = ScanSummary{page.Timestamp, summary.Checksum + page.Checksum, summary.SinceChecksum + page.SinceChecksum}
-		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+		query.PageToken = page.NextPageToken
+		if query.PageToken == "" {
 			return summary, deliver(page.Items)
 		}
 		delivery.Go(func() error { return deliver(page.Items) })

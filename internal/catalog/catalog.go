@@ -127,7 +127,8 @@ func (c *Catalog) storePlan(ctx context.Context, plan *wire.BootstrapPlan) error
 		if err != nil {
 			return err
 		}
-		if isSeeded = len(remaining) == 0; isSeeded {
+		isSeeded = len(remaining) == 0
+		if isSeeded {
 			for _, node := range plan.Nodes {
 				t.putNode(&wire.NodeRecord{Node: node})
 				t.root.LastNodeId = max(t.root.LastNodeId, node.Id)

@@ -63,7 +63,8 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 	case isRestoring(t.root):
 		return nil, errRestoring
 	case tenant.Name == "":
-		if reservation.DueRunningNs = 0; request.TtlMs > 0 {
+		reservation.DueRunningNs = 0
+		if request.TtlMs > 0 {
 			reservation.DueRunningNs = t.root.RunningNs + request.TtlMs*int64(time.Millisecond)
 		}
 		t.put(key, reservation)

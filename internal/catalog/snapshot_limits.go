@@ -73,7 +73,8 @@ func getSnapshotLimit(stored *wire.SnapshotRecord, totalCount int) (limit int, s
 	if stored.HeldTenantId == 0 {
 		return maxClusterSnapshotCount, "the whole cluster"
 	}
-	if scope = fmt.Sprint("tenant ", stored.HeldTenantId); stored.IsFromTenantToken {
+	scope = fmt.Sprint("tenant ", stored.HeldTenantId)
+	if stored.IsFromTenantToken {
 		scope += " by its own tokens"
 	}
 	if totalCount >= highSnapshotCount {

@@ -157,7 +157,8 @@ func (t *transaction) commit() (hlc.Timestamp, error) {
 	if !t.isDirty {
 		return t.readAt, t.err
 	}
-	if t.put(rootKey, t.root); t.err != nil {
+	t.put(rootKey, t.root)
+	if t.err != nil {
 		return 0, t.err
 	}
 	rootStep := t.stepsByKey[rootKey]

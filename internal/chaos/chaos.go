@@ -153,7 +153,8 @@ func (c *cluster) runLoad(ctx context.Context, p *probe, result *Result) {
 	target.Endpoints, target.RunID, target.Retention = c.Endpoints(), runID, retention
 	target.HistoryPath = filepath.Join(c.directory, parcelHistoryName)
 	summary, err := workload.RunParcel(ctx, target, config)
-	if result.Summary = summary; summary != nil {
+	result.Summary = summary
+	if summary != nil {
 		err = errors.Join(err, summary.Err())
 	}
 	background.Wait()

@@ -88,7 +88,8 @@ func (c *cluster) restartBehindSlowLink(ctx context.Context, e *event) bool {
 func (c *cluster) holdImpairment(ctx context.Context, e *event, impaired ...*node) bool {
 	duration := drawDuration(e.Rand, 2*time.Second, 5*time.Second)
 	c.recorder.logf(e.name, "%s for %s", formatNames(impaired), duration)
-	if sleep(ctx, duration); !c.hasSingleFaults {
+	sleep(ctx, duration)
+	if !c.hasSingleFaults {
 		return true
 	}
 	start := time.Now()

@@ -157,7 +157,8 @@ func (p *probe) get(ctx context.Context, key keyspace.Key, r *history.Record, re
 	if r.Code == wire.Code_CODE_OK {
 		r.Version, r.Digest = hlc.Timestamp(response.VersionTimestamp), xxhash.Sum64(response.Value)
 	}
-	if p.writer.Finish(0, r); r.IsServed() {
+	p.writer.Finish(0, r)
+	if r.IsServed() {
 		return nil
 	}
 	return response.Err()

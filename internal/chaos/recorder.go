@@ -34,7 +34,8 @@ func (r *recorder) countFault(name string, hasTakenEffect bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	count := r.counts[name]
-	if count.AttemptCount++; hasTakenEffect {
+	count.AttemptCount++
+	if hasTakenEffect {
 		count.EffectCount++
 	}
 	r.counts[name] = count

@@ -122,7 +122,8 @@ func (l *Limiter) admitNew(accepted *Connection) (delay time.Duration) {
 		if _, isIdle := oldest.owner.(idleHost); isIdle {
 			period = l.gracePeriod
 		}
-		if delay = oldest.graceStart + period - accepted.graceStart; delay > 0 {
+		delay = oldest.graceStart + period - accepted.graceStart
+		if delay > 0 {
 			return delay
 		}
 		evicted = l.evictConnection(oldest)
@@ -183,7 +184,8 @@ func findOldest(connections connectionSet, getTime func(*Connection) (at time.Du
 		if oldest == nil || at < oldestAt {
 			oldest, oldestAt = connection, at
 		}
-		if sampledCount++; sampledCount == sampleCount {
+		sampledCount++
+		if sampledCount == sampleCount {
 			break
 		}
 	}
@@ -208,7 +210,8 @@ func (l *Limiter) removeConnection(removed *Connection) {
 		return
 	}
 	state := &l.classes[removed.getClass()]
-	if delete(state.owners[removed.owner], removed); len(state.owners[removed.owner]) == 0 {
+	delete(state.owners[removed.owner], removed)
+	if len(state.owners[removed.owner]) == 0 {
 		delete(state.owners, removed.owner)
 	}
 	state.OpenCount--

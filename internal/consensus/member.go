@@ -123,7 +123,8 @@ func (m *Member) activate() bool {
 
 // Tick runs the timers of a member that does not lead. It reports whether the member is active.
 func (m *Member) Tick() bool {
-	if m.activate(); m.recovery != nil {
+	m.activate()
+	if m.recovery != nil {
 		m.recovery.tick()
 	}
 	if m.activate() && m.leader == nil {

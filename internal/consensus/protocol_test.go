@@ -185,7 +185,8 @@ func (c *testCluster) changeMembers(a arguments) {
 	node := c.findNode(a[0].Key)
 	command := &wire.Command{NewDescriptor: node.state.Shard.CloneVT()}
 	command.NewDescriptor.Generation++
-	if c.setRoles(command.NewDescriptor, a.getValues("roles")); command.NewDescriptor.IsJoint() {
+	c.setRoles(command.NewDescriptor, a.getValues("roles"))
+	if command.NewDescriptor.IsJoint() {
 		command.MemberRuns = node.getLeader().ListMemberRuns()
 	}
 	node.propose(command)

@@ -199,7 +199,8 @@ func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
 		a.failureCount++
 		return nil, err
 	}
-	if a.failureCount = 0; !response.GetReport().GetNeedsCompleteReport() {
+	a.failureCount = 0
+	if !response.GetReport().GetNeedsCompleteReport() {
 		a.acknowledgeReport(report)
 	}
 	return response.GetReport(), nil
@@ -263,7 +264,8 @@ func (a *Agent) addServedShards(report *wire.NodeReport, replicas []store.Replic
 
 func (a *Agent) listUnconfirmed(replicas []store.ReplicaStatus) (descriptors []*wire.Descriptor) {
 	now, leaderlessSince := a.config.Runtime.Now(), map[keyspace.ShardID]time.Time{}
-	if a.auditIndex += auditCount; a.auditIndex >= len(replicas) {
+	a.auditIndex += auditCount
+	if a.auditIndex >= len(replicas) {
 		a.auditIndex = 0
 	}
 	for index, replica := range replicas {
@@ -272,7 +274,8 @@ func (a *Agent) listUnconfirmed(replicas []store.ReplicaStatus) (descriptors []*
 		// A sealed replica whose left neighbour left this node keeps its leader, and never sees the merge.
 		case route.LeaderNodeId == 0 || replica.IsMerging:
 			since := cmp.Or(a.leaderlessSince[route.Shard.ID()], now)
-			if leaderlessSince[route.Shard.ID()] = since; now.Sub(since) >= leaderlessDelay {
+			leaderlessSince[route.Shard.ID()] = since
+			if now.Sub(since) >= leaderlessDelay {
 				descriptors = append(descriptors, route.Shard)
 			}
 		case a.auditIndex <= index && index < a.auditIndex+auditCount:

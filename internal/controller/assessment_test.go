@@ -54,7 +54,8 @@ func TestHealthFollowsRefusalsLatencyAndClocks(t *testing.T) {
 		}
 		m.completeHealth(current, false, startTime)
 		status.Health = current.ClusterHealth
-		if AssessHealth(status); expected == "" {
+		AssessHealth(status)
+		if expected == "" {
 			require.Equal(t, "healthy", status.Health.State)
 			continue
 		}

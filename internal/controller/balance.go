@@ -124,7 +124,8 @@ func (b *balancer) planMove(node *nodeLoad) bool {
 		}
 	case excess < -b.tolerance:
 		sources := b.nodes[len(b.nodes)-partnerCount:]
-		if isFilling = b.metric == metricSize && node.isFilling; isFilling {
+		isFilling = b.metric == metricSize && node.isFilling
+		if isFilling {
 			sources, node.lacksShare = slices.Concat(sources, listNearbySources(node)), true
 		}
 		for _, source := range sources {

@@ -101,7 +101,8 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
 	}
 	result.Warnings = append(result.Warnings, c.listStalledLearners(now)...)
-	if slices.Sort(timeCorrections); len(timeCorrections) > 0 {
+	slices.Sort(timeCorrections)
+	if len(timeCorrections) > 0 {
 		result.TimeCorrectionMs = timeCorrections[len(timeCorrections)/2]
 	}
 	result.Warnings = append(result.Warnings, describeTimeCorrection(time.Duration(result.TimeCorrectionMs)*time.Millisecond)...)
@@ -280,7 +281,8 @@ func (s *session) refreshRecords(ctx context.Context) error {
 	s.monitor.mutex.Lock()
 	defer s.monitor.mutex.Unlock()
 	snapshots = slices.DeleteFunc(snapshots, (*wire.Snapshot).GetExact)
-	if s.monitor.oldestSnapshot = nil; len(snapshots) > 0 {
+	s.monitor.oldestSnapshot = nil
+	if len(snapshots) > 0 {
 		s.monitor.oldestSnapshot = slices.MinFunc(snapshots, func(a, b *wire.Snapshot) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	}
 	return nil

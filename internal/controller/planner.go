@@ -306,7 +306,8 @@ func (p *planner) setMembers(shard *shardView, members []*nodeLoad) {
 		}
 	}
 	p.replicaCount += len(members) - len(shard.members)
-	if shard.members = members; p.peers != nil {
+	shard.members = members
+	if p.peers != nil {
 		p.addPeers(members)
 	}
 }

@@ -48,7 +48,8 @@ func (m *model) setState(state nodeState, ids ...keyspace.NodeID) {
 	for index := range m.shards {
 		shard := &m.shards[index]
 		live := slices.DeleteFunc(slices.Clone(shard.descriptor.Replicas), func(replica *wire.Replica) bool { return !m.isLive(replica.Node()) })
-		if shard.isReady = 2*len(live) > len(shard.descriptor.Replicas); shard.isReady && !m.isLive(shard.leader) {
+		shard.isReady = 2*len(live) > len(shard.descriptor.Replicas)
+		if shard.isReady && !m.isLive(shard.leader) {
 			shard.leader = live[0].Node()
 		}
 	}

@@ -50,7 +50,8 @@ func (c *cluster) listTenantLoads(now time.Time) (reported [][]*wire.TenantLoad)
 func (r *tenantRanking) recordSample(reported [][]*wire.TenantLoad) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.sampleCount++; r.loads == nil {
+	r.sampleCount++
+	if r.loads == nil {
 		r.loads = tenantLoads{}
 	}
 	weight := max(tenantRateWeight, 1/float32(r.sampleCount))

@@ -108,7 +108,8 @@ func (s *delayedSocket) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if s.unread = next; !isOpen {
+		s.unread = next
+		if !isOpen {
 			s.incoming = nil
 		}
 	}

@@ -30,7 +30,8 @@ var errInboundRefused = status.Error(codes.Unavailable, "fault injection refuses
 
 // setInbound requires i.mutex.
 func (i *Injector) setInbound(inbound Inbound) {
-	if i.refusesInbound = inbound == InboundRefused; i.refusesInbound {
+	i.refusesInbound = inbound == InboundRefused
+	if i.refusesInbound {
 		for open := range i.exchanges {
 			if open.isInbound {
 				open.cancel(errInboundRefused)

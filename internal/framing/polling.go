@@ -56,7 +56,8 @@ func (s *tcpSocket) pollForData(buffer []byte) (int, error) {
 
 func (s *tcpSocket) setPolling(isPolling bool) error {
 	lowWaterBytes := 1
-	if s.isPolling = isPolling; isPolling {
+	s.isPolling = isPolling
+	if isPolling {
 		lowWaterBytes = pollingLowWaterBytes
 	}
 	return setLowWater(s.descriptor, lowWaterBytes)

@@ -64,7 +64,8 @@ func newTCPSocket(connection net.Conn, descriptor syscall.RawConn) *tcpSocket {
 func (s *tcpSocket) readOnce(buffer []byte) (int, error) {
 	s.read.data = buffer
 	count, err := s.read.finish(s.descriptor.Read(s.readCallback))
-	if s.isDrained = count < len(buffer); count == 0 && err == nil && s.isDrained && s.wasReadable {
+	s.isDrained = count < len(buffer)
+	if count == 0 && err == nil && s.isDrained && s.wasReadable {
 		return 0, io.EOF
 	}
 	return count, err

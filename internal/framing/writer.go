@@ -109,7 +109,8 @@ func (s *Stream) writeOnce() (hasMore bool) {
 		if _, err := s.connection.Write(part); err != nil {
 			s.cancel(err)
 		}
-		if w.unsent = w.unsent[len(part):]; len(w.unsent) > 0 {
+		w.unsent = w.unsent[len(part):]
+		if len(w.unsent) > 0 {
 			return true
 		}
 	}

@@ -96,7 +96,8 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 			m.degradationCount++
 			m.extendHold(now)
 		}
-		if m.slowAt = now; !m.status.IsDegraded() || current.Delay > m.status.Delay {
+		m.slowAt = now
+		if !m.status.IsDegraded() || current.Delay > m.status.Delay {
 			m.status = current
 		}
 	// The hold ends early if the peers have become as slow, as under a load that only moved to them.
@@ -122,7 +123,8 @@ func (s Sample) computeStatus() Status {
 		for index, peer := range s.Peers {
 			values[index] = getValue(peer)
 		}
-		if slices.Sort(values); rank < 0 || rank >= len(values) {
+		slices.Sort(values)
+		if rank < 0 || rank >= len(values) {
 			return 0
 		}
 		return values[rank]

@@ -143,7 +143,8 @@ func (c *codec) codeFlags(flags ...*bool) {
 			bits |= 1 << index
 		}
 	}
-	if codeInteger(c, &bits); c.isDecoding {
+	codeInteger(c, &bits)
+	if c.isDecoding {
 		for index, flag := range flags {
 			*flag = bits&(1<<index) != 0
 		}

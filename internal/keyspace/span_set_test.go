@@ -13,7 +13,8 @@ func TestSpanSetAgreesWithABitmap(t *testing.T) {
 	drawSpan := func(t *rapid.T) (span Span, start, end int) {
 		start = rapid.IntRange(0, keyCount-1).Draw(t, "start")
 		end = rapid.IntRange(start+1, keyCount).Draw(t, "end")
-		if span.Start = MakeKey(1, []byte{byte(start)}); end < keyCount {
+		span.Start = MakeKey(1, []byte{byte(start)})
+		if end < keyCount {
 			span.End = MakeKey(1, []byte{byte(end)})
 		}
 		return span, start, end

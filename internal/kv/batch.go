@@ -147,7 +147,8 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 		var skipError error
 		for _, index := range chains[chainIndex] {
 			result := &results[index]
-			if result.Err = skipError; skipError != nil {
+			result.Err = skipError
+			if skipError != nil {
 				continue
 			}
 			result.Timestamp, result.Err = t.Write(ctx, writes[index])

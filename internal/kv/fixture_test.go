@@ -178,7 +178,8 @@ func (c *fakeCluster) executeRead(shard *fakeShard, request *wire.Request) *wire
 	switch request.Operation {
 	case wire.Operation_OPERATION_GET:
 		item := c.findVersion(key, at)
-		if response.Value, response.VersionTimestamp = item.GetValue(), item.GetTimestamp(); item == nil {
+		response.Value, response.VersionTimestamp = item.GetValue(), item.GetTimestamp()
+		if item == nil {
 			response.Code = wire.Code_CODE_KEY_NOT_FOUND
 		}
 	case wire.Operation_OPERATION_HISTORY:

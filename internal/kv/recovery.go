@@ -30,7 +30,8 @@ func (s *Session) getStatus(ctx context.Context, request *wire.GetStatusRequest)
 	})
 	response, err := s.db.router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: request}})
 	cancel()
-	if group.Wait(); err != nil && surveyed.CatalogUnavailable {
+	group.Wait()
+	if err != nil && surveyed.CatalogUnavailable {
 		return surveyed, nil
 	}
 	return response.GetStatus(), err

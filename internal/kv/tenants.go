@@ -42,7 +42,8 @@ type Tenant struct {
 // with CODE_TENANT_NOT_FOUND rather than reach another tenant of that name.
 func (s *Session) Tenant(name string, id keyspace.TenantID) *Tenant {
 	if s.scope.ID != 0 {
-		if id = s.scope.ID; name == s.scope.Name {
+		id = s.scope.ID
+		if name == s.scope.Name {
 			return s.PinTenant(s.scope)
 		}
 	}

@@ -75,7 +75,8 @@ func (db *DB) measureRange(ctx context.Context, view readView, keys keyRange) *w
 			return page
 		}
 		addUsage(totals, page)
-		if keys.start = page.ResumeKey; len(keys.start) == 0 {
+		keys.start = page.ResumeKey
+		if len(keys.start) == 0 {
 			return totals
 		}
 	}

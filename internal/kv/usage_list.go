@@ -52,7 +52,8 @@ func (s *Session) ListUsage(ctx context.Context, token string, at OptionalTimest
 	} else if index > 0 {
 		page.Tenants, nextName = page.Tenants[:index], listed.Tenants[index].Name
 	}
-	if position.position = []byte(nextName); nextName != "" {
+	position.position = []byte(nextName)
+	if nextName != "" {
 		page.NextPageToken = position.encode(usageListDigest)
 	}
 	return page, nil
@@ -62,7 +63,8 @@ func (s *Session) findUsagePosition(ctx context.Context, token string, at Option
 	if token != "" {
 		return decodePageTokenAt(token, usageListDigest, at)
 	}
-	if position.timestamp = at.Encode(); !at.IsSet {
+	position.timestamp = at.Encode()
+	if !at.IsSet {
 		position.timestamp, err = s.db.router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), s.Timestamp())
 	}
 	return position, err

@@ -22,10 +22,12 @@ func (p *peerState) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
 	// A slow sample counts only if the previous one was slow too, so a pause does not. The heartbeats
 	// that queued up during it arrive together or echo the same one, and are one sample.
 	isNew := heartbeat.EchoMonotonic != p.lastEcho && now.Monotonic-p.sampledAt >= HeartbeatInterval*3/4
-	if p.lastRoundTrip = min(p.lastRoundTrip, roundTrip); isNew || roundTrip < p.roundTrip {
+	p.lastRoundTrip = min(p.lastRoundTrip, roundTrip)
+	if isNew || roundTrip < p.roundTrip {
 		p.roundTrip += (min(p.lastRoundTrip, maxRoundTrip) - p.roundTrip) / 4
 	}
-	if p.lastEcho = heartbeat.EchoMonotonic; isNew {
+	p.lastEcho = heartbeat.EchoMonotonic
+	if isNew {
 		p.lastRoundTrip, p.sampledAt = roundTrip, now.Monotonic
 	}
 	p.delays.link.Observe(roundTrip, now.Monotonic)

@@ -93,7 +93,8 @@ func (n *testNode) send(to *testNode) testFrame {
 func (n *testNode) receive(frame testFrame) (reaction Reaction, isAdmitted bool) {
 	frame.origin.Runs = frame.heartbeat.Runs
 	_, admission := n.Admit(frame.from, frame.origin, n.read())
-	if isAdmitted = admission == Admitted; isAdmitted {
+	isAdmitted = admission == Admitted
+	if isAdmitted {
 		reaction = n.ReceiveHeartbeat(frame.from, frame.origin.Boot, frame.heartbeat, n.read())
 	}
 	return reaction, isAdmitted

@@ -151,7 +151,8 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	if len(heartbeat.ExitTokenHash) > 0 {
 		peer.exitTokenHash = heartbeat.ExitTokenHash
 	}
-	if peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot; peer.isAdmitting {
+	peer.isAdmitting = BootID(heartbeat.EchoBootId) == t.boot
+	if peer.isAdmitting {
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
 		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) {

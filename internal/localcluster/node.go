@@ -75,7 +75,8 @@ func (n *Node) Restart() error {
 	}
 	n.process.Store(started)
 	go func() {
-		if <-started.exited; !started.isExitExpected.Load() {
+		<-started.exited
+		if !started.isExitExpected.Load() {
 			n.logger.Warn("node exited", "node", n.Name, "status", command.ProcessState.String(), "log", n.LogPath)
 			if n.onExit != nil {
 				n.onExit(n.describeExit(started))

@@ -52,7 +52,8 @@ func (c *Cluster) FindReplicaNodes(ctx context.Context, key keyspace.Key) (nodes
 	}
 	for _, replica := range route.Shard.Replicas {
 		address, _ := operator.FindAddress(replica.Node())
-		if nodes = append(nodes, c.FindNode(address)); replica.NodeId == route.LeaderNodeId {
+		nodes = append(nodes, c.FindNode(address))
+		if replica.NodeId == route.LeaderNodeId {
 			slices.Reverse(nodes)
 		}
 	}

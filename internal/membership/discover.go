@@ -176,7 +176,8 @@ func (m *Member) Join(ctx context.Context) error {
 func (m *Member) recordJoinResult(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.joinRefusal = nil; wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED {
+	m.joinRefusal = nil
+	if wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED {
 		m.joinRefusal = err
 	}
 }

@@ -18,7 +18,8 @@ func (m *Member) confirmClusterSize(ctx context.Context) error {
 		nodes, isComplete := m.config.Router.ListNodes(), true
 		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
 		for _, answer := range m.exchangeWith(ctx, addresses) {
-			if isComplete = isComplete && answer.err == nil; answer.announcement.GetClusterId() != "" {
+			isComplete = isComplete && answer.err == nil
+			if answer.announcement.GetClusterId() != "" {
 				m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, answer.announcement)
 			}
 		}

@@ -53,7 +53,8 @@ func (f *blobFile) Stat() (vfs.FileInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.footerOffset = info.Size() - blobFooterBytes; f.footerOffset < 0 {
+	f.footerOffset = info.Size() - blobFooterBytes
+	if f.footerOffset < 0 {
 		return nil, f.fs.reportCorruption(f.path, fmt.Errorf("the file has %d bytes, less than its footer", info.Size()))
 	}
 	return info, nil

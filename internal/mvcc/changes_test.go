@@ -35,7 +35,8 @@ func TestChangesAreTheDifferenceOfTwoScans(t *testing.T) {
 				expected[string(item.Key)] = "deleted"
 			}
 			for _, item := range after {
-				if expected[string(item.Key)] = fmt.Sprintf("%d %x", item.Timestamp, item.Value); item.Timestamp <= uint64(since) {
+				expected[string(item.Key)] = fmt.Sprintf("%d %x", item.Timestamp, item.Value)
+				if item.Timestamp <= uint64(since) {
 					delete(expected, string(item.Key))
 				}
 			}

@@ -119,7 +119,8 @@ func (c *cleaning) visitPointers(visit func(key []byte, pointer valuefile.Pointe
 	err := c.engine.withIterator(makeTagRange(tagVersion).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
 		for keyCount, isValid := 0, iterator.First(); isValid; keyCount, isValid = keyCount+1, iterator.Next() {
 			if keyCount%keysPerPace == 0 {
-				if c.engine.options.Pace(c.urgency); c.ctx.Err() != nil {
+				c.engine.options.Pace(c.urgency)
+				if c.ctx.Err() != nil {
 					return nil
 				}
 			}

@@ -228,7 +228,8 @@ func TestCleanerFreesAFullDiskAndSurvivesRunningOutOfSpace(t *testing.T) {
 		if operation.Kind != errorfs.OpFileWrite || !strings.HasSuffix(operation.Path, ".vpack") {
 			return nil
 		}
-		if peakBytes = max(peakBytes, f.valueFiles.Size()); !hasSpace.Load() {
+		peakBytes = max(peakBytes, f.valueFiles.Size())
+		if !hasSpace.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -263,7 +264,8 @@ func TestOverwritesRecycleFilesWithinBoundedSpace(t *testing.T) {
 	// Each scan for relocations then covers only a few files.
 	f.options.MemoryBytes = 32 << 10
 	for timestamp := hlc.Timestamp(1); timestamp <= writeCount; timestamp++ {
-		if f.putLogged(formatTestKey(random.IntN(keyCount)), timestamp); timestamp%16 == 0 {
+		f.putLogged(formatTestKey(random.IntN(keyCount)), timestamp)
+		if timestamp%16 == 0 {
 			f.sweepAll(testShard, keyspace.FullSpan(), timestamp)
 			f.truncateLog()
 			_, err := f.runCleaner()

@@ -164,7 +164,8 @@ func TestScansAcrossDeletedRunsMatchModel(t *testing.T) {
 			}
 			q.writeRange(first, last, value)
 			for index := first; index < last; index++ {
-				if delete(live, formatQueueKey(index)); value != nil {
+				delete(live, formatQueueKey(index))
+				if value != nil {
 					live[formatQueueKey(index)] = true
 				}
 			}

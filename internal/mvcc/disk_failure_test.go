@@ -59,7 +59,8 @@ func createSeparatedData(t *testing.T) (directory string) {
 	f.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
 	// One batch for each write keeps the garbage index, which Open reads, out of the blob file.
 	for number := range separatedKeyCount {
-		if f.put(formatKey(number), 1, makeSeparatedValue(number)); number%2 == 1 {
+		f.put(formatKey(number), 1, makeSeparatedValue(number))
+		if number%2 == 1 {
 			f.put(formatKey(number), 2, nil)
 		}
 	}

@@ -89,7 +89,8 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 			iterator.Next()
 		}
 		for ; iterator.Valid() && bytes.HasPrefix(iterator.Key(), getPrefix(newest)); iterator.Next() {
-			if visitCount++; visitCount > maxRescanEntries {
+			visitCount++
+			if visitCount > maxRescanEntries {
 				return appendSeekSuffix(getPrefix(newest), walk.newer-1), nil
 			}
 			if err := s.sweepEntry(iterator, &walk); err != nil {

@@ -37,7 +37,8 @@ func (c *sizeCollector) AddPointKey(key pebble.InternalKey, value []byte) error 
 		return nil
 	}
 	c.lastPrefix = append(c.lastPrefix[:0], getPrefix(key.UserKey)...)
-	if c.pendingVolume += length; c.pendingVolume >= min(c.totalVolume/sampleDivisor, maxSampleBytes) {
+	c.pendingVolume += length
+	if c.pendingVolume >= min(c.totalVolume/sampleDivisor, maxSampleBytes) {
 		c.addSample()
 	}
 	return nil
@@ -70,7 +71,8 @@ func sumSeparatedBytes(table pebble.SSTableInfo, keys keyRange) (totalBytes int6
 	for samples = samples[min(1, len(samples)):]; len(samples) > 0; {
 		prefix, rest, _ := cutField(samples)
 		byteCount, length := binary.Varint(rest)
-		if samples = rest[length:]; keys.contains(prefix) {
+		samples = rest[length:]
+		if keys.contains(prefix) {
 			totalBytes += byteCount
 		}
 	}

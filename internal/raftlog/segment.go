@@ -212,7 +212,8 @@ func (l *Log) deleteSegment(dropped *segment) error {
 
 // deleteIdleSpare gives back the space of one spare if the write rate no longer needs it.
 func (l *Log) deleteIdleSpare() error {
-	if l.truncateCount++; l.truncateCount < idleTruncateCount || len(l.spares) <= 1 {
+	l.truncateCount++
+	if l.truncateCount < idleTruncateCount || len(l.spares) <= 1 {
 		return nil
 	}
 	last := l.spares[len(l.spares)-1]

@@ -92,7 +92,8 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 	}
 	if class == classDeduplicated {
 		request.FirstAttempt = max(request.After, uint64(r.clock.estimate(now)))
-		if d.ownsRequestID = len(request.RequestId) == 0; d.ownsRequestID {
+		d.ownsRequestID = len(request.RequestId) == 0
+		if d.ownsRequestID {
 			request.RequestId = r.NewRequestID()
 		}
 	}
@@ -140,7 +141,8 @@ func (d *delivery) attemptAt(ctx context.Context, address string) (response *wir
 	request.IsFirstAttempt = d.ownsRequestID && !d.isUnresolved
 	response, err := d.router.caller.Call(ctx, address, request)
 	if err != nil {
-		if d.callError = err; errors.Is(err, ErrClosed) {
+		d.callError = err
+		if errors.Is(err, ErrClosed) {
 			d.router.isClosed.Store(true)
 		}
 		if errors.Is(err, ErrNotSent) {

@@ -31,7 +31,8 @@ func (t *outageTable) recordFailure(node keyspace.NodeID, now time.Time) (needsR
 	if now.Sub(current.lastFailureAt) > outageResetTimeout {
 		current.firstFailureAt = now
 	}
-	if current.lastFailureAt = now; t.outages == nil {
+	current.lastFailureAt = now
+	if t.outages == nil {
 		t.outages = map[keyspace.NodeID]outage{}
 	}
 	t.outages[node] = current

@@ -103,7 +103,8 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		request.RelayToNodeId = uint64(search.getRelayTarget(route, node))
 		response, isFinal := delivery.attempt(ctx, node)
 		isRelayed := request.RelayToNodeId != 0
-		if request.RelayToNodeId = 0; isFinal {
+		request.RelayToNodeId = 0
+		if isFinal {
 			r.backpressure.recordResponse(request, response, delivery.now, r.runtime.Now)
 			if isRelayed { // The response does not show whether the unreachable node still leads.
 				r.refresher.start(minRefreshInterval)
@@ -153,7 +154,8 @@ func (r *Router) Refresh(ctx context.Context) error {
 	cause := errors.New("no node has answered")
 	for {
 		if refresh := r.refresher.start(minRefreshInterval); refresh != nil && refresh.finished.Wait(ctx) == nil {
-			if cause = refresh.err; cause == nil {
+			cause = refresh.err
+			if cause == nil {
 				return nil
 			}
 		}

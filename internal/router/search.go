@@ -115,7 +115,8 @@ func (s *leaderSearch) awaitNextRound(ctx context.Context, d *delivery) {
 
 // close charges the whole request to firstReplica, so that one that fails or redirects counts as slow too.
 func (s *leaderSearch) close() {
-	if s.finishProbe(); s.firstReplica != 0 {
+	s.finishProbe()
+	if s.firstReplica != 0 {
 		s.router.followerReads.recordRead(s.firstReplica, s.startedAt, s.router.runtime.Now())
 	}
 }

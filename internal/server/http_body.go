@@ -26,7 +26,8 @@ func receiveBody(request *http.Request, route *route, timeout time.Duration, mem
 		if body, err = io.ReadAll(io.LimitReader(reader, membudget.SmallBytes+1)); err != nil {
 			return nil, refuseIncompleteBody(err)
 		}
-		if reader, length = io.MultiReader(bytes.NewReader(body), reader), int64(len(body)); length > membudget.SmallBytes {
+		reader, length = io.MultiReader(bytes.NewReader(body), reader), int64(len(body))
+		if length > membudget.SmallBytes {
 			length = route.maxBodyBytes
 		}
 	}

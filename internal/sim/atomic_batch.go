@@ -128,7 +128,8 @@ func (w *worker) drawItems(client *Client, group string) (items []AtomicItem) {
 func (w *worker) writeAtomically(client *Client, items []AtomicItem) {
 	id := drawElement(w.random, 0, 0, w.NewIdempotencyID())
 	first := client.WriteAtomic(w.groupedTenant, id, items...)
-	if w.observe(first); id != 0 && w.Now() < first.Invoked.Add(repeatWindow) {
+	w.observe(first)
+	if id != 0 && w.Now() < first.Invoked.Add(repeatWindow) {
 		client.ResetSession(first.After)
 		client.Timeout = w.drawDuration(time.Millisecond, repeatTimeout)
 		client.WriteAtomic(w.groupedTenant, id, items...)

@@ -153,7 +153,8 @@ func (c *Client) Write(tenant kv.TenantInfo, key string, write Write) *history.R
 		r.Timestamp, err = c.openTenant(tenant).Write(ctx, request)
 		return err
 	})
-	if r.Shard = c.lastShard; r.Tenant == 0 { // The name did not resolve, so nothing was sent.
+	r.Shard = c.lastShard
+	if r.Tenant == 0 { // The name did not resolve, so nothing was sent.
 		return r
 	}
 	return c.addRecord(r)

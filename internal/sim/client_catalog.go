@@ -69,7 +69,8 @@ func (c *Client) createSnapshot(tenant kv.TenantInfo, ttl time.Duration, at hlc.
 	r := &history.Record{Kind: history.KindCreateSnapshot, Tenant: tenant.ID, At: at, Detail: &history.Detail{TTL: ttl, IsExact: isExact}}
 	c.execute(r, func(ctx context.Context) error {
 		snapshot, err := create(ctx, ttl, Read{At: at}.getOptions().At, isExact)
-		if r.SnapshotID, r.Timestamp = snapshot.ID, snapshot.Timestamp; err == nil {
+		r.SnapshotID, r.Timestamp = snapshot.ID, snapshot.Timestamp
+		if err == nil {
 			c.cluster.counts["snapshot created"]++
 		}
 		return err

@@ -31,7 +31,8 @@ func (r Read) getOptions() kv.ReadOptions {
 
 // addRead leaves out a read whose name did not resolve.
 func (c *Client) addRead(tenant kv.TenantInfo, r *history.Record) *history.Record {
-	if r.IsByName = tenant.ID == 0; r.Tenant == 0 {
+	r.IsByName = tenant.ID == 0
+	if r.Tenant == 0 {
 		return r
 	}
 	return c.addRecord(r)
@@ -88,7 +89,8 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 			}
 			return err
 		})
-		if records = append(records, c.addRead(tenant, r)); !r.HasMore {
+		records = append(records, c.addRead(tenant, r))
+		if !r.HasMore {
 			return records
 		}
 		next := &history.Record{

@@ -19,7 +19,8 @@ func (w *worker) reuseIdempotencyKey() {
 			IdempotencyID: id, IsDelete: w.drawBool(0.25), PaddingBytes: drawElement(w.random, 0, 300),
 			Condition: drawElement(w.random, wire.Condition_CONDITION_NONE, wire.Condition_CONDITION_ABSENT),
 		}
-		if w.sleepUpTo(maxDelay); w.Now() < deadline {
+		w.sleepUpTo(maxDelay)
+		if w.Now() < deadline {
 			w.observe(client.Write(tenant, key, write))
 		}
 	})

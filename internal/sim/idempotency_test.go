@@ -69,7 +69,8 @@ func TestIdempotencyKeyExpiresAtTheWatermarkBeforeTheSweep(t *testing.T) {
 		for isExpired := false; !isExpired; c.Sleep(5 * time.Millisecond) {
 			require.Less(c, c.now, 5*time.Minute, "the watermark has not passed the write")
 			before, reuse := send(wire.Operation_OPERATION_READ_TIMESTAMP), send(wire.Operation_OPERATION_DELETE)
-			if isExpired = reuse.Code == wire.Code_CODE_OK; isExpired {
+			isExpired = reuse.Code == wire.Code_CODE_OK
+			if isExpired {
 				require.GreaterOrEqual(c, send(wire.Operation_OPERATION_READ_TIMESTAMP).Watermark, first.Timestamp, "the key expired early")
 			} else {
 				require.Less(c, before.Watermark, first.Timestamp, "the key outlasted the watermark: %v", reuse.Err())

@@ -35,7 +35,8 @@ func (c *Cluster) Heal() {
 		}
 		if i := node.instance; i != nil {
 			i.pauseCount, i.afterStep, i.failsNextSync = 0, nil, false
-			if i.resume(); i.hasFailedSync || i.isStopping {
+			i.resume()
+			if i.hasFailedSync || i.isStopping {
 				node.CutPower(0.5)
 			}
 		}
@@ -157,7 +158,8 @@ func (c *Client) readBack() (live map[keyspace.TenantID]bool) {
 		tenants, err := c.session.ListTenants(context.Background())
 		live = map[keyspace.TenantID]bool{}
 		for _, tenant := range tenants {
-			if live[tenant.ID] = true; tenant.IsDeleting {
+			live[tenant.ID] = true
+			if tenant.IsDeleting {
 				return fmt.Errorf("tenant %d is still being deleted", tenant.ID)
 			}
 			for _, page := range c.Scan(tenant, "", "", Read{isFinal: true}) {

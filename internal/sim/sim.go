@@ -197,7 +197,8 @@ func (c *Cluster) FindNode(id keyspace.NodeID) *Node {
 // Errorf fails the run, which continues.
 func (c *Cluster) Errorf(format string, arguments ...any) {
 	err := fmt.Errorf("at %s: %w", c.now, fmt.Errorf(format, arguments...))
-	if c.Logf("FAILURE %v", err); len(c.errors) < maxErrorCount {
+	c.Logf("FAILURE %v", err)
+	if len(c.errors) < maxErrorCount {
 		c.errors = append(c.errors, err)
 	}
 }

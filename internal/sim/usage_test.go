@@ -18,7 +18,8 @@ func sumScanPages(c *Cluster, handle *kv.Tenant, options kv.ReadOptions) (totals
 		for _, item := range page.Items {
 			totals = [3]uint64{totals[0] + 1, totals[1] + uint64(len(item.Key)), totals[2] + uint64(len(item.Value))}
 		}
-		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+		query.PageToken = page.NextPageToken
+		if query.PageToken == "" {
 			return totals
 		}
 	}

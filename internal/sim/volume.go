@@ -26,7 +26,8 @@ func (n *Node) UnmountVolume() {
 func (n *Node) MountVolume() {
 	n.CutPower(1)
 	n.cluster.Logf("%s will boot with the volume of ID %d", n, n.unmounted.id)
-	if n.lostID = 0; n.id != n.unmounted.id {
+	n.lostID = 0
+	if n.id != n.unmounted.id {
 		n.cluster.counts["return of a displaced node"]++
 		n.lostID = n.id
 	}

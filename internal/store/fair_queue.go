@@ -76,7 +76,8 @@ func (f *fairQueue) isLimiting() bool { return f.windowBytes.Load() > 0 }
 func (f *fairQueue) recordSuccess(request *wire.Request, response *wire.Response, isLight bool, latency time.Duration) {
 	fastest, delay := time.Duration(f.fastestWrite.Load()), slowReadDelay
 	if request.IsWrite() {
-		if delay = slowWriteDelay; fastest == 0 || latency < fastest {
+		delay = slowWriteDelay
+		if fastest == 0 || latency < fastest {
 			f.fastestWrite.Store(int64(latency))
 			fastest = latency
 		}
@@ -86,7 +87,8 @@ func (f *fairQueue) recordSuccess(request *wire.Request, response *wire.Response
 	}
 	byteCount := measureRequest(request)
 	f.requestBytes.Add(byteCount)
-	if byteCount += int64(len(response.Value)); len(response.Items) > 0 {
+	byteCount += int64(len(response.Value))
+	if len(response.Items) > 0 {
 		byteCount += int64(response.SizeVT())
 	}
 	if !isLight {
@@ -154,7 +156,8 @@ func (f *fairQueue) adjustWindow(largestBytes int64, syncLatency time.Duration) 
 	defer f.mutex.Unlock()
 	waitingCount := f.resetQueues()
 	minBytes := max(int64(float64(requestBytes)*normalLatency.Seconds()/loadInterval.Seconds())/max(waitingCount, 1), minWindowBytes)
-	if f.backlogCount++; largestBytes <= minBytes {
+	f.backlogCount++
+	if largestBytes <= minBytes {
 		f.backlogCount = 0
 	}
 	window := f.windowBytes.Load()
@@ -180,7 +183,8 @@ func (f *fairQueue) resetQueues() (waitingCount int64) {
 		if queue.hasWaited {
 			waitingCount++
 		}
-		if queue.hasWaited = false; queue.activeBytes == 0 {
+		queue.hasWaited = false
+		if queue.activeBytes == 0 {
 			delete(f.queues, queue.tenant)
 		}
 		return queue.activeBytes == 0

@@ -27,7 +27,8 @@ func (s *Store) sampleWriteLoad(now time.Duration) (writeRate float64, commitLat
 	l := &s.writeLoad
 	writeRate = float64(l.writeCount.Swap(0)) / max(now-l.sampledAt, loadInterval).Seconds()
 	latest := time.Duration(s.syncer.lastLatency.Load())
-	if l.sampledAt = now; l.syncLatency == 0 {
+	l.sampledAt = now
+	if l.syncLatency == 0 {
 		l.syncLatency = latest
 	}
 	l.syncLatency += (min(latest, 2*l.syncLatency) - l.syncLatency) / 8

@@ -60,7 +60,8 @@ func (p *connectionPool) acquire(address string) (*connection, error) {
 func (p *connectionPool) release(released *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if released.userCount--; released.userCount == 0 && p.connections != nil {
+	released.userCount--
+	if released.userCount == 0 && p.connections != nil {
 		released.idleTimer.Reset(p.idleTimeout)
 	}
 }

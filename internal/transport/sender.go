@@ -206,7 +206,8 @@ func (s *sender) openStream(ctx context.Context, cancel context.CancelCauseFunc)
 		return nil, err
 	}
 	defer time.AfterFunc(connectTimeout, func() { cancel(fmt.Errorf("not accepted within %s", connectTimeout)) }).Stop()
-	if ctx = s.transport.attachIdentity(ctx, s.key.to); s.key.isUrgent {
+	ctx = s.transport.attachIdentity(ctx, s.key.to)
+	if s.key.isUrgent {
 		ctx = metadata.AppendToOutgoingContext(ctx, urgentHeader, "true")
 	}
 	dialer := s.transport.config.Dialer

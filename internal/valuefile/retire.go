@@ -20,7 +20,8 @@ func (s *Store) Pin() Epoch {
 func (s *Store) Unpin(epoch Epoch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.pinCounts[epoch]--; s.pinCounts[epoch] == 0 {
+	s.pinCounts[epoch]--
+	if s.pinCounts[epoch] == 0 {
 		delete(s.pinCounts, epoch)
 	}
 }

@@ -88,7 +88,8 @@ func (h *Holds) holdSegment(s *Segment) *file {
 	}
 	if s.link == nil {
 		link := s.store.newHeldFile(true)
-		if s.isClosed = s.store.config.FS.Link(s.path, s.store.getPath(link)) != nil; s.isClosed {
+		s.isClosed = s.store.config.FS.Link(s.path, s.store.getPath(link)) != nil
+		if s.isClosed {
 			return nil
 		}
 		link.size, s.link = s.size, link

@@ -238,7 +238,8 @@ func (p *parcelWorkload) write(ctx context.Context, random *rand.Rand, s *shippe
 	}
 	choice, condition := s.chooseExisting(random, config, p.hotRanks), wire.Condition_CONDITION_NONE
 	if random.Float64() < config.ConditionalFraction {
-		if condition = wire.Condition_CONDITION_MATCH; choice.known == 0 {
+		condition = wire.Condition_CONDITION_MATCH
+		if choice.known == 0 {
 			condition = wire.Condition_CONDITION_ABSENT
 		}
 	}

@@ -152,7 +152,8 @@ func (c *client) writeKey() {
 		o.IfAbsent = true
 	case 1, 2:
 		read := c.send(operation{Kind: kindGet, Tenant: o.Tenant, Key: o.Key, After: c.session}, c.chooseTimeout())
-		if o.IfAbsent = read.Code != codeOK; !o.IfAbsent {
+		o.IfAbsent = read.Code != codeOK
+		if !o.IfAbsent {
 			o.IfMatch = read.Items[0].Timestamp
 		}
 	}

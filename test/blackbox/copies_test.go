@@ -167,7 +167,8 @@ func (s *backupSeries) runStep(ctx context.Context, c *client) {
 	if err != nil {
 		err = s.source.runCommand("backup", s.directory, "--full")
 	}
-	if o.End = c.recorder.readClock(); err != nil {
+	o.End = c.recorder.readClock()
+	if err != nil {
 		o.Code, o.Message = codeCommandFailed, err.Error()
 		return
 	}
@@ -188,7 +189,8 @@ func (s *backupSeries) restoreTenant(ctx context.Context, c *client) {
 	defer c.recorder.appendOperation(o)
 	name := "restored-" + c.makeValue()
 	err := s.source.runCommand("restore", s.directory, "--number", formatDecimal(s.selected.ID), "--tenant", o.Tenant, "--as", name)
-	if o.End = c.recorder.readClock(); err != nil {
+	o.End = c.recorder.readClock()
+	if err != nil {
 		o.Code, o.Message = codeCommandFailed, err.Error()
 		return
 	}

@@ -254,7 +254,8 @@ func (m *model) collectVersions() {
 			key, w := cmp.Or(entry.Key, o.Key), byValue[entry.Value]
 			if !entry.Deleted {
 				isWritten := w != nil && w.attempts[0].Tenant == o.Tenant && w.attempts[0].Key == key && w.attempts[0].Start < o.End
-				if m.verify(promiseExactRead, isWritten, "no client had written this value to this key", o); !isWritten {
+				m.verify(promiseExactRead, isWritten, "no client had written this value to this key", o)
+				if !isWritten {
 					continue
 				}
 			}

@@ -129,7 +129,8 @@ func (c *client) runColdStep(ctx context.Context) {
 		if err == nil {
 			o.ID, err = tenant.SplitShard(ctx, []byte(formatKey(c.random.IntN(8))))
 		}
-		if o.End = c.recorder.readClock(); err != nil {
+		o.End = c.recorder.readClock()
+		if err != nil {
 			o.Key, o.Message = "split_failed", err.Error()
 		}
 		c.recorder.appendOperation(&o)

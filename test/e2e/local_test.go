@@ -57,7 +57,8 @@ func startCommand(t *testing.T, command *exec.Cmd) {
 	command.Stdout, command.Stderr = &output, &output
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
-		if _ = command.Wait(); t.Failed() {
+		_ = command.Wait()
+		if t.Failed() {
 			t.Logf("output of %s:\n%s", command, &output)
 		}
 	})

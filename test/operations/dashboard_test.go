@@ -102,7 +102,8 @@ func makeLargeStatus() *wire.ClusterStatus {
 	}
 	for id := uint64(1); id <= 600; id++ {
 		node := &wire.NodeStatus{Node: &wire.Node{Id: id, Address: fmt.Sprintf("store-%d.example:7400", id), Zone: fmt.Sprint("zone-", id%3)}, ReplicaCount: 20}
-		if node.Live = id < 100 || id > 102; node.Live {
+		node.Live = id < 100 || id > 102
+		if node.Live {
 			node.ClockHealthy, node.ClockOffsetMs, node.LeaderCount = true, int64(300*math.Sin(float64(id*id))), 7
 			node.Health = &wire.NodeHealth{MaxClockSkewMs: 750, CeilingHeadroomMs: 800, RequestRate: float32(1000 + id), GarbageWriteCount: 900_000}
 		}

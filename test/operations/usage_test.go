@@ -30,7 +30,8 @@ func sumScan(t *testing.T, tenant *client.Tenant, at client.Timestamp) (totals [
 		for _, item := range page.Items {
 			totals = [3]uint64{totals[0] + 1, totals[1] + uint64(len(item.Key)), totals[2] + uint64(len(item.Value))}
 		}
-		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+		query.PageToken = page.NextPageToken
+		if query.PageToken == "" {
 			return totals
 		}
 	}

@@ -52,7 +52,8 @@ func (c *incarnation) fillStats(stats *Stats) {
 	for _, replica := range c.store.ListReplicas() {
 		stats.ReplicaCount++
 		if replica.IsLeader {
-			if stats.LeaderCount++; stats.LeaderCount == 1 || replica.Watermark < stats.Watermark {
+			stats.LeaderCount++
+			if stats.LeaderCount == 1 || replica.Watermark < stats.Watermark {
 				stats.Watermark = replica.Watermark
 			}
 		} else if replica.Route.GetLeaderNodeId() == 0 {
