@@ -51,7 +51,8 @@ func newFailoverCommand() *cobra.Command {
 	b.nodeCount, b.coresPerNode, b.shardCount, b.needsFaults = 6, 2, 24, true
 	// The concurrency leaves workers for the healthy shards while calls to the failed ones wait.
 	b.spec.Duration, b.spec.KeyCount, b.spec.Concurrency = 4*time.Second, 20_000, 32_768
-	command := b.newCommand("failover", "Write outage under load after kill -9, SIGSTOP, a partition, the loss of a zone and a planned handoff", b.run)
+	command := b.newCommand("failover",
+		"Write outage under load after kill -9, SIGSTOP, a partition, the loss of a zone and a planned handoff", b.run)
 	addLoadFlags(command, &b.spec)
 	command.Flags().Float64Var(&b.spec.Rate, "rate", 50_000, "operations a second of the background kv load")
 	command.Flags().IntVar(&b.roundCount, "rounds", 12, "rounds of each failure, each on a new cluster")

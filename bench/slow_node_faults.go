@@ -117,7 +117,8 @@ func (f nodeFault) checkServiceUnder(ctx context.Context, settings faults.Settin
 		}
 		milliseconds = append(milliseconds, toMilliseconds(time.Since(start)))
 	}
-	fmt.Printf("%d of %d tenant lifecycles over HTTP failed; median %.0f ms, worst %.0f ms\n", failureCount, len(milliseconds), computeMedian(milliseconds), slices.Max(milliseconds))
+	fmt.Printf("%d of %d tenant lifecycles over HTTP failed; median %.0f ms, worst %.0f ms\n",
+		failureCount, len(milliseconds), computeMedian(milliseconds), slices.Max(milliseconds))
 	return nil
 }
 
@@ -137,6 +138,8 @@ func (f nodeFault) restartFarBehind(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("catch_up_ready_seconds=%.1f\n", time.Since(start).Seconds())
-	others := slices.DeleteFunc(slices.Clone(f.target.cluster.Nodes), func(node *localcluster.Node) bool { return node == f.victim || node == f.peer })
+	others := slices.DeleteFunc(slices.Clone(f.target.cluster.Nodes), func(node *localcluster.Node) bool {
+		return node == f.victim || node == f.peer
+	})
 	return restartInTurn(ctx, f.target, slices.Insert(others, 0, f.peer))
 }

@@ -66,7 +66,13 @@ func convertHealth(health *wire.ClusterHealth) Health {
 }
 
 func convertShardSummary(shard *wire.ShardSummary) Shard {
-	return Shard{ID: shard.ShardId, LeaderNodeID: shard.LeaderNodeId, ReplicaNodeIDs: shard.ReplicaNodeIds, SizeBytes: shard.SizeBytes, RequestRate: shard.RequestRate}
+	return Shard{
+		ID:             shard.ShardId,
+		LeaderNodeID:   shard.LeaderNodeId,
+		ReplicaNodeIDs: shard.ReplicaNodeIds,
+		SizeBytes:      shard.SizeBytes,
+		RequestRate:    shard.RequestRate,
+	}
 }
 
 func convertNodeHealth(health *wire.NodeHealth) NodeHealth {

@@ -60,7 +60,8 @@ func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (secret string
 		token.Tenant = &wire.Tenant{Name: spec.Tenant, Id: uint64(spec.TenantID)}
 	}
 	secret, hash := auth.GenerateSecret()
-	response, err := c.changeToken(ctx, &wire.TokenRequest{Operation: &wire.TokenRequest_Create{Create: &wire.TokenCreation{Hash: hash, Token: token}}})
+	response, err := c.changeToken(ctx,
+		&wire.TokenRequest{Operation: &wire.TokenRequest_Create{Create: &wire.TokenCreation{Hash: hash, Token: token}}})
 	if err != nil {
 		return "", info, err
 	}

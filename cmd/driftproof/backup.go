@@ -30,7 +30,8 @@ func newBackupCommand() *cobra.Command {
 	isFull := command.Flags().Bool("full", false, "take a full backup even if DIR holds an earlier one")
 	// Off by default: it allows incremental backups further apart than the retention, but no garbage is collected meanwhile.
 	// Turn it on if the disks have room for that much garbage. See journal/export-and-backup.md.
-	keepBase := addPositiveDurationFlag(command, "keep-base", 0, "keep the backup's versions in the cluster until the next backup, at most this long, so that it can be incremental")
+	keepBase := addPositiveDurationFlag(command, "keep-base", 0,
+		"keep the backup's versions in the cluster until the next backup, at most this long, so that it can be incremental")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.runJob(command, true, func(ctx context.Context, job bulk.Job, output printer) error {
 			summary, err := backup.Create(ctx, job, arguments[0], backup.Options{IsFull: *isFull, KeepBase: *keepBase})
@@ -58,7 +59,8 @@ func newRestoreCommand() *cobra.Command {
 	flags, tenantFlags := addClientFlags(command, bulkTimeout), addTenantFlags(command, "restore only the tenant that has this name in the backup")
 	command.Flags().Lookup("tenant-id").Usage = "the tenant's ID in the backup, if several tenants have had the name"
 	targetName := command.Flags().String("as", "", "name of the restored tenant (default: that of --tenant)")
-	number := command.Flags().Int("number", 0, "which backup of DIR to restore, counting from 1 (default: the newest, or the newest that has --tenant)")
+	number := command.Flags().Int("number", 0,
+		"which backup of DIR to restore, counting from 1 (default: the newest, or the newest that has --tenant)")
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "check the backup's files and stop; needs no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !tenantFlags.isGiven() && *targetName == "" {
@@ -93,7 +95,8 @@ func (f *clientFlags) verifyBackup(command *cobra.Command, source *backup.Source
 	if err := source.Verify(command.Context()); err != nil {
 		return err
 	}
-	return printer{writer: command.OutOrStdout(), format: *f.output}.printResult(source.Summary, table{{"Verified " + describeBackup(source.Summary)}})
+	return printer{writer: command.OutOrStdout(), format: *f.output}.printResult(source.Summary,
+		table{{"Verified " + describeBackup(source.Summary)}})
 }
 
 func (f *clientFlags) restoreCluster(command *cobra.Command, source *backup.Source) error {
@@ -125,5 +128,6 @@ func describeBackup(summary backup.Summary) string {
 	if summary.Since != 0 {
 		kind = "incremental"
 	}
-	return fmt.Sprintf("%s backup %d, of %d tenants at timestamp %d (%s)", kind, summary.Number, summary.TenantCount, summary.Timestamp, formatTime(summary.Timestamp))
+	return fmt.Sprintf("%s backup %d, of %d tenants at timestamp %d (%s)",
+		kind, summary.Number, summary.TenantCount, summary.Timestamp, formatTime(summary.Timestamp))
 }

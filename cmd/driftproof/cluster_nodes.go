@@ -22,15 +22,18 @@ const (
 )
 
 func newClusterDrainCommand() *cobra.Command {
-	return newNodeModeCommand("drain NODE", "Move all leaderships off a node, until undrain or its restart", client.NodeDrained, "drained", time.Minute)
+	return newNodeModeCommand("drain NODE", "Move all leaderships off a node, until undrain or its restart",
+		client.NodeDrained, "drained", time.Minute)
 }
 
 func newClusterUndrainCommand() *cobra.Command {
-	return newNodeModeCommand("undrain NODE", "End a drain, or cancel a decommission that is not complete", client.NodeActive, "active", defaultTimeout)
+	return newNodeModeCommand("undrain NODE", "End a drain, or cancel a decommission that is not complete",
+		client.NodeActive, "active", defaultTimeout)
 }
 
 func newClusterDecommissionCommand() *cobra.Command {
-	return newNodeModeCommand("decommission NODE", "Move all replicas off a node, then retire its ID and stop it", client.NodeDecommissioned, "decommissioned", time.Hour)
+	return newNodeModeCommand("decommission NODE", "Move all replicas off a node, then retire its ID and stop it",
+		client.NodeDecommissioned, "decommissioned", time.Hour)
 }
 
 type nodeModeDocument struct {

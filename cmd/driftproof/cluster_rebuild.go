@@ -80,7 +80,8 @@ func formatRebuild(document rebuildDocument, nodeIDs []uint64) table {
 	if document.IsPlan {
 		rows.addRow("Nothing has changed. To rebuild these shards, repeat the command with --accept-data-loss.")
 	} else {
-		rows.addRow(fmt.Sprintf("Rebuilt. These shards refuse timestamps below %s, also those of snapshots. Take a full backup now.", document.ReadableFrom))
+		rows.addRow(fmt.Sprintf("Rebuilt. These shards refuse timestamps below %s, also those of snapshots. Take a full backup now.",
+			document.ReadableFrom))
 	}
 	return rows
 }

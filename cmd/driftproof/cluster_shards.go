@@ -68,7 +68,8 @@ func newClusterSplitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cluster.printResult(map[string]string{"shard_id": strconv.FormatUint(id, 10)}, table{{fmt.Sprintf("Shard %d starts at the key.", id)}})
+			return cluster.printResult(map[string]string{"shard_id": strconv.FormatUint(id, 10)},
+				table{{fmt.Sprintf("Shard %d starts at the key.", id)}})
 		})
 	}
 	return command

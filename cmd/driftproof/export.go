@@ -65,7 +65,8 @@ func newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			job.Progress.Printf("Exported %s from tenant %s (ID %d) at timestamp %d", job.Progress.Summarize(), tenantFlags.name, tenant.Info().ID, timestamp)
+			job.Progress.Printf("Exported %s from tenant %s (ID %d) at timestamp %d",
+				job.Progress.Summarize(), tenantFlags.name, tenant.Info().ID, timestamp)
 			return nil
 		})
 	}

@@ -26,7 +26,9 @@ func validateFlags(command *cobra.Command, arguments []string) error {
 	}
 	flags := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError)
 	flags.AddFlagSet(command.Flags())
-	isOverridable := slices.ContainsFunc(strings.Fields(command.CommandPath()), func(name string) bool { return slices.Contains(overridableCommands, name) })
+	isOverridable := slices.ContainsFunc(strings.Fields(command.CommandPath()), func(name string) bool {
+		return slices.Contains(overridableCommands, name)
+	})
 	values := map[string]string{}
 	return flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
 		previous, isRepeated := values[flag.Name]

@@ -46,11 +46,14 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTPAddress, "http", "", "HTTP address (default: --listen with the next port)")
 	flags.StringVar(&config.Zone, "zone", node.DefaultZone, "failure domain; a shard's replicas go to different zones")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "comma-separated gRPC addresses of a few nodes, which may include this one")
-	flags.DurationVar(&config.Retention, "retention", node.DefaultRetention, "how long old versions stay readable in a new cluster; later, use 'cluster set-retention'")
+	flags.DurationVar(&config.Retention, "retention", node.DefaultRetention,
+		"how long old versions stay readable in a new cluster; later, use 'cluster set-retention'")
 	flags.DurationVar(&config.GCInterval, "gc-interval", node.DefaultGCInterval, "how often the garbage-collection watermark advances")
-	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew, "clock difference between nodes above which writes are refused")
+	flags.DurationVar(&config.MaxClockSkew, "max-clock-skew", node.DefaultMaxClockSkew,
+		"clock difference between nodes above which writes are refused")
 	flags.Var(&config.Memory, "memory", "target for resident memory, nearly half of it for the storage engine")
-	flags.DurationVar(&config.RepairDelay, "repair-delay", node.DefaultRepairDelay, "how long a node is down before its replicas are rebuilt elsewhere")
+	flags.DurationVar(&config.RepairDelay, "repair-delay", node.DefaultRepairDelay,
+		"how long a node is down before its replicas are rebuilt elsewhere")
 	flags.Var(&config.SplitSize, "split-size", "size above which a shard splits")
 	flags.IntVar(&config.SplitRate, "split-rate", node.DefaultSplitRate, "requests a second above which a shard splits even if the load is balanced")
 	flags.DurationVar(&config.MinLease, "min-lease", node.DefaultMinLease, "shortest silence after which a busy peer counts as failed")

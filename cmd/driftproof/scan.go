@@ -74,7 +74,9 @@ func newScanCommand() *cobra.Command {
 			format = keysOnlyFormat
 		}
 		return flags.printPages(command, format, func(ctx context.Context, tenant *client.Tenant, limit int, token string) (client.Page, error) {
-			query := client.ScanQuery{Prefix: prefixKey, Start: startKey, End: endKey, Limit: limit, PageToken: token, IsReverse: *isReverse, IsKeysOnly: *isKeysOnly}
+			query := client.ScanQuery{
+				Prefix: prefixKey, Start: startKey, End: endKey, Limit: limit, PageToken: token, IsReverse: *isReverse, IsKeysOnly: *isKeysOnly,
+			}
 			return tenant.ScanPage(ctx, query, flags.listOptions()...)
 		})
 	}

@@ -71,7 +71,8 @@ func newTenantDeleteCommand() *cobra.Command {
 			}
 			deletedAt, err := cluster.DeleteTenant(ctx, name, id)
 			if errors.Is(err, client.ErrOutcomeUnknown) {
-				return fmt.Errorf("%w\nRetry with 'driftproof tenant delete %s --id %d', which cannot delete a later tenant of that name", err, name, id)
+				return fmt.Errorf("%w\nRetry with 'driftproof tenant delete %s --id %d', which cannot delete a later tenant of that name",
+					err, name, id)
 			}
 			if err != nil {
 				return err

@@ -40,7 +40,8 @@ func newTenantUsageCommand() *cobra.Command {
 			}
 			rows := table{{"NAME", "ID", "KEYS", "KEY_BYTES", "VALUE_BYTES", "REQUESTS/S", "TIMESTAMP"}}
 			for _, usage := range report.Tenants {
-				rows.addRow(formatText(usage.Name), usage.TenantID, usage.KeyCount, usage.KeyBytes, usage.ValueBytes, fmt.Sprintf("%.1f", usage.RequestRate), usage.Timestamp)
+				rows.addRow(formatText(usage.Name), usage.TenantID, usage.KeyCount, usage.KeyBytes,
+					usage.ValueBytes, fmt.Sprintf("%.1f", usage.RequestRate), usage.Timestamp)
 			}
 			return output.printResult(report, rows)
 		})

@@ -123,7 +123,11 @@ func formatConfirmation(revocation client.Revocation) string {
 }
 
 func newTokenRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke ID", Short: "Revoke a token, also on open connections, and name the nodes that have not confirmed it", Args: requireArguments}
+	command := &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Revoke a token, also on open connections, and name the nodes that have not confirmed it",
+		Args:  requireArguments,
+	}
 	flags := addClientFlags(command, defaultTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := strconv.ParseUint(arguments[0], 10, 64)

@@ -14,7 +14,8 @@ import (
 )
 
 func newWorkloadCommand() *cobra.Command {
-	return newGroupCommand("workload", "Generate load, check every answer, and record a history", newParcelCommand(), newKVCommand(), newMergeCommand())
+	return newGroupCommand("workload", "Generate load, check every answer, and record a history",
+		newParcelCommand(), newKVCommand(), newMergeCommand())
 }
 
 func newParcelCommand() *cobra.Command {
@@ -30,7 +31,8 @@ func newParcelCommand() *cobra.Command {
 	flags.Float64Var(&c.HotAccessFraction, "hot-access-fraction", c.HotAccessFraction, "fraction of accesses that go to the hot set")
 	flags.Float64Var(&c.HotKeyFraction, "hot-key-fraction", c.HotKeyFraction, "fraction of each tenant's keys in its hot set")
 	flags.Float64Var(&c.HotExponent, "hot-exponent", c.HotExponent, "Zipf exponent within the hot set")
-	flags.Float64Var(&c.RecentAgeFraction, "recent-age-fraction", c.RecentAgeFraction, "mean age of an accessed parcel, as a fraction of the tenant's parcels")
+	flags.Float64Var(&c.RecentAgeFraction, "recent-age-fraction", c.RecentAgeFraction,
+		"mean age of an accessed parcel, as a fraction of the tenant's parcels")
 	flags.Float64Var(&c.WriteFraction, "write-fraction", c.WriteFraction, "fraction of operations that write")
 	flags.Float64Var(&c.InsertFraction, "insert-fraction", c.InsertFraction, "fraction of writes that insert")
 	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of writes that delete the oldest parcel")
@@ -77,7 +79,8 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 	flags.SortFlags = false
 	endpoints, output := addEndpointsFlag(command), addOutputFlag(command)
 	flags.StringVar(&target.HistoryPath, "history", "", "file to record the history to, for verify")
-	flags.BoolVar(&target.IsHistoryStandalone, "standalone-history", false, "record only the keys that no other process writes, so that verify needs only this file")
+	flags.BoolVar(&target.IsHistoryStandalone, "standalone-history", false,
+		"record only the keys that no other process writes, so that verify needs only this file")
 	measurementsPath := flags.String("measurements", "", "file to write each run's histograms and timeline to, for 'workload merge'")
 	runsPath := flags.String("runs", "", "file or named pipe with a line 'RATE WARMUP DURATION' for each run on the same loaded keys")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "measured time")
@@ -92,7 +95,8 @@ func newLoadCommand(name, summary string, c *workload.Config, run func(context.C
 	flags.StringVar(&target.RunID, "run-id", "", "unused name that the processes of a run share (default for one process: random)")
 	flags.DurationVar(&target.BarrierTimeout, "barrier-timeout", target.BarrierTimeout, "limit of each wait for the other processes")
 	flags.DurationVar(&target.Retention, "retention", target.Retention, "the cluster's retention, or less")
-	flags.DurationVar(&target.ClockOffset, "clock-offset", 0, "spread the nodes' clocks from minus to plus this, such as 300ms; needs --fault-injection on the nodes")
+	flags.DurationVar(&target.ClockOffset, "clock-offset", 0,
+		"spread the nodes' clocks from minus to plus this, such as 300ms; needs --fault-injection on the nodes")
 	flags.Float64Var(&c.Limits.SuccessRate, "limit-success-rate", c.Limits.SuccessRate, "least fraction of operations that succeed")
 	flags.DurationVar(&c.Limits.WriteP99, "limit-write-p99", c.Limits.WriteP99, "limit of the p99 of writes; 0 is none")
 	flags.DurationVar(&c.Limits.CurrentReadP99, "limit-read-p99", c.Limits.CurrentReadP99, "limit of the p99 of current reads; 0 is none")

@@ -187,7 +187,9 @@ type Snapshot struct {
 
 // NewSnapshot converts snapshot.
 func NewSnapshot(snapshot kv.Snapshot) Snapshot {
-	return Snapshot{ID: snapshot.ID, Timestamp: snapshot.Timestamp, ExpiresAt: snapshot.ExpiresAt, TenantID: snapshot.TenantID, IsExact: snapshot.IsExact}
+	return Snapshot{
+		ID: snapshot.ID, Timestamp: snapshot.Timestamp, ExpiresAt: snapshot.ExpiresAt, TenantID: snapshot.TenantID, IsExact: snapshot.IsExact,
+	}
 }
 
 // SnapshotList is the result of listing snapshots.

@@ -96,7 +96,8 @@ func (a *Authenticator) Run(ctx context.Context) error {
 			a.refreshedAt.Store(&startedAt)
 			a.table.isLoaded.Store(true)
 		} else if wasCurrent && ctx.Err() == nil {
-			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers", "error", current.err)
+			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers",
+				"error", current.err)
 		}
 		if wasReady && current.err != nil {
 			a.readLogCopies(ctx)
@@ -226,7 +227,8 @@ func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionS
 	if principal == nil {
 		err := a.awaitRefresh(ctx)
 		if principal = a.findLoaded(hash); principal == nil && err != nil {
-			return nil, cmp.Or[error](a.config.CheckReady(), wire.Errorf(wire.Code_CODE_UNAVAILABLE, "this node does not know the token, and cannot read the catalog"))
+			return nil, cmp.Or[error](a.config.CheckReady(),
+				wire.Errorf(wire.Code_CODE_UNAVAILABLE, "this node does not know the token, and cannot read the catalog"))
 		}
 	}
 	if principal == nil {
@@ -262,7 +264,8 @@ func parseAuthorization(headers []string) (secret string, err error) {
 		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the request has no token, expected the header 'Authorization: Bearer TOKEN'")
 	}
 	if len(headers) > 1 {
-		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the request has %d Authorization headers, expected one with 'Bearer TOKEN'", len(headers))
+		return "", wire.Errorf(wire.Code_CODE_UNAUTHENTICATED,
+			"the request has %d Authorization headers, expected one with 'Bearer TOKEN'", len(headers))
 	}
 	scheme, secret, _ := strings.Cut(headers[0], " ")
 	secret = strings.TrimSpace(secret)

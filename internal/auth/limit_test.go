@@ -16,7 +16,9 @@ import (
 func applyTenantTokens(t testing.TB, tokens *table, count uint64) {
 	for id := uint64(1); id <= count; id++ {
 		_, creation := newCreation()
-		creation.Token = &wire.Token{Role: wire.TokenRole_TOKEN_ROLE_READ_WRITE, Description: "parcel service", Tenant: &wire.Tenant{Id: id, Name: "acme", CreatedAt: id}}
+		creation.Token = &wire.Token{
+			Role: wire.TokenRole_TOKEN_ROLE_READ_WRITE, Description: "parcel service", Tenant: &wire.Tenant{Id: id, Name: "acme", CreatedAt: id},
+		}
 		value := wire.Marshal(&wire.TokenLogEntry{FormatVersion: logFormatVersion, Creation: creation})
 		require.NoError(t, tokens.applyItem(&wire.Item{Key: makeLogKey(id), Value: value}))
 	}

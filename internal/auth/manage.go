@@ -137,7 +137,8 @@ func (a *Authenticator) checkLimit(token *wire.Token) error {
 	if token.Tenant != nil {
 		owner = fmt.Sprintf("tenant %q", token.Tenant.Name)
 	}
-	return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "%s has %d tokens, and the limit is %d; revoke one that 'driftproof token list' shows", owner, activeCount, maxTokensPerOwner)
+	return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED,
+		"%s has %d tokens, and the limit is %d; revoke one that 'driftproof token list' shows", owner, activeCount, maxTokensPerOwner)
 }
 
 func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal, error) {

@@ -172,7 +172,8 @@ func (t *table) applyItem(item *wire.Item) error {
 	}
 	switch creation, revoked := entry.Creation, t.decodeToken(entry.RevokedId); {
 	case entry.FormatVersion != logFormatVersion:
-		return fmt.Errorf("entry %d of the token log has format version %d; this binary supports version %d", sequence, entry.FormatVersion, logFormatVersion)
+		return fmt.Errorf("entry %d of the token log has format version %d; this binary supports version %d",
+			sequence, entry.FormatVersion, logFormatVersion)
 	case creation.GetToken() != nil && len(creation.Hash) == len(tokenHash{}):
 		t.idsByHash[tokenHash(creation.Hash)] = sequence
 		t.activeCounts[getOwner(creation.Token)]++

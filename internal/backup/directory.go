@@ -53,7 +53,8 @@ func (d *destination) prepare() (err error) {
 			return err
 		}
 	} else if slices.Contains(names, d.subdirectory) {
-		return fmt.Errorf("%s exists, but no %s lists it; move it away or choose another directory", filepath.Join(d.path, d.subdirectory), manifestName)
+		return fmt.Errorf("%s exists, but no %s lists it; move it away or choose another directory",
+			filepath.Join(d.path, d.subdirectory), manifestName)
 	}
 	if err := os.WriteFile(filepath.Join(d.path, d.pendingName), nil, bulk.FileMode); err != nil {
 		return err

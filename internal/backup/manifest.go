@@ -89,7 +89,8 @@ func readManifest(directory string) (entries []entry, err error) {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	case stored.FormatVersion < oldestFormatVersion || stored.FormatVersion > FormatVersion:
-		return nil, fmt.Errorf("%s has format version %d; this binary supports versions %d to %d", path, stored.FormatVersion, oldestFormatVersion, FormatVersion)
+		return nil, fmt.Errorf("%s has format version %d; this binary supports versions %d to %d",
+			path, stored.FormatVersion, oldestFormatVersion, FormatVersion)
 	case computeChecksum(stored.Backups) != stored.SHA256:
 		return nil, fmt.Errorf("%s is damaged: its content does not match its sha256", path)
 	}

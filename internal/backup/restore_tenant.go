@@ -62,7 +62,9 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 	if err := s.prepareTenant(ctx, job, name); err != nil {
 		return client.TenantInfo{}, fmt.Errorf("%w\nNothing was written", err)
 	}
-	reserved, err := changeReservation(ctx, job, &wire.TenantReservationRequest{TtlMs: reservationTTL.Milliseconds(), SourceTenantId: uint64(s.TenantID)})
+	reserved, err := changeReservation(ctx, job, &wire.TenantReservationRequest{
+		TtlMs: reservationTTL.Milliseconds(), SourceTenantId: uint64(s.TenantID),
+	})
 	if err != nil {
 		return client.TenantInfo{}, fmt.Errorf("%w\nNothing was written", err)
 	}
@@ -78,7 +80,8 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 		return client.TenantInfo{}, abortReservation(ctx, job, reserved.ID, err)
 	}
 	if err := s.applyLimit(ctx, job, s.TenantID, published.ID); err != nil {
-		return client.TenantInfo{}, fmt.Errorf("%w\nAll data is restored, but not the rate limit. Run 'driftproof tenant set-limit %s %v'", err, name, s.getEntry().TenantLimits[s.TenantID])
+		return client.TenantInfo{}, fmt.Errorf("%w\nAll data is restored, but not the rate limit. Run 'driftproof tenant set-limit %s %v'",
+			err, name, s.getEntry().TenantLimits[s.TenantID])
 	}
 	return published, nil
 }
@@ -87,7 +90,8 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 func (s *TenantSource) prepareTenant(ctx context.Context, job bulk.Job, name string) error {
 	existing, err := bulk.Fetch(ctx, job, func(ctx context.Context) (*client.Tenant, error) { return job.Cluster.Tenant(ctx, name) })
 	if err == nil {
-		return fmt.Errorf("%w: the cluster has a tenant %q with ID %d; delete it, or restore under another name with --as", client.ErrTenantExists, name, existing.Info().ID)
+		return fmt.Errorf("%w: the cluster has a tenant %q with ID %d; delete it, or restore under another name with --as",
+			client.ErrTenantExists, name, existing.Info().ID)
 	}
 	if !errors.Is(err, client.ErrTenantNotFound) {
 		return err

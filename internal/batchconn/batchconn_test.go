@@ -307,7 +307,11 @@ func (stalledWriter) ScheduleWrite() {}
 func (stalledWriter) WriteNow()      {}
 
 func TestServerBoundsUnsentResponses(t *testing.T) {
-	stream := &serverStream{writer: stalledWriter{}, budget: newLargeBudget(), limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000}}
+	stream := &serverStream{
+		writer: stalledWriter{},
+		budget: newLargeBudget(),
+		limits: streamLimits{activeCount: 100, activeBytes: 1 << 20, pauseBytes: 1000, dropBytes: 5000},
+	}
 	batch := &wire.RequestBatch{}
 	for range 10 {
 		batch.Requests = append(batch.Requests, newPut(make([]byte, 2000)))

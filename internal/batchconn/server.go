@@ -26,7 +26,9 @@ type streamLimits struct {
 	idleCheckInterval time.Duration
 }
 
-var defaultLimits = streamLimits{activeCount: 1 << 16, activeBytes: 256 << 20, pauseBytes: 16 << 20, dropBytes: 128 << 20, idleCheckInterval: wire.IdleTimeout / 2}
+var defaultLimits = streamLimits{
+	activeCount: 1 << 16, activeBytes: 256 << 20, pauseBytes: 16 << 20, dropBytes: 128 << 20, idleCheckInterval: wire.IdleTimeout / 2,
+}
 
 // responseOverheadBytes approximates the memory of a wire.Response beyond its encoded size.
 const responseOverheadBytes = 256

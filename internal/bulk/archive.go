@@ -19,7 +19,8 @@ var archiveFormats = []struct{ signature, name, command string }{
 func checkUncompressed(start []byte) error {
 	for _, format := range archiveFormats {
 		if bytes.HasPrefix(start, []byte(format.signature)) {
-			return fmt.Errorf("the input has the %s format, expected JSON Lines; use '%s FILE | driftproof import --tenant NAME -'", format.name, format.command)
+			return fmt.Errorf("the input has the %s format, expected JSON Lines; use '%s FILE | driftproof import --tenant NAME -'",
+				format.name, format.command)
 		}
 	}
 	return nil

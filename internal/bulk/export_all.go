@@ -191,7 +191,8 @@ func (j Job) prepareResume(ctx context.Context, directory exportDirectory, manif
 	}
 	if err != nil {
 		j.Progress.Printf("warning: no snapshot was created for resuming: %v", err)
-		return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s to resume it, before garbage collection passes that", cause, manifest.formatFlags())
+		return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s to resume it, before garbage collection passes that",
+			cause, manifest.formatFlags())
 	}
 	return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s within %v to resume it, or abandon it with %s",
 		cause, manifest.formatFlags(), resumeTTL, strings.Join(commands, " and "))

@@ -23,7 +23,8 @@ func TestVersionRisesOnlyWithEveryMember(t *testing.T) {
 		require.NoError(f, f.restartWithBuild(nodes[0], 3))
 		require.NoError(f, f.restartWithBuild(nodes[1], 3))
 		require.NoError(f, f.restartWithBuild(nodes[1], 2))
-		require.ErrorContains(f, f.catalog.RequireVersion(f.ctx, 3), "node 2 at node-2 runs a build that supports versions 2-2; node 3", "an older build is a member")
+		require.ErrorContains(f, f.catalog.RequireVersion(f.ctx, 3),
+			"node 2 at node-2 runs a build that supports versions 2-2; node 3", "an older build is a member")
 		require.Equal(f, clusterversion.State{Active: 2, Required: 2}, f.catalog.GetClusterVersion())
 
 		require.NoError(f, f.restartWithBuild(nodes[1], 3))
@@ -40,7 +41,8 @@ func TestVersionRisesOnlyWithEveryMember(t *testing.T) {
 			require.ErrorContains(f, f.restartWithBuild(node, 2), "has been upgraded to version 3", "an older build registers")
 		}
 		require.NoError(f, f.restartWithBuild(added, 3))
-		require.ErrorContains(f, f.catalog.ActivateVersion(f.ctx, 3, map[uint64]bool{1: true, 2: true}), "node 4 at added has not stored", "a member lacks the version")
+		require.ErrorContains(f, f.catalog.ActivateVersion(f.ctx, 3, map[uint64]bool{1: true, 2: true}),
+			"node 4 at added has not stored", "a member lacks the version")
 		require.NoError(f, f.catalog.ActivateVersion(f.ctx, 3, map[uint64]bool{1: true, 2: true, 4: true}))
 		require.NoError(f, f.catalog.RequireVersion(f.ctx, 2))
 		f.takeOver()

@@ -65,7 +65,9 @@ func (t *transaction) markDeletion(id uint64, name string, request keyspace.Requ
 	if tenant != nil && !tenant.Deleting {
 		tenant.Deleting, tenant.CreatedAt = true, cmp.Or(tenant.CreatedAt, uint64(version))
 		t.put(namePrefix+tenant.Name, tenant)
-		t.put(makeIDKey(deletionPrefix, id), &wire.DeletionRecord{TenantId: id, Name: tenant.Name, RequestId: request[:], CreatedAt: tenant.CreatedAt})
+		t.put(makeIDKey(deletionPrefix, id), &wire.DeletionRecord{
+			TenantId: id, Name: tenant.Name, RequestId: request[:], CreatedAt: tenant.CreatedAt,
+		})
 	}
 	return nil
 }

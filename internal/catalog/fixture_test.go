@@ -111,7 +111,8 @@ func (f *fixture) resolveTenant(name string, at hlc.Timestamp) *wire.Tenant {
 }
 
 func (f *fixture) createSnapshot(tenant uint64, ttl time.Duration, at hlc.Timestamp) (*wire.Snapshot, error) {
-	return f.catalog.CreateSnapshot(f.withTimeout(), f.newOrigin(), &wire.CreateSnapshotRequest{TenantId: tenant, TtlMs: ttl.Milliseconds(), At: uint64(at)})
+	return f.catalog.CreateSnapshot(f.withTimeout(), f.newOrigin(),
+		&wire.CreateSnapshotRequest{TenantId: tenant, TtlMs: ttl.Milliseconds(), At: uint64(at)})
 }
 
 // advanceFor advances the safe point once a tick for duration, and returns the last one.

@@ -55,7 +55,8 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 	if request.TenantId != 0 {
 		reservation, _ = getRecord[wire.DeletionRecord](t, makeIDKey(deletionPrefix, request.TenantId))
 		if reservation.GetDueRunningNs() == 0 {
-			return nil, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant ID %d is not reserved: it has been published, or its reservation has ended", request.TenantId)
+			return nil, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
+				"tenant ID %d is not reserved: it has been published, or its reservation has ended", request.TenantId)
 		}
 	}
 	tenant, key := &wire.Tenant{Id: reservation.TenantId, Name: request.Name}, makeIDKey(deletionPrefix, reservation.TenantId)

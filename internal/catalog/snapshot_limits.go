@@ -59,7 +59,8 @@ func (t *transaction) addSnapshot(added *wire.SnapshotRecord) error {
 		}
 	}
 	if limit, scope := getSnapshotLimit(added, snapshots.records.Len()); unexpiredCount >= limit {
-		return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "there are %d snapshots of %s; the limit is %d. Delete one, or let it expire", unexpiredCount, scope, limit)
+		return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED,
+			"there are %d snapshots of %s; the limit is %d. Delete one, or let it expire", unexpiredCount, scope, limit)
 	}
 	if expired != nil {
 		t.deleteSnapshot(expired)

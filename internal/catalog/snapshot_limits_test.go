@@ -66,7 +66,9 @@ func TestTokenHoldsADeletedTenantForAtMostAWeek(t *testing.T) {
 		renew := func(ttl time.Duration) error {
 			origin := f.newOrigin()
 			origin.IsTenantToken = true
-			_, err := f.catalog.CreateSnapshot(f.ctx, origin, &wire.CreateSnapshotRequest{TenantId: tenant.Id, TtlMs: ttl.Milliseconds(), At: tenant.CreatedAt})
+			_, err := f.catalog.CreateSnapshot(f.ctx, origin, &wire.CreateSnapshotRequest{
+				TenantId: tenant.Id, TtlMs: ttl.Milliseconds(), At: tenant.CreatedAt,
+			})
 			return err
 		}
 		require.NoError(f, renew(7*day))

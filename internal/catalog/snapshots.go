@@ -91,7 +91,8 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *w
 		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
 	}
 	// A higher ID is a successor, created since the first read.
-	if keyspace.TenantID(owner.Id).Sequence() > keyspace.TenantID(request.TenantId).Sequence() || (origin.IsTenantToken && owner.Id != request.TenantId) {
+	if keyspace.TenantID(owner.Id).Sequence() > keyspace.TenantID(request.TenantId).Sequence() ||
+		(origin.IsTenantToken && owner.Id != request.TenantId) {
 		return 0, 0, describeAbsenceAtSnapshot(request)
 	}
 	return max(readAt, at), owner.Id, nil
@@ -161,7 +162,8 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 		case !isInScope(stored, origin, request.TenantId):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
 		case (origin.IsReadAllToken || origin.IsTenantToken) && origin.IsReadAllToken != stored.IsFromReadAllToken:
-			return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED, "snapshot %d was created by another role; release it with that role or an admin token", request.Id)
+			return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
+				"snapshot %d was created by another role; release it with that role or an admin token", request.Id)
 		}
 		t.deleteSnapshot(stored)
 		t.putResult(resultKey, &wire.ResultRecord{})

@@ -35,7 +35,9 @@ func (c *cluster) requireNewConnections(ctx context.Context, n *node) (evictedCo
 	polling, cancel := context.WithTimeout(ctx, newConnectionTimeout)
 	defer cancel()
 	err := localcluster.PollUntilNil(polling, func(ctx context.Context) error {
-		_, err := operator.Pool.Call(ctx, n.Address, &wire.Request{Operation: wire.Operation_OPERATION_PING, TimeoutMs: uint32(requestTimeout.Milliseconds())})
+		_, err := operator.Pool.Call(ctx, n.Address, &wire.Request{
+			Operation: wire.Operation_OPERATION_PING, TimeoutMs: uint32(requestTimeout.Milliseconds()),
+		})
 		if err == nil {
 			evictedCount, err = n.ReadMetric(ctx, "driftproof_connections_evicted_total")
 		}

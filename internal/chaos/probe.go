@@ -128,7 +128,14 @@ func (p *probe) findShard(key keyspace.Key) *wire.Descriptor {
 func (p *probe) put(ctx context.Context, key keyspace.Key, value []byte) {
 	request := localcluster.MakeRequest(wire.Operation_OPERATION_PUT, key)
 	request.Value = value
-	r := &history.Record{Kind: history.KindPut, Tenant: key.Tenant(), Key: string(request.Key), Digest: xxhash.Sum64(value), ValueBytes: int32(len(value)), Invoked: p.readTime()}
+	r := &history.Record{
+		Kind:       history.KindPut,
+		Tenant:     key.Tenant(),
+		Key:        string(request.Key),
+		Digest:     xxhash.Sum64(value),
+		ValueBytes: int32(len(value)),
+		Invoked:    p.readTime(),
+	}
 	id, receipt := p.writer.Begin(r), &router.Receipt{}
 	response := p.router.Do(router.WithReceipt(ctx, receipt), request)
 	r.Code, r.Shard, r.Returned = response.Code, receipt.Shard(), p.readTime()

@@ -60,7 +60,8 @@ func (r *Result) checkCoverage() error {
 		return errors.New("the workload did not start")
 	}
 	if r.Summary.SuccessRate < minSuccessRate {
-		return fmt.Errorf("%.1f%% of %d operations succeeded, below the minimum of %g%%", 100*r.Summary.SuccessRate, r.Summary.OperationCount, 100*minSuccessRate)
+		return fmt.Errorf("%.1f%% of %d operations succeeded, below the minimum of %g%%",
+			100*r.Summary.SuccessRate, r.Summary.OperationCount, 100*minSuccessRate)
 	}
 	for _, name := range ListFaults() {
 		if count := r.Faults[name]; count.EffectCount == 0 && count.AttemptCount > maxIneffectiveAttempts {

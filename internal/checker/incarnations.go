@@ -66,7 +66,8 @@ func (t *tenant) findTarget(r *history.Record, at hlc.Timestamp) *tenant {
 // checkWithinLifetime checks an applied write or a served read against created_at and deleted_at (N2, N3).
 func (t *tenant) checkWithinLifetime(r *history.Record, timestamp hlc.Timestamp) {
 	if t.creation != nil && r.At == 0 && timestamp <= t.creation.Timestamp {
-		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d is not above the tenant's created_at %d", timestamp, t.creation.Timestamp), t.creation, r)
+		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d is not above the tenant's created_at %d",
+			timestamp, t.creation.Timestamp), t.creation, r)
 	}
 	switch {
 	case t.deletion == nil:

@@ -19,7 +19,8 @@ func (t *tenant) checkObservation(k *key, o observation) {
 	switch {
 	case o.version == 0:
 		t.checkAbsence(k, o, expected)
-	case expected != nil && expected.appliedAt == o.version && expected.isPut() != o.isTombstone && (o.isTombstone || o.lacksDigest() || expected.Digest == o.digest):
+	case expected != nil && expected.appliedAt == o.version && expected.isPut() != o.isTombstone &&
+		(o.isTombstone || o.lacksDigest() || expected.Digest == o.digest):
 		t.noteVersionRead(k, o, expected)
 	case o.lacksDigest() && !o.isTombstone && len(k.unknownPuts) > 0 && o.version <= o.at && (expected == nil || expected.appliedAt < o.version):
 		// Any of the puts with an unknown outcome may have written this version.
@@ -30,7 +31,8 @@ func (t *tenant) checkObservation(k *key, o observation) {
 
 func (t *tenant) noteVersionRead(k *key, o observation, w *write) {
 	if t.options.precedes(o.completed, w.Invoked) {
-		t.results.violate(ExactReads, fmt.Sprintf("key %q was read at timestamp %d before the write of its %s was invoked", k.name, o.at, describeVersion(w)), o.record, w.Record)
+		t.results.violate(ExactReads, fmt.Sprintf("key %q was read at timestamp %d before the write of its %s was invoked",
+			k.name, o.at, describeVersion(w)), o.record, w.Record)
 		return
 	}
 	w.completed = min(w.completed, o.completed)

@@ -56,7 +56,8 @@ func (t *tenant) listDemands(k *key) []*demand {
 		switch {
 		case w.isInferred:
 			demands = append(demands, &demand{previous, w.appliedAt, w.completed, func() {
-				t.results.violate(ExactReads, fmt.Sprintf("key %q has tombstone %d, which no remaining delete can have written", k.name, w.appliedAt), w.lastRead)
+				t.results.violate(ExactReads,
+					fmt.Sprintf("key %q has tombstone %d, which no remaining delete can have written", k.name, w.appliedAt), w.lastRead)
 			}})
 		case w.absence == nil:
 		case w.lastReadAt >= w.absence.timestamp || w.appliedAt == w.absence.timestamp:

@@ -21,14 +21,16 @@ func (t *tenant) checkUsage(r *history.Record) {
 		lowest, highest = addUsage(lowest, low), addUsage(highest, high)
 	}
 	if t.results.check(ExactReads, selectHigher(lowest, selectLower(r.Usage, highest)) == r.Usage) {
-		t.results.violate(ExactReads, fmt.Sprintf("the usage at timestamp %d is %+v, expected from %+v to %+v", r.Timestamp, r.Usage, lowest, highest), r)
+		t.results.violate(ExactReads,
+			fmt.Sprintf("the usage at timestamp %d is %+v, expected from %+v to %+v", r.Timestamp, r.Usage, lowest, highest), r)
 	}
 }
 
 // listUnknownSuccessors returns the writes with an unknown outcome that r may have seen instead of visible, which may be nil.
 func (t *tenant) listUnknownSuccessors(k *key, visible *write, r *history.Record) []*write {
 	// A later read without a value does not exclude an unknown put and an unknown delete in between.
-	if visible != nil && (visible.lastReadAt == r.Timestamp || (visible.lastReadAt > r.Timestamp && (visible.isPut() || len(k.unknownDeletes) == 0))) {
+	if visible != nil &&
+		(visible.lastReadAt == r.Timestamp || (visible.lastReadAt > r.Timestamp && (visible.isPut() || len(k.unknownDeletes) == 0))) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Concat(k.unknownPuts, k.unknownDeletes), func(w *write) bool {

@@ -13,7 +13,9 @@ func (b *builder) putBytes(key string, valueBytes int32) *history.Record {
 }
 
 func (b *builder) readUsage(keyCount, keyBytes, valueBytes uint64) *history.Record {
-	return b.add(history.Record{Kind: history.KindUsage, Detail: &history.Detail{Usage: history.Usage{KeyCount: keyCount, KeyBytes: keyBytes, ValueBytes: valueBytes}}})
+	return b.add(history.Record{
+		Kind: history.KindUsage, Detail: &history.Detail{Usage: history.Usage{KeyCount: keyCount, KeyBytes: keyBytes, ValueBytes: valueBytes}},
+	})
 }
 
 func TestUsageRules(t *testing.T) {

@@ -103,7 +103,8 @@ func (c *testCluster) checkMember(node *testNode) {
 		if offset == len(c.committed) {
 			c.committed = append(c.committed, committedEntry{term: entry.Term, observerTerm: status.GetTerm()})
 		}
-		c.requireInvariant(node.hasEntry(entry.Index, c.committed[offset].term), "%s lacks committed entry %d/%d", node, c.committed[offset].term, entry.Index)
+		c.requireInvariant(node.hasEntry(entry.Index, c.committed[offset].term),
+			"%s lacks committed entry %d/%d", node, c.committed[offset].term, entry.Index)
 	}
 	if leader := node.member.leader; leader != nil && leader.Phase == PhaseServing && leader.HasLease() {
 		c.requireInvariant(leader.Term == c.newestTerm, "%s has a lease in term %d, after term %d had a leader", node, leader.Term, c.newestTerm)

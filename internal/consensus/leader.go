@@ -154,7 +154,8 @@ func (l *Leader) checkClock() {
 
 func (l *Leader) isIdle() bool {
 	m := l.member
-	return l.Phase == PhaseServing && m.host.Conditions().isEligibleToLead() && !m.host.Conditions().IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
+	return l.Phase == PhaseServing && m.host.Conditions().isEligibleToLead() &&
+		!m.host.Conditions().IsDegraded && l.quorumLostAt == 0 && l.isSettled() && m.state.Shard.IsStable()
 }
 
 // release frees the followers, and passes on HighWater in place of the ceiling, so that the successor's timestamps do not jump.

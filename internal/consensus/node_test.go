@@ -96,7 +96,9 @@ func (n *testNode) sync() {
 
 // readClock gives each run the same monotonic origin, as a reboot does.
 func (n *testNode) readClock() hlc.Reading {
-	return hlc.Reading{Wall: n.cluster.wallOrigin + n.cluster.now, Monotonic: time.Second + n.cluster.now - n.startedAt, IsUnverified: n.isClockUnverified}
+	return hlc.Reading{
+		Wall: n.cluster.wallOrigin + n.cluster.now, Monotonic: time.Second + n.cluster.now - n.startedAt, IsUnverified: n.isClockUnverified,
+	}
 }
 
 // runCycles returns once the member needs input.

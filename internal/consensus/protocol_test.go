@@ -95,7 +95,8 @@ var clusterActions = map[string]func(*testCluster, arguments){
 	// disconnect separates its first node from the further ones, or from all.
 	"disconnect": func(c *testCluster, a arguments) {
 		nodes := c.findNodes(a.listKeys())
-		c.filters = append(c.filters, filter{from: nodes[:1], to: nodes[1:], action: actionDrop}, filter{from: nodes[1:], to: nodes[:1], action: actionDrop})
+		c.filters = append(c.filters, filter{from: nodes[:1], to: nodes[1:], action: actionDrop},
+			filter{from: nodes[1:], to: nodes[:1], action: actionDrop})
 	},
 	"heal": func(c *testCluster, _ arguments) { c.filters = nil },
 }
@@ -143,7 +144,9 @@ func (c *testCluster) findNodes(names []string) (nodes []*testNode) {
 }
 
 func (c *testCluster) addFilter(a arguments, action filterAction) {
-	c.filters = append(c.filters, filter{from: c.findNodes(a.getValues("from")), to: c.findNodes(a.getValues("to")), kinds: a.getValues("kind"), action: action})
+	c.filters = append(c.filters, filter{
+		from: c.findNodes(a.getValues("from")), to: c.findNodes(a.getValues("to")), kinds: a.getValues("kind"), action: action,
+	})
 }
 
 // setRoles gives each node, from n1 on, the role at its index. "none" is no member.

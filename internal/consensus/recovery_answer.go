@@ -33,7 +33,9 @@ func (m *Member) describeLog() *wire.RecoveryAnswer {
 		return nil
 	}
 	status, last := m.raft.BasicStatus(), GetLastEntry(m.log)
-	answer := &wire.RecoveryAnswer{Term: status.GetTerm(), LastEntry: last, Floor: uint64(m.binding.floor), Shard: m.state.Shard, IsConfirmed: m.recovery == nil}
+	answer := &wire.RecoveryAnswer{
+		Term: status.GetTerm(), LastEntry: last, Floor: uint64(m.binding.floor), Shard: m.state.Shard, IsConfirmed: m.recovery == nil,
+	}
 	if m.leader != nil {
 		answer.Floor, answer.IsLeader = max(answer.Floor, uint64(m.leader.HighWater)), true
 	}

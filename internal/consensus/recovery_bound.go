@@ -86,7 +86,8 @@ func (s answerSet) findLeaderOfLearner(requester keyspace.ReplicaID) *wire.Recov
 			answer := s.find(member.ID())
 			return answer != nil && answer.IsConfirmed && answer.Term == leader.Term
 		}
-		if leader.IsLeader && !leader.HasPendingPromotion && leader.Shard.FindByID(requester).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
+		if leader.IsLeader && !leader.HasPendingPromotion &&
+			leader.Shard.FindByID(requester).GetRole() == wire.Role_ROLE_LEARNER && leader.Shard.HasQuorum(isInTerm) {
 			return leader.RecoveryAnswer
 		}
 	}

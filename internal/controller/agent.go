@@ -316,7 +316,8 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 		for index, hold := range safePoint.Holds {
 			holds[index] = store.Hold{Tenant: keyspace.TenantID(hold.TenantId), Timestamp: hlc.Timestamp(hold.Timestamp)}
 		}
-		a.config.Store.SetSafePoint(hlc.Timestamp(safePoint.Timestamp), holds, store.ExactHolds{Version: safePoint.Version, Holds: safePoint.ExactHolds})
+		a.config.Store.SetSafePoint(hlc.Timestamp(safePoint.Timestamp), holds,
+			store.ExactHolds{Version: safePoint.Version, Holds: safePoint.ExactHolds})
 		a.safePointVersion = safePoint.Version
 	}
 	a.limiter.applyResponse(response)

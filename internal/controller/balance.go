@@ -146,7 +146,8 @@ func (p *planner) isHotOn(shard *shardView, node *nodeLoad) bool {
 
 // shiftsExcessLoad reports whether a move for size would call for another for load.
 func (b *balancer) shiftsExcessLoad(shard *shardView, giver, receiver *nodeLoad) bool {
-	return b.metric == metricSize && b.isHotOn(shard, giver) && receiver.totals[metricRate]+b.weighReplica(shard)[metricRate] > giver.totals[metricRate]
+	return b.metric == metricSize && b.isHotOn(shard, giver) &&
+		receiver.totals[metricRate]+b.weighReplica(shard)[metricRate] > giver.totals[metricRate]
 }
 
 // shouldMove reports whether the benefit of moving shard from source to target exceeds the cost.
@@ -159,7 +160,8 @@ func (b *balancer) shouldMove(shard *shardView, source, target *nodeLoad) bool {
 	case target.isFilling:
 		return true
 	default:
-		return !shard.wasMoved && (shard.isPresplit || source.isDiskFull || (source.availableBytes != 0 && source.storedBytes > source.availableBytes))
+		return !shard.wasMoved &&
+			(shard.isPresplit || source.isDiskFull || (source.availableBytes != 0 && source.storedBytes > source.availableBytes))
 	}
 }
 

@@ -221,7 +221,8 @@ func (c *cluster) isRegistered(node *wire.Node) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.nodesByID[keyspace.NodeID(node.Id)]
-	return entry != nil && entry.node.DiskToken == node.DiskToken && !entry.isDisplaced && (entry.isRetired || entry.node.StartCount >= node.StartCount)
+	return entry != nil && entry.node.DiskToken == node.DiskToken && !entry.isDisplaced &&
+		(entry.isRetired || entry.node.StartCount >= node.StartCount)
 }
 
 func (c *cluster) setStoredAt(storedAt hlc.Timestamp) {

@@ -18,7 +18,8 @@ func selectInitialVersion(founders []*wire.Node) (*wire.ClusterVersion, error) {
 	}
 	for _, node := range founders {
 		if supported := node.Build.GetRange(); supported.Minimum > version {
-			return nil, fmt.Errorf("the node at %s supports cluster versions %s, but another node supports none above %d", node.Address, supported, version)
+			return nil, fmt.Errorf("the node at %s supports cluster versions %s, but another node supports none above %d",
+				node.Address, supported, version)
 		}
 	}
 	return wire.EncodeClusterVersion(clusterversion.State{Active: version, Required: version}), nil

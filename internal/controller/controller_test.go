@@ -257,7 +257,8 @@ func TestTenantLifecycleWithLostResponsesAndADeposedController(t *testing.T) {
 		require.Equal(c, 1, fenceCount)
 		for _, node := range c.plan.Nodes {
 			require.Greater(c, c.getNode(node.Id).safePoint.Load(), deletedAt)
-			require.Equal(c, []store.Hold{{Tenant: keyspace.TenantID(tenant.Id), Timestamp: hlc.Timestamp(snapshot.Timestamp)}}, *c.getNode(node.Id).holds.Load())
+			require.Equal(c, []store.Hold{{Tenant: keyspace.TenantID(tenant.Id), Timestamp: hlc.Timestamp(snapshot.Timestamp)}},
+				*c.getNode(node.Id).holds.Load())
 		}
 		require.Equal(c, snapshot.Timestamp, c.control(&wire.ControlRequest{Operation: &wire.ControlRequest_GetSafePoint{
 			GetSafePoint: &wire.GetSafePointRequest{TenantId: tenant.Id},

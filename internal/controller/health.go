@@ -98,7 +98,8 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 	traffic.ReadRate, traffic.ReadP50Ms, traffic.ReadP99Ms = sumRates(reads[:]), reads.estimateQuantile(0.5), reads.estimateQuantile(0.99)
 	traffic.WriteRate, traffic.WriteP50Ms, traffic.WriteP99Ms = sumRates(writes[:]), writes.estimateQuantile(0.5), writes.estimateQuantile(0.99)
 	if len(stalledNodes) > 0 {
-		result.Warnings = append(result.Warnings, fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
 	}
 	result.Warnings = append(result.Warnings, c.listStalledLearners(now)...)
 	slices.Sort(timeCorrections)
@@ -181,7 +182,9 @@ func (c *cluster) listLargestShards() (largest []*wire.ShardSummary) {
 }
 
 func (s *shardEntry) summarize() *wire.ShardSummary {
-	result := &wire.ShardSummary{ShardId: s.route.Shard.ShardId, LeaderNodeId: s.route.LeaderNodeId, RequestRate: s.load.rate, SizeBytes: s.load.sizeBytes}
+	result := &wire.ShardSummary{
+		ShardId: s.route.Shard.ShardId, LeaderNodeId: s.route.LeaderNodeId, RequestRate: s.load.rate, SizeBytes: s.load.sizeBytes,
+	}
 	for _, replica := range s.route.Shard.Replicas {
 		result.ReplicaNodeIds = append(result.ReplicaNodeIds, replica.NodeId)
 	}

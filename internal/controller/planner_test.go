@@ -27,7 +27,9 @@ func newModel(t require.TestingT, shardCount int, zoneSizes ...int) *model {
 		m.addNode(node.Zone)
 	}
 	for _, descriptor := range plan.Shards {
-		m.shards = append(m.shards, shardView{descriptor: descriptor, leader: descriptor.Replicas[0].Node(), isReady: true, load: shardLoad{hasSize: true}})
+		m.shards = append(m.shards, shardView{
+			descriptor: descriptor, leader: descriptor.Replicas[0].Node(), isReady: true, load: shardLoad{hasSize: true},
+		})
 	}
 	return m
 }

@@ -76,7 +76,8 @@ func (p *planner) planMerges() {
 				p.startMove(moved, fixed.members, true)
 				moveBudget--
 			}
-		case left.isReady && right.isReady && !slices.ContainsFunc(left.members, func(node *nodeLoad) bool { return node.hasMerged || !node.isSettled || node.isDegraded }):
+		case left.isReady && right.isReady &&
+			!slices.ContainsFunc(left.members, func(node *nodeLoad) bool { return node.hasMerged || !node.isSettled || node.isDegraded }):
 			for _, node := range left.members {
 				node.hasMerged = true
 			}

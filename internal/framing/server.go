@@ -81,7 +81,9 @@ func (d dispatcher) ServerHandshake(connection net.Conn) (net.Conn, credentials.
 		}
 		return &prefixedConnection{secured, prefix}, info, nil
 	}
-	stream := newStream(peer.NewContext(d.server.ctx, &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr(), AuthInfo: info}), secured, socket)
+	stream := newStream(peer.NewContext(d.server.ctx, &peer.Peer{
+		Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr(), AuthInfo: info,
+	}), secured, socket)
 	encoded, err := stream.readFrame(nil, maxHelloBytes)
 	d.server.running.Go(func() {
 		defer stream.Close()

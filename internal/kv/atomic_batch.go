@@ -83,7 +83,9 @@ func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, idempotenc
 		return t.finishWrite(response)
 	}
 	timestamp, err := t.finishWrite(items[response.FailedStep].IfMatch.correctMessage(response))
-	return timestamp, &ConditionError{Index: int(response.FailedStep), Version: hlc.Timestamp(response.VersionTimestamp), Timestamp: timestamp, cause: err}
+	return timestamp, &ConditionError{
+		Index: int(response.FailedStep), Version: hlc.Timestamp(response.VersionTimestamp), Timestamp: timestamp, cause: err,
+	}
 }
 
 // checkCommonGroup never refuses by a cached tenant's rule alone: a successor of that name may have another.

@@ -113,7 +113,9 @@ func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute re
 	var fencedID keyspace.TenantID
 	// executeUnlessFenced returns nil at a fence, whose timestamp the next catalog read must exceed.
 	executeUnlessFenced := func(ctx context.Context, info TenantInfo) *wire.Response {
-		response := execute(ctx, readView{tenant: info.ID, createdAt: info.CreatedAt, after: max(after, info.CreatedAt), requireQuorum: requireQuorum})
+		response := execute(ctx, readView{
+			tenant: info.ID, createdAt: info.CreatedAt, after: max(after, info.CreatedAt), requireQuorum: requireQuorum,
+		})
 		if !isFenced(response) {
 			return response
 		}

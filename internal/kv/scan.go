@@ -153,7 +153,8 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 		if t, token, err = t.resumeQuery(query.PageToken, digest, options.At); err != nil {
 			return Page{}, err
 		}
-		if bytes.Compare(token.position, keys.start) < 0 || (query.IsReverse && !keys.contains(token.position)) || len(token.position) > maxBoundBytes {
+		if bytes.Compare(token.position, keys.start) < 0 ||
+			(query.IsReverse && !keys.contains(token.position)) || len(token.position) > maxBoundBytes {
 			return Page{}, errTokenMismatch
 		}
 		keys, options.At = query.computeRemainder(keys, token.position), Explicit(token.timestamp)

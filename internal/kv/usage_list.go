@@ -40,7 +40,8 @@ func (s *Session) ListUsage(ctx context.Context, token string, at OptionalTimest
 		if int64(index) > failedIndex.Load() {
 			return
 		}
-		page.Tenants[index], failures[index] = s.PinTenant(decodeTenant(listed.Tenants[index])).GetUsage(ctx, ReadOptions{At: Explicit(page.Timestamp)})
+		page.Tenants[index], failures[index] = s.PinTenant(decodeTenant(listed.Tenants[index])).GetUsage(ctx,
+			ReadOptions{At: Explicit(page.Timestamp)})
 		if failures[index] != nil {
 			failedIndex.Store(int64(index))
 		}

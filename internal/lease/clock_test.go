@@ -58,7 +58,8 @@ func TestSuccessiveFloorsDoNotAddUpRoundTrips(t *testing.T) {
 	for range 20 {
 		node.Demand(node.Snapshot().MaxGranted+1, node.read())
 		request := node.send(peer)
-		require.LessOrEqual(t, hlc.Timestamp(request.heartbeat.RequestedCeiling).Sub(node.read().Timestamp()), testMaxClockSkew+ceilingWindow/2+maxRoundTrip+grantSlack)
+		require.LessOrEqual(t, hlc.Timestamp(request.heartbeat.RequestedCeiling).Sub(node.read().Timestamp()),
+			testMaxClockSkew+ceilingWindow/2+maxRoundTrip+grantSlack)
 		peer.receive(request)
 		peer.sync()
 		node.receive(peer.send(node))

@@ -68,7 +68,11 @@ func (n *testNetwork) runRounds(count int, nodes ...*testNode) {
 
 // read gives each node's monotonic clock an origin of its own.
 func (n *testNode) read() hlc.Reading {
-	return hlc.Reading{Wall: testWallOrigin + n.network.elapsed + n.wallOffset, Monotonic: time.Duration(n.id)*time.Hour + n.network.elapsed, IsUnverified: n.isUnverified}
+	return hlc.Reading{
+		Wall:         testWallOrigin + n.network.elapsed + n.wallOffset,
+		Monotonic:    time.Duration(n.id)*time.Hour + n.network.elapsed,
+		IsUnverified: n.isUnverified,
+	}
 }
 
 func (n *testNode) restart() {

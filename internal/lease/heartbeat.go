@@ -147,7 +147,9 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	peer.DiskSlow, peer.DiskFull, peer.ClockUnhealthy = heartbeat.DiskSlow, heartbeat.DiskFull, heartbeat.ClockUnhealthy
 	peer.IsDraining, peer.IsCatchingUp, peer.IsOverloaded = heartbeat.IsDraining, heartbeat.IsCatchingUp, heartbeat.IsOverloaded
 	peer.IsDegraded, peer.receiveGaps.isBusy = heartbeat.IsDegraded, heartbeat.IsBusy
-	peer.delays.reported = health.PeerSample{Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay)}
+	peer.delays.reported = health.PeerSample{
+		Link: time.Duration(heartbeat.LinkDelay), Call: time.Duration(heartbeat.CallDelay), Delay: time.Duration(heartbeat.Delay),
+	}
 	if len(heartbeat.ExitTokenHash) > 0 {
 		peer.exitTokenHash = heartbeat.ExitTokenHash
 	}

@@ -17,7 +17,8 @@ import (
 func drawChanges(t *rapid.T, f *fixture) (since, at hlc.Timestamp, limit int) {
 	const lastTimestamp = 40
 	for timestamp := hlc.Timestamp(1); timestamp <= lastTimestamp; timestamp++ {
-		f.put(rapid.SampledFrom([]string{"a", "a\x00", "ab", "b", "c"}).Draw(t, "key"), timestamp, rapid.SampledFrom([][]byte{nil, {}, {1}}).Draw(t, "value"))
+		f.put(rapid.SampledFrom([]string{"a", "a\x00", "ab", "b", "c"}).Draw(t, "key"),
+			timestamp, rapid.SampledFrom([][]byte{nil, {}, {1}}).Draw(t, "value"))
 	}
 	since = hlc.Timestamp(rapid.IntRange(1, lastTimestamp).Draw(t, "since"))
 	return since, hlc.Timestamp(rapid.IntRange(int(since), lastTimestamp).Draw(t, "at")), rapid.IntRange(0, 3).Draw(t, "limit")
@@ -81,7 +82,8 @@ func (f *fixture) sumScanChecksums(since, at hlc.Timestamp, limit int) (checksum
 	f.read(func(reader *Reader) {
 		for start := []byte{}; start != nil; {
 			var err error
-			_, start, err = reader.ScanPage(keyspace.UserSpan(testTenant, start, nil), ScanOptions{Since: since, At: at, Limit: limit, Checksums: &checksums})
+			_, start, err = reader.ScanPage(keyspace.UserSpan(testTenant, start, nil),
+				ScanOptions{Since: since, At: at, Limit: limit, Checksums: &checksums})
 			require.NoError(f.t, err)
 		}
 	})

@@ -36,7 +36,8 @@ func TestHoldThroughTenOverwritesCostsOneCopyOfItsTenant(t *testing.T) {
 	for timestamp := hlc.Timestamp(held); timestamp < stamp; timestamp++ {
 		f.write(func(batch *Batch) {
 			for index := range 2 * keyCount {
-				batch.PutVersion(testShard, testTenant+keyspace.TenantID(index%2), fmt.Append(nil, index), Version{Timestamp: timestamp, Value: value}, keyspace.RequestID{})
+				batch.PutVersion(testShard, testTenant+keyspace.TenantID(index%2), fmt.Append(nil, index),
+					Version{Timestamp: timestamp, Value: value}, keyspace.RequestID{})
 			}
 		})
 		f.sweepAll(testShard, span, timestamp, holds...)

@@ -123,7 +123,8 @@ func (m *modelMachine) addWrites(t *rapid.T, node *modelNode, batch *Batch) {
 			write.Deleted, write.isRejected = kind == "delete", kind == "rejected"
 		}
 		if write.isRejected {
-			batch.PutRetryRecord(keyspace.ShardID(shard), write.tenant, []byte(write.key), request, RetryRecord{Timestamp: m.clock, ConditionFailed: true})
+			batch.PutRetryRecord(keyspace.ShardID(shard), write.tenant, []byte(write.key),
+				request, RetryRecord{Timestamp: m.clock, ConditionFailed: true})
 		} else {
 			batch.PutLoggedVersion(keyspace.ShardID(shard), write.tenant, []byte(write.key), write.Version, request, location)
 		}
@@ -268,7 +269,8 @@ func (m *modelMachine) check(t *rapid.T) {
 			for shard, state := range node.listShards() {
 				require.Equal(t, state.appliedIndex, shards[shard].State.AppliedIndex)
 				require.Equal(t, node.durable[shard].appliedIndex, durableIndexes[keyspace.ShardID(shard)])
-				require.True(t, slices.Equal(state.holds, shards[shard].Holds), "the stored holds are %v, expected %v", shards[shard].Holds, state.holds)
+				require.True(t, slices.Equal(state.holds, shards[shard].Holds),
+					"the stored holds are %v, expected %v", shards[shard].Holds, state.holds)
 				m.checkShard(t, reader, state, state.span, hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "at")))
 				m.checkHolds(t, reader, state)
 			}

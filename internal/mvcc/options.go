@@ -140,7 +140,9 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 // getValueSeparationPolicy keeps large values in blob files, which compactions of keys do not rewrite.
 // At a limited depth they would rewrite live values, only to put them in key order.
 func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio}
+	policy := pebble.ValueSeparationPolicy{
+		Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio,
+	}
 	if e.space.isIdle.Load() {
 		policy.TargetGarbageRatio = idleGarbageRatio
 	}

@@ -63,7 +63,8 @@ func TestReverseAndKeysOnlyScansAgreeWithAForwardScan(t *testing.T) {
 					if isReverse {
 						slices.Reverse(actual)
 					}
-					require.Equal(t, formatItems(expected), formatItems(actual), "reverse: %t, keys only: %t, since: %d", isReverse, isKeysOnly, since)
+					require.Equal(t, formatItems(expected), formatItems(actual),
+						"reverse: %t, keys only: %t, since: %d", isReverse, isKeysOnly, since)
 				}
 				requireScan(true, false)
 				for _, item := range expected {

@@ -150,7 +150,8 @@ func (c *Config) resolveEndpoints() (result endpoints, err error) {
 	result.grpcAdvertised, result.httpAdvertised = c.AdvertiseAddress, httpAddress
 	if c.AdvertiseAddress == "" {
 		if isWildcard(listenHost) {
-			return result, fmt.Errorf("--listen %s is a wildcard address: set --advertise to the HOST:PORT at which other nodes reach this one", c.ListenAddress)
+			return result, fmt.Errorf("--listen %s is a wildcard address: set --advertise to the HOST:PORT at which other nodes reach this one",
+				c.ListenAddress)
 		}
 		result.grpcAdvertised = c.ListenAddress
 	}

@@ -13,7 +13,9 @@ import (
 func TestDecommissionedNodeOfSecuredClusterExits(t *testing.T) {
 	t.Parallel()
 	exits := make(chan error, 4)
-	f := &fixture{t: t, ctx: t.Context(), Cluster: clustertest.Start(t, localcluster.Config{IsSecure: true, OnExit: func(err error) { exits <- err }})}
+	f := &fixture{
+		t: t, ctx: t.Context(), Cluster: clustertest.Start(t, localcluster.Config{IsSecure: true, OnExit: func(err error) { exits <- err }}),
+	}
 	_, err := f.AddNode(f.ctx)
 	require.NoError(t, err)
 	output, err := f.runCommand("cluster", "decommission", f.Nodes[0].Address, "--endpoints", f.Nodes[1].Address, "--cert-dir", f.Security.CertDirectory)

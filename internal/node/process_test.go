@@ -49,7 +49,8 @@ func startConfiguredFixture(t *testing.T, config localcluster.Config) *fixture {
 }
 
 func (f *fixture) connect(node *localcluster.Node) *client.Client {
-	connection, err := client.Connect(f.ctx, []string{node.Address}, client.WithCAFile(f.Security.CAFile), client.WithTokenFile(f.Security.AdminTokenFile))
+	connection, err := client.Connect(f.ctx, []string{node.Address},
+		client.WithCAFile(f.Security.CAFile), client.WithTokenFile(f.Security.AdminTokenFile))
 	require.NoError(f.t, err)
 	f.t.Cleanup(connection.Close)
 	return connection

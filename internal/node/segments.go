@@ -15,8 +15,11 @@ func readSegmentCounts() health.SegmentCounts {
 		return health.SegmentCounts{}
 	}
 	counters, err := self.Netstat()
-	if err != nil || slices.Contains([]*float64{counters.TCPOrigDataSent, counters.TCPFastRetrans, counters.TCPLossProbes, counters.TCPTimeouts}, nil) {
+	if err != nil ||
+		slices.Contains([]*float64{counters.TCPOrigDataSent, counters.TCPFastRetrans, counters.TCPLossProbes, counters.TCPTimeouts}, nil) {
 		return health.SegmentCounts{}
 	}
-	return health.SegmentCounts{Sent: *counters.TCPOrigDataSent, Retransmitted: *counters.TCPFastRetrans + *counters.TCPLossProbes + *counters.TCPTimeouts}
+	return health.SegmentCounts{
+		Sent: *counters.TCPOrigDataSent, Retransmitted: *counters.TCPFastRetrans + *counters.TCPLossProbes + *counters.TCPTimeouts,
+	}
 }

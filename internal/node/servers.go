@@ -76,7 +76,9 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 		Logger:     p.config.Logger,
 	}
 	authOptions := p.configureAccess(&api, db, registry)
-	streamServer := framing.NewServer(map[string]framing.Service{batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream}, p.wrapAccepted)
+	streamServer := framing.NewServer(map[string]framing.Service{
+		batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream,
+	}, p.wrapAccepted)
 	grpcServer := grpc.NewServer(slices.Concat(authOptions, server.NewConnectionOptions(), transport.ServerOptions(), p.serverOptions,
 		[]grpc.ServerOption{streamServer.ShareListener(p.credentials)})...)
 	p.peerService.Register(grpcServer)

@@ -28,7 +28,9 @@ func TestRedirectedFollowerReadGoesToTheLeader(t *testing.T) {
 	router, caller := newTestRouter(playScript(wire.Code_CODE_REDIRECT, wire.Code_CODE_OK))
 	router.zone = "c"
 	router.Learn(&wire.Directory{Nodes: []*wire.Node{{Id: 3, Address: "n3", Zone: "c", StartCount: 1}}})
-	response := router.Do(t.Context(), &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: uint64(testTenant), At: 1, AllowFollower: true})
+	response := router.Do(t.Context(), &wire.Request{
+		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(testTenant), At: 1, AllowFollower: true,
+	})
 	require.NoError(t, response.Err())
 	require.Equal(t, []string{"n3", "n1"}, caller.addresses)
 }

@@ -50,7 +50,8 @@ func (t *latencyTable) removeSlowNode(nodes []keyspace.NodeID, now time.Time) []
 		return cmp.Compare(t.latencies[b].getLatency(), t.latencies[a].getLatency())
 	})
 	slowest, second := t.latencies[nodes[0]], t.latencies[nodes[1]]
-	if health.IsMuchSlower(slowest.getLatency(), second.getLatency()) && now.Sub(slowest.observedAt) < min(probeDelayFactor*slowest.getLatency(), maxProbeDelay) {
+	if health.IsMuchSlower(slowest.getLatency(), second.getLatency()) &&
+		now.Sub(slowest.observedAt) < min(probeDelayFactor*slowest.getLatency(), maxProbeDelay) {
 		return nodes[1:]
 	}
 	return nodes

@@ -37,7 +37,9 @@ type messageReader interface {
 func admitBeforeDecoding(handler grpc.MethodHandler, config *Config) grpc.MethodHandler {
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 		memory := newCallReservation(ctx, config)
-		response, err := handler(service, kv.WithReservation(ctx, memory), func(request any) error { return receiveRequest(ctx, config, memory, request) }, interceptor)
+		response, err := handler(service, kv.WithReservation(ctx, memory), func(request any) error {
+			return receiveRequest(ctx, config, memory, request)
+		}, interceptor)
 		if message, isGenerated := response.(generatedMessage); err == nil && isGenerated && memory.largeBytes > 0 {
 			if size := message.SizeVT(); size > membudget.SmallBytes {
 				return encodeLargeResponse(message, size, memory)
@@ -118,7 +120,9 @@ func receiveMessage(ctx context.Context, memory *reservation, reader messageRead
 	if err := memory.Reserve(callOverheadBytes + membudget.SmallBytes); err != nil {
 		return nil, err
 	}
-	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() ([]byte, error) { return readMessage(reader, int(length)) })
+	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() ([]byte, error) {
+		return readMessage(reader, int(length))
+	})
 }
 
 func readMessage(reader messageReader, length int) ([]byte, error) {

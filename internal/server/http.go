@@ -173,7 +173,9 @@ func convertToHTTPError(err error) response {
 	}
 	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
 		result.timestamp = failure.Timestamp
-		result.document = apijson.ConditionFailure{Error: apijson.Error{Code: code.Name(), Message: message}, FailedIndex: failure.Index, CurrentVersion: failure.Version}
+		result.document = apijson.ConditionFailure{
+			Error: apijson.Error{Code: code.Name(), Message: message}, FailedIndex: failure.Index, CurrentVersion: failure.Version,
+		}
 	}
 	return result
 }

@@ -41,7 +41,8 @@ func (h *httpHandler) authorize(request *http.Request, route *route, variables p
 // refuseNavigation answers with a page if err refuses the credentials of a browser that opens the dashboard. It reports whether it did.
 func (h *httpHandler) refuseNavigation(writer http.ResponseWriter, request *http.Request, err error) bool {
 	code, message := describeError(err)
-	if h.config.Authenticator == nil || !dashboard.IsNavigation(request) || (code != wire.Code_CODE_UNAUTHENTICATED && code != wire.Code_CODE_PERMISSION_DENIED) {
+	if h.config.Authenticator == nil || !dashboard.IsNavigation(request) ||
+		(code != wire.Code_CODE_UNAUTHENTICATED && code != wire.Code_CODE_PERMISSION_DENIED) {
 		return false
 	}
 	dashboard.RefuseNavigation(writer, request, message, authenticationChallenges)

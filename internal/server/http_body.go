@@ -34,7 +34,9 @@ func receiveBody(request *http.Request, route *route, timeout time.Duration, mem
 	if length <= membudget.SmallBytes {
 		return readBody(reader, request.ContentLength, route)
 	}
-	return memory.receiveLargeRequest(request.Context(), length, timeout, func() ([]byte, error) { return readBody(reader, request.ContentLength, route) })
+	return memory.receiveLargeRequest(request.Context(), length, timeout, func() ([]byte, error) {
+		return readBody(reader, request.ContentLength, route)
+	})
 }
 
 func refuseIncompleteBody(err error) error {

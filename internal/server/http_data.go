@@ -105,7 +105,9 @@ func decodeScan(in *input) operation {
 	options := in.getReadOptions()
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
 		page, err := tenant.ScanPage(ctx, query, options)
-		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.SelectScanFormat(query.IsKeysOnly))}, since.CorrectError(err)
+		return response{
+			timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.SelectScanFormat(query.IsKeysOnly)),
+		}, since.CorrectError(err)
 	})
 }
 

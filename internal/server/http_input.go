@@ -136,7 +136,9 @@ func (in *input) getReadOptions() kv.ReadOptions {
 	if consistency != "" && consistency != "lease" && consistency != "quorum" {
 		in.failf("consistency is %.64q, expected lease or quorum", consistency)
 	}
-	return kv.ReadOptions{At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum", AllowFollower: in.getBool("allow_follower")}
+	return kv.ReadOptions{
+		At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum", AllowFollower: in.getBool("allow_follower"),
+	}
 }
 
 func (in *input) getBool(name string) bool {

@@ -87,8 +87,17 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			span, host := keyspace.TenantSpan(tenant), &applyHost{batch: engine.NewBatch()}
-			state := &wire.ShardState{Shard: &wire.Descriptor{ShardId: 2, Generation: generation, StartKey: span.Start, EndKey: span.End}, Stamp: stamp}
-			replica := &Replica{Member: &consensus.Member{}, host: host, log: &raftlog.Group{}, state: state, view: newView(state), fences: map[keyspace.TenantID]*wire.Fence{}}
+			state := &wire.ShardState{
+				Shard: &wire.Descriptor{ShardId: 2, Generation: generation, StartKey: span.Start, EndKey: span.End}, Stamp: stamp,
+			}
+			replica := &Replica{
+				Member: &consensus.Member{},
+				host:   host,
+				log:    &raftlog.Group{},
+				state:  state,
+				view:   newView(state),
+				fences: map[keyspace.TenantID]*wire.Fence{},
+			}
 			mutation := &wire.Mutation{Kind: wire.MutationKind_MUTATION_KIND_PUT, TenantId: tenant, Key: []byte("key"), Timestamp: stamp + 1}
 			command := &wire.Command{Generation: generation, Ceiling: ceiling, Mutations: []*wire.Mutation{mutation}}
 			test.modify(input{replica, command, mutation})

@@ -85,7 +85,9 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 			page, err := readPage(ctx, c.openTenant(tenant), token)
 			r.Timestamp, r.HasMore, token = page.Timestamp, page.NextPageToken != "", page.NextPageToken
 			for _, item := range page.Items {
-				r.Items = append(r.Items, history.Item{Key: string(item.Key), Timestamp: item.Timestamp, Digest: xxhash.Sum64(item.Value), IsDeleted: item.IsDeleted})
+				r.Items = append(r.Items, history.Item{
+					Key: string(item.Key), Timestamp: item.Timestamp, Digest: xxhash.Sum64(item.Value), IsDeleted: item.IsDeleted,
+				})
 			}
 			return err
 		})
@@ -110,7 +112,14 @@ func (c *Client) readPages(tenant kv.TenantInfo, first *history.Record, readPage
 
 // Scan reads the keys in [start, end). An empty end is the end of the tenant.
 func (c *Client) Scan(tenant kv.TenantInfo, start, end string, read Read) []*history.Record {
-	first := &history.Record{Kind: history.KindScan, IsFinal: read.isFinal, Tenant: tenant.ID, Key: start, At: read.At, Detail: &history.Detail{End: end, Since: read.Since}}
+	first := &history.Record{
+		Kind:    history.KindScan,
+		IsFinal: read.isFinal,
+		Tenant:  tenant.ID,
+		Key:     start,
+		At:      read.At,
+		Detail:  &history.Detail{End: end, Since: read.Since},
+	}
 	first.IsReverse, first.IsKeysOnly = read.IsReverse, read.IsKeysOnly
 	return c.readPages(tenant, first, func(ctx context.Context, handle *kv.Tenant, token string) (kv.Page, error) {
 		return handle.ScanPage(ctx, kv.ScanQuery{

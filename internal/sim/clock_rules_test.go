@@ -122,8 +122,11 @@ func TestClusterThatIsAheadOfItsClocksStaysUsable(t *testing.T) {
 				last := client.MustPut(tenant, "key")
 				require.Less(c, last.Timestamp.Sub(c.Now().Timestamp()), time.Hour+2*time.Second)
 
-				c.WaitUntil("the watermark passes the snapshot and the last put", func() bool { return client.ReadWatermark(tenant).Timestamp > last.Timestamp })
-				response, err := client.router.Control(context.Background(), &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
+				c.WaitUntil("the watermark passes the snapshot and the last put", func() bool {
+					return client.ReadWatermark(tenant).Timestamp > last.Timestamp
+				})
+				response, err := client.router.Control(context.Background(),
+					&wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
 				require.NoError(c, err)
 				require.Contains(c, strings.Join(response.Status.Health.Warnings, "\n"), "ahead of the clocks")
 			})

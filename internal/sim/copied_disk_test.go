@@ -374,7 +374,9 @@ func TestCopyThatLoggedTheLastVoterRemovalDoesNotServe(t *testing.T) {
 			}
 			for seed := uint64(1); !wasSoleVoter; seed++ {
 				require.Less(t, seed, uint64(20), "the copy did not wait as a sole voter")
-				result := RunScript(Config{Seed: seed, NetworkLatency: 10 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second}, script)
+				result := RunScript(Config{
+					Seed: seed, NetworkLatency: 10 * time.Millisecond, Retention: time.Minute, GCInterval: 20 * time.Second,
+				}, script)
 				// The only replica with the last write is gone, so the shard must stay unavailable.
 				require.ErrorContains(t, result.Err, `no shard that starts at 1/"first" has a serving leader`)
 				require.Len(t, result.Err.(interface{ Unwrap() []error }).Unwrap(), 1)

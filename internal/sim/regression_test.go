@@ -210,7 +210,9 @@ func TestElectionAfterTheLeaderOfAReplacementIsLost(t *testing.T) {
 		}
 		incoming.CutPower(1)
 		c.Go(func() { client.Write(tenant, "key", Write{}) })
-		c.WaitUntil("the departing replica applies its role", func() bool { return slices.ContainsFunc(departing.ListReplicas(), hasDepartingMember) })
+		c.WaitUntil("the departing replica applies its role", func() bool {
+			return slices.ContainsFunc(departing.ListReplicas(), hasDepartingMember)
+		})
 		leader.WipeDisk()
 	})
 }

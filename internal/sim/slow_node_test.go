@@ -167,7 +167,8 @@ func TestRestartedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
 		f.lagging.Start()
 		c.Sleep(70 * time.Second)
 		require.ErrorContains(c, f.lagging.instance.core.CheckCaughtUp(), "catching up")
-		response, err := f.client.router.Control(context.Background(), &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
+		response, err := f.client.router.Control(context.Background(),
+			&wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
 		require.NoError(c, err)
 		require.Positive(c, response.Status.UnderReplicatedShardCount)
 		f.lagging.DropsSnapshot = nil

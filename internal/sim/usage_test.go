@@ -51,7 +51,8 @@ func TestUsageIsExactDuringSplitsMergesAndFailover(t *testing.T) {
 		isDone = true
 		c.Sleep(time.Second)
 		for _, usage := range results {
-			require.Equal(c, sumScanPages(c, handle, kv.ReadOptions{At: kv.Explicit(usage.Timestamp)}), [3]uint64{usage.KeyCount, usage.KeyBytes, usage.ValueBytes})
+			require.Equal(c, sumScanPages(c, handle, kv.ReadOptions{At: kv.Explicit(usage.Timestamp)}),
+				[3]uint64{usage.KeyCount, usage.KeyBytes, usage.ValueBytes})
 		}
 		require.Equal(c, wire.Code_CODE_OK, client.DeleteSnapshot(tenant, snapshot.SnapshotID).Code)
 	})

@@ -94,7 +94,9 @@ func (s *Store) admit(request *wire.Request, now time.Duration) *wire.Response {
 	byteLimit := cmp.Or(s.config.AdmissionBytes, defaultAdmissionBytes)
 	isShedding := a.observeQueue(requestCount > int64(standingQueueLimit*len(s.workers)) || byteCount > byteLimit/2, now)
 	if byteCount > byteLimit || (isShedding && tenantCount > lightTenantLimit && !a.isLightTenant(request)) {
-		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff"}
+		return &wire.Response{
+			Code: wire.Code_CODE_OVERLOADED, Message: "the shard's node has more requests in progress than it can serve; retry with backoff",
+		}
 	}
 	return a.rateLimiter.takeToken(request, now)
 }

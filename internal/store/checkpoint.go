@@ -125,13 +125,16 @@ func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Ch
 	s, runs := c.store, c.store.peers.Snapshot().Runs
 	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, defaultTimeout)
 	defer cancel()
-	request := &wire.CheckpointRequest{NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetWitness().GetSequence()}
+	request := &wire.CheckpointRequest{
+		NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetWitness().GetSequence(),
+	}
 	response, err := s.config.Controller.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Checkpoint{Checkpoint: request}})
 	if err != nil {
 		return nil, err
 	}
 	if witness := response.Checkpoint.GetWitness(); !runs.Includes(witness) {
-		return nil, fmt.Errorf("%w: the catalog has seen log sequence number %d, which is not in its history", consensus.ErrRolledBack, witness.Sequence)
+		return nil, fmt.Errorf("%w: the catalog has seen log sequence number %d, which is not in its history",
+			consensus.ErrRolledBack, witness.Sequence)
 	}
 	if next != nil && response.Checkpoint.GetWitness().GetSequence() != next.Witness.Sequence {
 		return nil, errors.New("the checkpoint has changed since it was read")

@@ -71,7 +71,8 @@ func (s *Store) loadConfirmations(runs lease.RunHistory) error {
 		c.spans = keyspace.SpanSet{keyspace.FullSpan()}
 	case record == nil:
 	// Any other last run was on another machine, and may have been rolled back.
-	case uint64(s.startSequence) >= witness.Sequence && runs.Includes(witness) && slices.Contains([]uint64{witness.BootId, record.BootId}, uint64(runs.GetBoot())):
+	case uint64(s.startSequence) >= witness.Sequence && runs.Includes(witness) &&
+		slices.Contains([]uint64{witness.BootId, record.BootId}, uint64(runs.GetBoot())):
 		c.spans = wire.DecodeSpans(record.ConfirmedSpans)
 	default:
 		s.config.Logger.Warn("the data directory is not as the previous process on this machine left it; its replicas wait for the other members of their shards")

@@ -207,6 +207,7 @@ func (f *fairQueue) refuseExpired(now time.Duration) {
 	}
 	f.mutex.Unlock()
 	for _, call := range expired {
-		call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED, "tenant %d exceeds its share of the node, and the request waited behind its others until the deadline", call.Request.TenantId))
+		call.Finish(wire.Refusef(wire.Code_CODE_OVERLOADED,
+			"tenant %d exceeds its share of the node, and the request waited behind its others until the deadline", call.Request.TenantId))
 	}
 }

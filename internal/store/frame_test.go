@@ -22,7 +22,9 @@ func drawBytes(t *rapid.T, minLength int) []byte {
 func drawEnvelope(t *rapid.T) envelope {
 	drawNumber := func() *uint64 { return new(rapid.Uint64().Draw(t, "number")) }
 	if rapid.Bool().Draw(t, "isControl") {
-		control := &wire.ReplicaMessage{FromReplicaId: *drawNumber(), ToReplicaId: *drawNumber(), Vote: &wire.Vote{Term: *drawNumber(), Floor: *drawNumber()}}
+		control := &wire.ReplicaMessage{
+			FromReplicaId: *drawNumber(), ToReplicaId: *drawNumber(), Vote: &wire.Vote{Term: *drawNumber(), Floor: *drawNumber()},
+		}
 		return envelope{shard: keyspace.ShardID(*drawNumber()), message: consensus.Message{Control: control}}
 	}
 	message := &raftpb.Message{
@@ -44,7 +46,8 @@ func requireNextMessage(t require.TestingT, reader *frameReader, expected envelo
 	id, message := reader.readMessage()
 	require.NoError(t, reader.err)
 	require.Equal(t, expected.shard, id)
-	require.True(t, proto.Equal(expected.message.Raft, message.Raft) && proto.Equal(expected.message.Control, message.Control), "expected %v, decoded %v", expected.message, message)
+	require.True(t, proto.Equal(expected.message.Raft, message.Raft) &&
+		proto.Equal(expected.message.Control, message.Control), "expected %v, decoded %v", expected.message, message)
 }
 
 func TestFrameRoundTrip(t *testing.T) {

@@ -48,7 +48,8 @@ func (b *tokenBucket) take(now time.Duration) *wire.Response {
 		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
 	}
 	if b.tokens < 1 {
-		return wire.Refusef(wire.Code_CODE_OVERLOADED, "the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
+		return wire.Refusef(wire.Code_CODE_OVERLOADED,
+			"the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
 	}
 	b.tokens--
 	return nil

@@ -77,7 +77,8 @@ func (w *worker) AbsorbReplica(right *wire.Descriptor) {
 	// A merge is sealed only after every member has flushed the freeze (S2).
 	id := right.ID()
 	if own := w.store.claims.get(id); own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation {
-		w.Fail(fmt.Errorf("%w: it acknowledged the freeze of shard %d at generation %d, and does not hold it", consensus.ErrRolledBack, id, right.Generation))
+		w.Fail(fmt.Errorf("%w: it acknowledged the freeze of shard %d at generation %d, and does not hold it",
+			consensus.ErrRolledBack, id, right.Generation))
 	}
 	w.afterCommit = append(w.afterCommit, func() { w.store.dropAbsorbed(id) })
 }

@@ -58,7 +58,8 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 	slot := w.getSlot(state.Shard.ID())
 	switch {
 	// A claim without a replica is a split whose right half is about to open.
-	case slot.isBusy || to < slot.minReplica || (slot.replica == nil && w.store.claims.get(slot.id) != nil) || (slot.replica != nil && slot.replica.Member.ID() != to):
+	case slot.isBusy || to < slot.minReplica || (slot.replica == nil && w.store.claims.get(slot.id) != nil) ||
+		(slot.replica != nil && slot.replica.Member.ID() != to):
 		return plan, fmt.Errorf("replica %d of shard %d is removed, or another change of it is in progress", to, slot.id)
 	case slot.replica != nil && !slot.replica.Member.NeedsSnapshot(state):
 		return plan, nil

@@ -38,7 +38,8 @@ func validateRequest(request *wire.Request) error {
 		}
 	case wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE:
 		if request.OtherShardId <= uint64(keyspace.CatalogShard) || len(request.Key) > keyspace.MaxKeyBytes {
-			return wire.InvalidArgumentf("other_shard_id %d is not a data shard, or the key has more than %d bytes", request.OtherShardId, keyspace.MaxKeyBytes)
+			return wire.InvalidArgumentf("other_shard_id %d is not a data shard, or the key has more than %d bytes",
+				request.OtherShardId, keyspace.MaxKeyBytes)
 		}
 	case wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_READ_TIMESTAMP,
 		wire.Operation_OPERATION_CHANGE_REPLICAS, wire.Operation_OPERATION_TRANSFER_LEADER:

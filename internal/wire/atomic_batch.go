@@ -95,7 +95,8 @@ func FindCommonGroup(tenant keyspace.TenantID, steps []*TransactionStep) ([]byte
 	for _, step := range steps {
 		switch other := tenant.FindGroup(step.Key); {
 		case other == nil:
-			return nil, InvalidArgumentf("key %.128q is in no key group: it has too few delimiters for the tenant's rule (%s)", step.Key, tenant.GroupRule())
+			return nil, InvalidArgumentf("key %.128q is in no key group: it has too few delimiters for the tenant's rule (%s)",
+				step.Key, tenant.GroupRule())
 		case !bytes.Equal(other, prefix):
 			return nil, InvalidArgumentf("key %.128q is in key group %.128q, but key %.128q is in %.128q; an atomic batch covers one group",
 				firstKey, prefix, step.Key, other)

@@ -84,7 +84,14 @@ func (s *session) computeDigest(value []byte) uint64 {
 
 // write puts value, or deletes key if value is nil. expected applies to CONDITION_MATCH.
 func (s *session) write(ctx context.Context, t *tenant, key, value []byte, condition wire.Condition, expected hlc.Timestamp) (hlc.Timestamp, error) {
-	r := history.Record{Kind: history.KindPut, Tenant: t.id, Digest: s.computeDigest(value), ValueBytes: int32(len(value)), Condition: condition, Expected: expected}
+	r := history.Record{
+		Kind:       history.KindPut,
+		Tenant:     t.id,
+		Digest:     s.computeDigest(value),
+		ValueBytes: int32(len(value)),
+		Condition:  condition,
+		Expected:   expected,
+	}
 	receipt := router.GetReceipt(ctx)
 	if receipt == nil && s.writer != nil {
 		receipt = &router.Receipt{}

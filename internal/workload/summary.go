@@ -94,7 +94,8 @@ func (m *Measurement) Summarize() *Summary {
 		summary.Throughput, summary.SuccessRate = successCount/m.Elapsed.Seconds(), successCount/float64(summary.OperationCount)
 	}
 	if summary.SuccessRate < limits.SuccessRate || summary.SuccessRate == 0 {
-		summary.MissedLimits = append(summary.MissedLimits, fmt.Sprintf("success rate %.4f%% < %g%%", 100*summary.SuccessRate, 100*limits.SuccessRate))
+		summary.MissedLimits = append(summary.MissedLimits,
+			fmt.Sprintf("success rate %.4f%% < %g%%", 100*summary.SuccessRate, 100*limits.SuccessRate))
 	}
 	if summary.WrongAnswerCount > 0 {
 		summary.MissedLimits = append(summary.MissedLimits, fmt.Sprintf("%d wrong answers", summary.WrongAnswerCount))

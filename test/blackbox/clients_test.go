@@ -195,7 +195,9 @@ func (c *client) sendPages(o operation, pageLimit int, timeout time.Duration) bo
 // repeatWithValues reads the range of a keys-only page at its timestamp. Without values, the page itself cannot
 // identify a write with an unknown outcome.
 func (c *client) repeatWithValues(page *operation) {
-	full := c.send(operation{Kind: kindScan, Tenant: page.Tenant, Key: page.Key, EndKey: page.EndKey, At: page.Timestamp, Limit: 10_000}, c.chooseTimeout())
+	full := c.send(operation{
+		Kind: kindScan, Tenant: page.Tenant, Key: page.Key, EndKey: page.EndKey, At: page.Timestamp, Limit: 10_000,
+	}, c.chooseTimeout())
 	if full.isAnswered() && full.NextPageToken == "" {
 		page.FullScan = full
 	}

@@ -23,7 +23,10 @@ import (
 
 // runCopyStep reads one tenant's changes over a random interval, or exports them, or exports the tenant.
 func (c *client) runCopyStep(ctx context.Context, source *cluster) {
-	o := operation{Kind: chooseElement(c.random, []operationKind{kindChanges, kindExport}), Tenant: chooseElement(c.random, []string{queueTenant, stableTenants[2]})}
+	o := operation{
+		Kind:   chooseElement(c.random, []operationKind{kindChanges, kindExport}),
+		Tenant: chooseElement(c.random, []string{queueTenant, stableTenants[2]}),
+	}
 	if !c.chooseInterval(ctx, &o) {
 		return
 	}

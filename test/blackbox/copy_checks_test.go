@@ -40,5 +40,6 @@ func (m *model) checkRestore(o *operation) {
 		m.verify(promiseRestore, tenant == nil || tenant.deleteStart < o.End, "the tenant was not restored", o, tenant)
 		return
 	}
-	m.verify(promiseRestore, o.Code == codeOK && tenant != nil && tenant.id == o.ID && m.hasRestoredValues(o), "the restored tenant differs", o, tenant, expected)
+	m.verify(promiseRestore, o.Code == codeOK && tenant != nil && tenant.id == o.ID &&
+		m.hasRestoredValues(o), "the restored tenant differs", o, tenant, expected)
 }

@@ -54,7 +54,9 @@ func (c *client) runLeaseStep(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	for ; ctx.Err() == nil; sleepWithContext(ctx, 10*time.Millisecond) {
-		put := operation{Kind: kindPut, Tenant: chooseElement(c.random, stableTenants), Key: formatKey(c.random.IntN(hotKeyCount)), Value: c.makeValue()}
+		put := operation{
+			Kind: kindPut, Tenant: chooseElement(c.random, stableTenants), Key: formatKey(c.random.IntN(hotKeyCount)), Value: c.makeValue(),
+		}
 		if c.send(put, 60*time.Millisecond).Code != codeOK {
 			continue
 		}

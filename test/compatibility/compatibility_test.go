@@ -76,7 +76,8 @@ func TestBackupsStayRestorable(t *testing.T) {
 			number := strconv.Itoa(index + 1)
 			t.Run(number, func(t *testing.T) {
 				cluster, store := startCluster(t, localcluster.Config{})
-				require.Equal(t, at, runOnBackup(t, clustertest.BuildBinary(t), cluster, "restore", filepath.Join(directory, backupName), "--number", number))
+				require.Equal(t, at,
+					runOnBackup(t, clustertest.BuildBinary(t), cluster, "restore", filepath.Join(directory, backupName), "--number", number))
 				checkRestoredTenants(t, store, listTenantsAt(expected, at), at)
 				if index == len(expected.BackupTimestamps)-1 {
 					checkSettings(t, store, expected)
@@ -128,7 +129,8 @@ func requireItems(t *testing.T, expected, actual []client.Item, message ...any) 
 	abbreviate := func(data []byte) string { return fmt.Sprintf("%.24q (%016x)", data, xxhash.Sum64(data)) }
 	formatItems := func(items []client.Item) (lines []string) {
 		for _, item := range items {
-			lines = append(lines, fmt.Sprintf("%s = %s at %d, deleted: %t", abbreviate(item.Key), abbreviate(item.Value), item.Timestamp, item.IsDeleted))
+			lines = append(lines,
+				fmt.Sprintf("%s = %s at %d, deleted: %t", abbreviate(item.Key), abbreviate(item.Value), item.Timestamp, item.IsDeleted))
 		}
 		return lines
 	}
@@ -189,7 +191,8 @@ func checkCurrentReads(t *testing.T, tenant *client.Tenant, record *tenantRecord
 			require.ErrorIs(t, err, client.ErrKeyNotFound)
 		} else {
 			require.NoError(t, err)
-			requireItems(t, versions[:1], []client.Item{{Key: write.Key, Value: result.Value, Timestamp: result.Version}}, "get in tenant %s", record.Name)
+			requireItems(t, versions[:1],
+				[]client.Item{{Key: write.Key, Value: result.Value, Timestamp: result.Version}}, "get in tenant %s", record.Name)
 		}
 	}
 	requireItems(t, record.listVisible(latest), scanTenant(t, tenant), "tenant %s", record.Name)
@@ -244,7 +247,9 @@ func checkNewWrites(t *testing.T, store *client.Client, expected *expectation) {
 func checkCleanup(t *testing.T, cluster *localcluster.Cluster, store *client.Client, expected *expectation) {
 	require.NoError(t, store.SetRetention(t.Context(), time.Second))
 	for _, snapshot := range expected.Snapshots {
-		record := expected.Tenants[max(slices.IndexFunc(expected.Tenants, func(record *tenantRecord) bool { return record.ID == snapshot.TenantID }), 0)]
+		record := expected.Tenants[max(slices.IndexFunc(expected.Tenants, func(record *tenantRecord) bool {
+			return record.ID == snapshot.TenantID
+		}), 0)]
 		tenant := store.OpenTenant(record.getInfo())
 		harness.WaitUntil(t, fmt.Sprintf("the watermark reaches snapshot %d", snapshot.ID), func() bool {
 			watermark, err := tenant.Watermark(t.Context())

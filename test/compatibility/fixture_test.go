@@ -165,7 +165,9 @@ func extractFixture(t *testing.T, path string) (directory string, expected *expe
 func startFixture(t *testing.T, directory string, clockOffset time.Duration) (*localcluster.Cluster, *client.Client) {
 	dataDirectories, err := filepath.Glob(filepath.Join(directory, "node-?"))
 	require.NoError(t, err)
-	return startCluster(t, localcluster.Config{Directory: directory, NodeCount: len(dataDirectories), BasePort: lockFixturePorts(t), ClockOffset: clockOffset})
+	return startCluster(t, localcluster.Config{
+		Directory: directory, NodeCount: len(dataDirectories), BasePort: lockFixturePorts(t), ClockOffset: clockOffset,
+	})
 }
 
 // lockFixturePorts returns basePort once no other test uses it.

@@ -64,7 +64,8 @@ func TestCommandsWorkOnFutureDataAfterClocksAreCorrected(t *testing.T) {
 	second := putValue(cluster, "second", "--after="+first.String())
 	require.Greater(t, second, first)
 	record.Writes = append(record.Writes, writeRecord{Key: []byte("corrected"), Value: []byte("second"), Timestamp: second})
-	_, err := runCommand(t, binary, addConnectionFlags(cluster, "put", "--tenant", record.Name, "forged", "value", "--after", second.Add(time.Hour).String())...)
+	_, err := runCommand(t, binary,
+		addConnectionFlags(cluster, "put", "--tenant", record.Name, "forged", "value", "--after", second.Add(time.Hour).String())...)
 	require.ErrorContains(t, err, "ahead of the clock")
 	require.Contains(t, requireOutput(cluster, "scan", "--tenant", record.Name, "--prefix", "corrected"), "second")
 	require.Contains(t, requireOutput(cluster, "export", "--tenant", record.Name), second.String())

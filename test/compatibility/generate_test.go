@@ -195,7 +195,8 @@ func (g *generator) setAccess(tenant *tenantRecord) {
 }
 
 func (g *generator) takeBackup(contents string) {
-	g.expected.BackupTimestamps = append(g.expected.BackupTimestamps, runOnBackup(g.t, g.binary, g.cluster, "backup", filepath.Join(contents, backupName)))
+	g.expected.BackupTimestamps = append(g.expected.BackupTimestamps,
+		runOnBackup(g.t, g.binary, g.cluster, "backup", filepath.Join(contents, backupName)))
 }
 
 // exportTenant exports at the timestamp of the last backup: everything the first time, and then the changes.

@@ -73,12 +73,15 @@ func waitForLogLine(t *testing.T, node *localcluster.Node, patterns ...string) {
 func waitUntilDown(t *testing.T, observer, node *localcluster.Node) {
 	harness.WaitUntil(t, node.Name+" is down in the status", func() bool {
 		status, err := observer.GetStatus(t.Context())
-		return err == nil && !slices.ContainsFunc(status.Nodes, func(listed localcluster.NodeStatus) bool { return listed.Address == node.Address && listed.IsLive })
+		return err == nil && !slices.ContainsFunc(status.Nodes, func(listed localcluster.NodeStatus) bool {
+			return listed.Address == node.Address && listed.IsLive
+		})
 	})
 }
 
 func readStatus(t *testing.T, cluster *localcluster.Cluster) apijson.Status {
-	return readJSON[apijson.Status](t, clustertest.BuildBinary(t), addConnectionFlags(cluster, "cluster", "status", "--timeout", harness.WaitTimeout.String())...)
+	return readJSON[apijson.Status](t, clustertest.BuildBinary(t),
+		addConnectionFlags(cluster, "cluster", "status", "--timeout", harness.WaitTimeout.String())...)
 }
 
 // startWorkload runs binary's parcel workload until the result is called, which verifies the history against all promises.

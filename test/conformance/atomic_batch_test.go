@@ -57,7 +57,9 @@ func (f atomicFixture) testHTTP(t *testing.T) {
 	written := f.http.send(t, "POST", atomicPath, body, "Idempotency-Key", "first").requireWrite(t)
 	require.Equal(t, written, f.http.send(t, "POST", atomicPath, body, "Idempotency-Key", "first").requireWrite(t))
 	failure := f.http.send(t, "POST", atomicPath, body, "Idempotency-Key", "second").requireJSON(t, 412)
-	require.Equal(t, []any{"condition_failed", 1.0, formatDecimal(written)}, []any{failure["code"], failure["failed_index"], failure["current_version"]})
+	require.Equal(t, []any{"condition_failed", 1.0, formatDecimal(written)}, []any{
+		failure["code"], failure["failed_index"], failure["current_version"],
+	})
 	require.Contains(t, failure["message"], `items[1], key "p/1/"`)
 	items := f.http.readPages(t, "/v1/tenants/acme/keys?prefix=p/1/&limit=1")
 	require.Len(t, items, 2)
@@ -91,7 +93,8 @@ func (f atomicFixture) testHTTPBadInput(t *testing.T) {
 	for _, rule := range []string{
 		`"group_delimiter":"/"`, `"group_depth":1`, `"group_delimiter":"/","group_depth":16`, `"group_delimiter":"/","group_depth":-1`, `"group_delimiter":"é","group_depth":1`,
 	} {
-		f.http.send(t, "POST", "/v1/tenants", `{"name":"invalid",`+rule+"}").requireError(t, 400, "invalid_argument", "one ASCII character and a depth of 1 to 15")
+		f.http.send(t, "POST", "/v1/tenants", `{"name":"invalid",`+rule+"}").requireError(t, 400, "invalid_argument",
+			"one ASCII character and a depth of 1 to 15")
 	}
 }
 
@@ -100,7 +103,8 @@ func (f atomicFixture) testRecreatedTenant(t *testing.T) {
 	path, _ := f.http.createTenant(t, "plain")
 	body := encodeItems(t, object{"key": []byte("a:b"), "value": ""})
 	for range f.http.cluster.Nodes {
-		f.http.send(t, "POST", path+"/write-atomic", body).requireError(t, 400, "invalid_argument", `key "a:b" is in no key group, because the tenant`)
+		f.http.send(t, "POST", path+"/write-atomic", body).requireError(t, 400, "invalid_argument",
+			`key "a:b" is in no key group, because the tenant`)
 	}
 	f.readText(t, "tenant delete plain")
 	created := f.readJSON(t, "tenant create plain --group-delimiter : --group-depth 1")
@@ -155,7 +159,8 @@ func (f atomicFixture) testGoClient(t *testing.T) {
 
 func (f atomicFixture) testCLI(t *testing.T) {
 	const command = "write-atomic -t acme -"
-	written := strings.TrimSpace(f.run(t, `{"key":"p/5/a","value":"text"} {"key":"cC81L2I=","value":"AAE=","encoding":"base64"}`, command).requireSuccess(t))
+	written := strings.TrimSpace(f.run(t,
+		`{"key":"p/5/a","value":"text"} {"key":"cC81L2I=","value":"AAE=","encoding":"base64"}`, command).requireSuccess(t))
 	for input, expected := range map[string]string{
 		`{"key":"p/5/b","check":true,"if_absent":true}`: `condition_failed: items[1], key "p/5/b": expected the key to be absent, but it has version ` + written,
 		`{"key":"p/5/b","value":"","if_match":null}`:    `items[1]: field "if_match"`,

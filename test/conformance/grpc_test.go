@@ -125,7 +125,8 @@ func testGRPCAdministration(t *testing.T, api pb.DriftproofClient, cluster *loca
 
 	require.Greater(t, invoke(t, api.DeleteTenant, &pb.DeleteTenantRequest{Name: "admin", Id: tenant.Id}).DeletedAt, tenant.CreatedAt)
 	require.Empty(t, invoke(t, api.ListTenants, &pb.ListTenantsRequest{}).Tenants)
-	requireEqualMessage(t, &pb.ListTenantsResponse{Tenants: []*pb.Tenant{tenant}}, invoke(t, api.ListTenants, &pb.ListTenantsRequest{At: &tenant.CreatedAt}))
+	requireEqualMessage(t, &pb.ListTenantsResponse{Tenants: []*pb.Tenant{tenant}},
+		invoke(t, api.ListTenants, &pb.ListTenantsRequest{At: &tenant.CreatedAt}))
 	snapshot := invoke(t, api.CreateSnapshot, &pb.CreateSnapshotRequest{Tenant: "admin", Ttl: "1h", At: &tenant.CreatedAt})
 	require.Equal(t, tenant.Id, snapshot.TenantId)
 	invoke(t, api.DeleteSnapshot, &pb.DeleteSnapshotRequest{Id: snapshot.Id})
@@ -181,7 +182,8 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 	extendedWrite := &pb.Write{Key: key}
 	extendedWrite.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
 	for _, header := range []string{"idempotency-key", "if-match", "if-none-match", "driftproof-after"} {
-		_, err := pb.NewDriftproofClient(connection).Put(metadata.AppendToOutgoingContext(t.Context(), header, "1"), &pb.PutRequest{Tenant: name, Key: key})
+		_, err := pb.NewDriftproofClient(connection).Put(metadata.AppendToOutgoingContext(t.Context(), header, "1"),
+			&pb.PutRequest{Tenant: name, Key: key})
 		assert.ErrorContains(t, err, "invalid_argument: metadata "+header)
 	}
 	for _, test := range []struct {

@@ -78,7 +78,8 @@ func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
 			requireService(t, cluster, healthy, cluster.Nodes[:2])
 
 			harness.WaitUntil(t, "the metrics show the evictions", func() bool {
-				evictedCount, err := cluster.Nodes[0].ReadMetric(t.Context(), fmt.Sprintf("driftproof_connections_evicted_total{class=%q}", scenario.evictedClass))
+				evictedCount, err := cluster.Nodes[0].ReadMetric(t.Context(),
+					fmt.Sprintf("driftproof_connections_evicted_total{class=%q}", scenario.evictedClass))
 				return err == nil && evictedCount > 0
 			})
 			for _, node := range cluster.Nodes {

@@ -44,7 +44,9 @@ func TestDashboardExplainsRefusedTokens(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, IsSecure: true})
 	runAdminCLI(t, cluster, "tenant create acme")
-	passwords := []string{"wrong", runAdminCLI(t, cluster, "token create --role read-write --tenant acme"), runAdminCLI(t, cluster, "token create --role monitor")}
+	passwords := []string{
+		"wrong", runAdminCLI(t, cluster, "token create --role read-write --tenant acme"), runAdminCLI(t, cluster, "token create --role monitor"),
+	}
 	runBrowser(t, "signIn", "https://"+cluster.Nodes[0].HTTPAddress, "PASSWORDS="+strings.Join(passwords, " "))
 }
 
@@ -101,7 +103,9 @@ func makeLargeStatus() *wire.ClusterStatus {
 		SafePoint: uint64(hlc.FromTime(now.Add(-15 * time.Minute))), Health: health, ClusterVersion: &wire.ClusterVersion{Active: 2, Required: 3},
 	}
 	for id := uint64(1); id <= 600; id++ {
-		node := &wire.NodeStatus{Node: &wire.Node{Id: id, Address: fmt.Sprintf("store-%d.example:7400", id), Zone: fmt.Sprint("zone-", id%3)}, ReplicaCount: 20}
+		node := &wire.NodeStatus{
+			Node: &wire.Node{Id: id, Address: fmt.Sprintf("store-%d.example:7400", id), Zone: fmt.Sprint("zone-", id%3)}, ReplicaCount: 20,
+		}
 		node.Live = id < 100 || id > 102
 		if node.Live {
 			node.ClockHealthy, node.ClockOffsetMs, node.LeaderCount = true, int64(300*math.Sin(float64(id*id))), 7

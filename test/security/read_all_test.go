@@ -68,7 +68,8 @@ func TestReadAllTokenSharesSnapshotsOnlyWithItsRole(t *testing.T) {
 		viaGRPC, err := pb.NewDriftproofClient(f.dial(test.creator)).CreateSnapshot(f.ctx, &pb.CreateSnapshotRequest{Tenant: "own", Ttl: "1h"})
 		require.NoError(t, err)
 		for _, id := range []uint64{viaClient.ID, viaGRPC.Id} {
-			require.ErrorIs(t, f.connect(test.refused).OpenTenant(tenant).DeleteSnapshot(f.ctx, id), client.ErrPermissionDenied, "released by another role")
+			require.ErrorIs(t, f.connect(test.refused).OpenTenant(tenant).DeleteSnapshot(f.ctx, id),
+				client.ErrPermissionDenied, "released by another role")
 			code, _ := f.sendHTTP(f.Nodes[0], test.refused, fmt.Sprintf("DELETE %s/snapshots/%d", ownPath, id))
 			require.Equal(t, "permission_denied", code)
 			require.NoError(t, f.connect(test.permitted).OpenTenant(tenant).DeleteSnapshot(f.ctx, id))

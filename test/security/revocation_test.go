@@ -75,7 +75,9 @@ func (f *fixture) revokeUntilConfirmed(id uint64, expected ...*localcluster.Node
 // runCommand returns the standard output and error of a command that succeeds.
 func (f *fixture) runCommand(token string, arguments ...string) string {
 	command := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), arguments...)
-	command.Env = []string{"DRIFTPROOF_ENDPOINTS=" + strings.Join(f.Endpoints(), ","), "DRIFTPROOF_CA_FILE=" + f.Security.CAFile, "DRIFTPROOF_TOKEN=" + token}
+	command.Env = []string{
+		"DRIFTPROOF_ENDPOINTS=" + strings.Join(f.Endpoints(), ","), "DRIFTPROOF_CA_FILE=" + f.Security.CAFile, "DRIFTPROOF_TOKEN=" + token,
+	}
 	output, err := command.CombinedOutput()
 	require.NoError(f.t, err, "%v: %s", arguments, output)
 	return string(output)
@@ -101,7 +103,8 @@ func TestEveryInterfaceNamesTheUnconfirmedNodes(t *testing.T) {
 	require.Equal(t, "invalid_argument", code)
 	require.NotContains(t, body, revoked.Token)
 	require.Contains(t, f.runCommand(administrator.Token, "token", "revoke", fmt.Sprint(id), "-o", "json"), expected)
-	require.Contains(t, f.runCommand(administrator.Token, "token", "revoke", fmt.Sprint(id)), fmt.Sprintf("node %d at %s\n", stoppedID, stopped.Address))
+	require.Contains(t, f.runCommand(administrator.Token, "token", "revoke", fmt.Sprint(id)),
+		fmt.Sprintf("node %d at %s\n", stoppedID, stopped.Address))
 	connection, err := grpc.NewClient(running.Address, administrator.DialOptions()...)
 	require.NoError(t, err)
 	defer connection.Close()

@@ -19,7 +19,8 @@ func (f *fixture) requireSnapshotRefusal(credentials auth.Credentials, tenant cl
 	f.t.Helper()
 	_, err := f.connect(credentials).OpenTenant(tenant).CreateSnapshot(f.ctx, ttl, client.At(at))
 	require.Regexp(f.t, expectedPattern, err)
-	_, err = pb.NewDriftproofClient(f.dial(credentials)).CreateSnapshot(f.ctx, &pb.CreateSnapshotRequest{Tenant: tenant.Name, Ttl: ttl.String(), At: new(uint64(at))})
+	_, err = pb.NewDriftproofClient(f.dial(credentials)).CreateSnapshot(f.ctx,
+		&pb.CreateSnapshotRequest{Tenant: tenant.Name, Ttl: ttl.String(), At: new(uint64(at))})
 	require.Regexp(f.t, expectedPattern, err)
 	_, body := f.sendHTTP(f.Nodes[0], credentials, fmt.Sprintf(`POST /v1/tenants/%s/snapshots {"ttl":"%s","at":"%d"}`, tenant.Name, ttl, at))
 	require.Regexp(f.t, expectedPattern, body)

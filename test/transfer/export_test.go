@@ -32,7 +32,8 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 	f := startFixture(t, localcluster.Config{})
 	source, target := f.createTenant("source"), f.createTenant("target")
 	textAt := f.put(source, "parcel/1", "Zürich <a&b>\n")
-	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n"%s,"timestamp":"%d"}`+"\n", "\t  \t\t", textAt), f.requireSuccess("", "export", "-t", "source"))
+	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n"%s,"timestamp":"%d"}`+"\n", "\t  \t\t", textAt),
+		f.requireSuccess("", "export", "-t", "source"))
 	since := f.put(source, "\xff\x00", "\x00\xfe", "empty", "", "largest", strings.Repeat("\"", client.MaxValueBytes))
 	full := f.requireSuccess("", "export", "-t", "source")
 	f.requireSuccess(full, "import", "-t", "target", "-")
@@ -46,7 +47,8 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 	require.Equal(t, f.readTenant(source), f.readTenant(target))
 
 	f.deleteTenant(source)
-	require.Equal(t, full, f.requireSuccess("", "export", "-t", "source", "--at", since.String()), "the output is repeatable, also after the deletion")
+	require.Equal(t, full, f.requireSuccess("", "export", "-t", "source", "--at", since.String()),
+		"the output is repeatable, also after the deletion")
 	unusedAt := f.store.SessionTimestamp()
 	f.createTenant("source", "successor", "1")
 	require.Equal(t, changes, f.requireSuccess("", "export", "-t", "source", "--since", since.String(), "--at", at.String()))

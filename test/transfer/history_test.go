@@ -54,7 +54,8 @@ func editManifest(t *testing.T, directory string, edit func(backup map[string]an
 	}
 	backups, err := json.Marshal(manifest.Backups)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"format_version":1,"sha256":"%x","backups":%s}`, sha256.Sum256(backups), backups), 0o600))
+	require.NoError(t,
+		os.WriteFile(path, fmt.Appendf(nil, `{"format_version":1,"sha256":"%x","backups":%s}`, sha256.Sum256(backups), backups), 0o600))
 }
 
 // restoreIntoNewCluster returns what readCluster finds after a restore.

@@ -109,7 +109,8 @@ func TestMixedBatchIsDispatched(t *testing.T) {
 	require.ErrorContains(t, n.CheckReady(), "unavailable: not initialized")
 	require.Equal(t, []wire.Code{unavailable, unavailable, ok}, n.submitAll(batch...))
 
-	_, err := n.initialize().Router().Control(n.ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
+	_, err := n.initialize().Router().Control(n.ctx,
+		&wire.ControlRequest{Operation: &wire.ControlRequest_GetStatus{GetStatus: &wire.GetStatusRequest{}}})
 	require.NoError(t, err)
 	require.NoError(t, n.CheckReady())
 	require.Equal(t, []wire.Code{ok, invalid, ok}, n.submitAll(batch...))

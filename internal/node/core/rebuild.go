@@ -66,7 +66,8 @@ func (n *Node) newRebuild(ctx context.Context, lostIDs []uint64) (*rebuild.Rebui
 		case report != nil:
 			attempt.Nodes = append(attempt.Nodes, node)
 		case !isLost && hasNode(active, node.Id):
-			return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d at %s does not answer: start it, or name it too if its disk is gone", node.Id, node.Address)
+			return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
+				"node %d at %s does not answer: start it, or name it too if its disk is gone", node.Id, node.Address)
 		}
 	}
 	if len(attempt.Nodes) == 0 {
