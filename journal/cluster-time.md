@@ -61,3 +61,13 @@ scripted cluster, because links that slow end the epochs. `TestSuccessiveFloorsD
 - The minimum was passed on for ever, and adopted from anyone. One node whose two clocks jumped together moved the cluster by 54 minutes.
   It is now dropped once the clocks catch up, sent only by a verified node, and refused from a node whose wall clock is ahead.
 - A node that started during a holdover followed its wall clock, and sessions waited 2.3 s. It now joins the holdover.
+
+## One node of two
+
+One of 1,500 long random runs had a timestamp an hour ahead. Its seed did not survive the next edit, and 4,500 more runs showed nothing. Reading gave a
+candidate, which a script confirmed at +59m59s. It is not known to be the same fault.
+
+With one of three nodes declared lost, a node that is cut off verifies its clock alone, as one node of a two-node cluster must. It started an hour
+ahead, took the correction for a step that all clocks share, and held the wrong time. Its wall clock was right by then, so its peer granted the ceiling.
+The first fix held only a time at which the node had granted ceilings. One of 600 seeds then still stamped 2.6 s in the past, under an earlier ceiling.
+One node of two now decides alone only if it is a shard's only voter. `TestLostNodeSeeds` generates this kind; 6 of its first 100 seeds failed before the fix.

@@ -120,6 +120,13 @@ func (c *Clock) updateTimeline(modify func(t *timeline, now hlc.Reading)) {
 	}
 }
 
+// SetSoleVoter sets whether this node is the only voter of a shard, which must serve while the other of two nodes is down.
+func (c *Clock) SetSoleVoter(isSoleVoter bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sample.isSoleVoter = isSoleVoter
+}
+
 // Tick runs the check, and returns a query and the nodes to send it to, if any.
 // maxGranted is at or above every ceiling that this node has granted.
 func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, targets []keyspace.NodeID) {

@@ -143,9 +143,10 @@ func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
 func TestVerdictOnEachSideOfAPartitionBetweenUnequalZones(t *testing.T) {
 	// Each letter is a node's zone. Zone a is cut off from the others.
 	for zones, expected := range map[string][]int{
-		"aaaaabbc": {0, 1, 2, 3, 4}, "aaabc": {0, 1, 2, 3, 4}, "aaabb": {3, 4}, "aaabbb": {0, 1, 2, 3, 4, 5}, "aab": {2}, "ab": nil,
+		"aaaaabbc": {0, 1, 2, 3, 4}, "aaabc": {0, 1, 2, 3, 4}, "aaabb": {3, 4}, "aaabbb": {0, 1, 2, 3, 4, 5}, "aab": {2}, "ab": {1},
 	} {
 		c := newTestCluster(len(zones), 1)
+		c.nodes[0].SetSoleVoter(len(zones) == 2)
 		for index, zone := range zones {
 			c.members[index].Zone, c.nodes[index].partition = string(zone), min(int(zone-'a'), 1)
 		}

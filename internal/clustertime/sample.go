@@ -45,6 +45,8 @@ type sampledNode struct {
 // sample is the nodes that a check asks, and their answers.
 type sample struct {
 	seed uint64
+	// isSoleVoter is set if this node alone is the majority of a shard. Otherwise one node of two needs the other anyway.
+	isSoleVoter bool
 	// nodes starts with this node.
 	nodes []sampledNode
 	// measurements holds only answers to queries from startedAt on.
@@ -110,7 +112,7 @@ func (s *sample) evaluateAnswers(now hlc.Reading, agrees func(measurement) bool)
 	hasWaited := now.Monotonic-s.startedAt >= redrawInterval
 	hasMajority := func(own, other nodeTotals) bool {
 		isLargeEnough := own.count >= minDecidingCount || 2*own.nodeWeight >= all.nodeWeight
-		isRemainder := (2*own.zoneWeight > all.zoneWeight && isLargeEnough) || all.count == 2
+		isRemainder := (2*own.zoneWeight > all.zoneWeight && isLargeEnough) || (all.count == 2 && s.isSoleVoter)
 		return own.count > other.count && 2*own.zoneWeight >= all.zoneWeight && (2*own.nodeWeight > all.nodeWeight || (hasWaited && isRemainder))
 	}
 	switch {

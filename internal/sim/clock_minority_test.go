@@ -86,3 +86,24 @@ func TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown(t *testing.T) {
 		client.MustPut(tenant, "key")
 	})
 }
+
+// With one of three nodes lost, a node that is cut off verifies its own clock.
+func TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		wrong, lost := c.Nodes[0], c.Nodes[2]
+		lost.Kill()
+		lost.lostID = lost.id
+		c.waitForSuccess("the node is declared lost", func() error { return client.DeclareLost(lost.id) })
+		c.Partition(wrong)
+		wrong.SetClockOffset(time.Hour)
+		wrong.Kill()
+		wrong.Start()
+		c.Sleep(3 * time.Second)
+		wrong.SetClockOffset(0)
+		c.Sleep(2 * time.Second)
+		c.HealNetwork()
+		c.Sleep(10 * time.Second)
+		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), 5*time.Second)
+	})
+}

@@ -99,3 +99,7 @@ func TestOneDeclarationEndsTheWaitForAMissingZone(t *testing.T) {
 		require.Equal(c, put.Timestamp, client.Get(tenant, "key", Read{}).Version)
 	})
 }
+
+func TestLostNodeSeeds(t *testing.T) {
+	runSeeds(t, RunLostNodeSeed, listSeeds(*firstSeed, getSeedCount(24, 2)))
+}

@@ -104,6 +104,7 @@ func (s *Store) sendHeartbeats(wantsReply bool) {
 	for _, node := range nodes {
 		s.sendHeartbeat(node, false, wantsReply)
 	}
+	s.config.Clock.SetSoleVoter(hasSoleVoter)
 	if hasSoleVoter {
 		s.peers.GrantToSelf(s.config.Clock.Read())
 	}

@@ -55,6 +55,10 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{clusterClockFile, "m.accepted.Admits(t.acceptedOffset, maxSkew)", "true"}},
 	},
 	{
+		name: "time-verified-alone", guard: inSimulation("TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp"), expected: wrongTimestamp,
+		edits: []edit{{clockSampleFile, " && s.isSoleVoter", ""}},
+	},
+	{
 		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `(?i)future_timestamp|ahead of the clock`,
 		edits: []edit{{clusterClockFile, "c.cover(t, maxGranted, now)", ""}},
 	},
