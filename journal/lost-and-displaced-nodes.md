@@ -36,7 +36,7 @@ peer keeps exchanging, and one that cannot report exchanges every 10 s.
 | The voters that answer are a majority | Chosen. Two destroyed nodes that share a shard cannot be declared, but that shard needs a restore anyway |
 
 The first version made an ID lost as soon as its node had quarantined it. That was wrong: with one node down, a second that booted on an old *copy*
-gave up the ID of its current disk too, which then quarantined itself. `TestOldCopyDoesNotGiveUpAnIDThatAShardNeeds` failed on that version. The node now
+gave up the ID of its current disk too, which then quarantined itself. `TestOldCopyDoesNotRetireAnIDThatAShardNeeds` failed on that version. The node now
 runs the operator's declaration for its former ID, until the check passes.
 
 The audit of the other paths found one more deletion. A second quarantine of one ID found its target name taken, took that for a crash in the middle of the

@@ -16,8 +16,8 @@ const (
 	maxFrameWait = router.DefaultTimeout / 2
 	// keepaliveInterval is how often a stream that is not being read shows the client's watchdog that the node is alive.
 	keepaliveInterval = pingTicks * tickInterval
-	// maxSmallShare is the inverse of the part of the budget's small bytes that one stream may hold.
-	maxSmallShare = 4
+	// One stream may hold the budget's small bytes divided by streamShareDivisor.
+	streamShareDivisor = 4
 )
 
 // heldMemory is a part of the budget.
@@ -93,7 +93,7 @@ func (s *serverStream) reserveResponse(cost, reservedBytes int64) (memory heldMe
 	switch unsentBytes := int64(s.unsentBytes) + cost; {
 	case unsentBytes <= membudget.SmallBytes: // The limit on connections allows for this much.
 		return heldMemory{}, true
-	case cost <= membudget.SmallBytes && unsentBytes <= s.budget.GetCapacity()/maxSmallShare && s.budget.TryAcquireSmall(cost):
+	case cost <= membudget.SmallBytes && unsentBytes <= s.budget.GetCapacity()/streamShareDivisor && s.budget.TryAcquireSmall(cost):
 		return heldMemory{smallBytes: cost}, true
 	case s.budget.TryAcquire(cost):
 		return heldMemory{largeBytes: cost}, true

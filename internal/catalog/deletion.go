@@ -106,7 +106,7 @@ func (c *Catalog) announceDeletion(ctx context.Context, deletion *wire.DeletionR
 	if err := c.config.Router.VisitShards(ctx, keyspace.TenantSpan(id), fence, func(*wire.Response) {}); err != nil {
 		return fmt.Errorf("announcing the deletion of tenant %d: %w", id, err)
 	}
-	// The record outlasts this line, so a change of controller can repeat the line but not skip it.
+	// The record is deleted after this log line, so a change of controller can repeat the line but not skip it.
 	c.config.Logger.Info("a tenant was deleted", "tenant", name, "tenant_id", uint64(id), "deleted_at", deletedAt.String())
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		t.delete(makeIDKey(deletionPrefix, uint64(id)))

@@ -140,7 +140,7 @@ func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
 	}
 }
 
-func TestVerdictOnEachSideOfAPartitionBetweenUnequalZones(t *testing.T) {
+func TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones(t *testing.T) {
 	// Each letter is a node's zone. Zone a is cut off from the others.
 	for zones, expected := range map[string][]int{
 		"aaaaabbc": {0, 1, 2, 3, 4}, "aaabc": {0, 1, 2, 3, 4}, "aaabb": {3, 4}, "aaabbb": {0, 1, 2, 3, 4, 5}, "aab": {2}, "ab": {1},

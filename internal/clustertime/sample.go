@@ -108,7 +108,7 @@ func (s *sample) evaluateAnswers(now hlc.Reading, agrees func(measurement) bool)
 			disagreeing.add(node)
 		}
 	}
-	// Shards outlive the zone with the most nodes, and one node of two. Those first get time to answer.
+	// Shards stay available without the largest zone, or one node of two. After redrawInterval, the other nodes therefore suffice.
 	hasWaited := now.Monotonic-s.startedAt >= redrawInterval
 	hasMajority := func(own, other nodeTotals) bool {
 		isLargeEnough := own.count >= minDecidingCount || 2*own.nodeWeight >= all.nodeWeight

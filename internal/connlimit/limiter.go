@@ -58,7 +58,7 @@ type classState struct {
 // Limiter is safe for concurrent use.
 type Limiter struct {
 	origin time.Time
-	// gracePeriod protects a connection that was just accepted or used. It is the longest that keeps maxBacklogDelay.
+	// gracePeriod protects a connection that was just accepted or used. With it, a full backlog drains within maxBacklogDelay.
 	gracePeriod time.Duration
 	// handshakePeriod replaces it from a connection's first byte until EndHandshake. handshakePeriod >= gracePeriod.
 	handshakePeriod time.Duration

@@ -82,7 +82,7 @@ func (m *Member) sendCommitted(to keyspace.ReplicaID, limit uint64) {
 }
 
 // receiveCommitted raises Raft's commit index in the only way that it offers, by a heartbeat. That also
-// raises the term to the sender's: Raft acknowledges its commit index to any leader that it has not outlived.
+// raises the term to the sender's: Raft acknowledges its commit index to any leader whose term is not below its own.
 // It skips a log with writes in flight, whose entry at that index Raft may be about to replace.
 func (m *Member) receiveCommitted(sender keyspace.ReplicaID, committed *wire.Committed) {
 	status, entry := m.raft.BasicStatus(), committed.Entry

@@ -115,7 +115,7 @@ func (l *Leader) HasAppliedCommitIndex() bool {
 	return l.member.commitIndex <= l.member.state.AppliedIndex
 }
 
-// Tick runs the leader's timers, and may end the leadership. It returns false unless the leader intends to stay.
+// Tick runs the leader's timers, and may end the leadership. It returns false while the leader should hand over or step down.
 func (l *Leader) Tick() bool {
 	conditions, now := l.member.host.Conditions(), l.member.now()
 	if l.hasQuorum() {

@@ -133,7 +133,7 @@ func (m *Member) Tick() bool {
 	return m.isActive
 }
 
-// IsIdle reports whether the member can do without ticks until it gets input, or its node's Conditions change in more than time and grants.
+// IsIdle reports whether the member needs no tick until it gets input, or its node's Conditions change in more than time and grants.
 func (m *Member) IsIdle() bool {
 	switch {
 	case m.recovery != nil:

@@ -170,15 +170,15 @@ func (a *Agent) Run(ctx context.Context) {
 // awaitNextReport ends a long interval early if placement is waiting for this node's news.
 func (a *Agent) awaitNextReport(ctx context.Context, interval time.Duration) error {
 	for ; interval > steadyReportInterval; interval -= newsInterval {
-		if err := a.config.Runtime.Sleep(ctx, newsInterval); err != nil || (a.baseSequence != 0 && a.hasPlacementNews()) {
+		if err := a.config.Runtime.Sleep(ctx, newsInterval); err != nil || (a.baseSequence != 0 && a.hasPlacementChange()) {
 			return err
 		}
 	}
 	return a.config.Runtime.Sleep(ctx, interval)
 }
 
-// hasPlacementNews reports whether a served shard has a term, descriptor or load split key that the controller lacks.
-func (a *Agent) hasPlacementNews() bool {
+// hasPlacementChange reports whether a served shard has a term, descriptor or load split key that the controller lacks.
+func (a *Agent) hasPlacementChange() bool {
 	return slices.ContainsFunc(a.config.Store.ListReplicas(), func(replica store.ReplicaStatus) bool {
 		if !replica.IsLeader || !replica.IsServing {
 			return false

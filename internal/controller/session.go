@@ -23,12 +23,13 @@ const (
 
 // session is the controller's state for one epoch of the catalog.
 type session struct {
-	config  Config
-	catalog *catalog.Catalog
-	cluster *cluster
-	limits  limitTable
-	monitor monitor
-	tenants tenantRanking
+	config      Config
+	catalog     *catalog.Catalog
+	cluster     *cluster
+	limits      limitTable
+	monitor     monitor
+	tenants     tenantRanking
+	tenantNames tenantNameCache
 	// tokenLog is nil until the cluster is large.
 	tokenLog atomic.Pointer[tokenLogSample]
 	// joinRefusal is the last one of checkGrowth, or nil.

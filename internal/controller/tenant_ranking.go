@@ -20,8 +20,7 @@ const (
 	// minTenantRate is the lowest rate that is not rounded to 0.
 	minTenantRate = 0.01
 	// tenantNameTimeout bounds the time for which a status waits for the catalog.
-	tenantNameTimeout = 250 * time.Millisecond
-	// maxCachedTenantNames bounds tenantRanking.names.
+	tenantNameTimeout    = 250 * time.Millisecond
 	maxCachedTenantNames = 1024
 )
 
@@ -30,8 +29,28 @@ type tenantRanking struct {
 	mutex       sync.Mutex
 	loads       tenantLoads
 	sampleCount int
-	// names never becomes stale, because the name of an ID never changes.
+}
+
+// tenantNameCache is safe for concurrent use. It never becomes stale, because the name of an ID never changes.
+type tenantNameCache struct {
+	mutex sync.Mutex
+	// len(names) <= maxCachedTenantNames.
 	names map[uint64]string
+}
+
+func (c *tenantNameCache) getName(tenant uint64) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.names[tenant]
+}
+
+func (c *tenantNameCache) setName(tenant uint64, name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.names == nil || len(c.names) >= maxCachedTenantNames {
+		c.names = map[uint64]string{}
+	}
+	c.names[tenant] = name
 }
 
 // listTenantLoads returns the wire.NodeMetrics.Tenants of each live node.
@@ -97,20 +116,11 @@ func (r *tenantRanking) listHighest() (hot, largest []*wire.TenantLoad) {
 
 // findTenantName returns "" if the tenant does not exist at timestamp at, or the catalog does not answer. at is 0 for a current read.
 func (s *session) findTenantName(ctx context.Context, tenant uint64, at hlc.Timestamp) string {
-	r := &s.tenants
-	r.mutex.Lock()
-	name := r.names[tenant]
-	r.mutex.Unlock()
-	if name != "" {
-		return name
+	name := s.tenantNames.getName(tenant)
+	if name == "" {
+		name, _ = s.catalog.ReadTenantName(ctx, keyspace.TenantID(tenant), at)
+		s.tenantNames.setName(tenant, name)
 	}
-	name, _ = s.catalog.ReadTenantName(ctx, keyspace.TenantID(tenant), at)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.names == nil || len(r.names) >= maxCachedTenantNames {
-		r.names = map[uint64]string{}
-	}
-	r.names[tenant] = name
 	return name
 }
 

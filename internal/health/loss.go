@@ -6,7 +6,7 @@ const (
 	// fullLossDelay is what a write can wait if every segment is lost once: TCP's minimum timeout for its request, append, acknowledgment and response.
 	// Few losses cost that much, so round trips hardly show them, but those few are the p99.
 	fullLossDelay = 4 * 200 * time.Millisecond
-	// minSegmentRate, a second, keeps an idle node's few retransmissions to a dead peer from counting as loss.
+	// At least minSegmentRate segments a second count as sent, so an idle node's retransmissions to a dead peer are no loss.
 	minSegmentRate = 1000
 )
 

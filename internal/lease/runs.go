@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxRunCount is how many restarts in isolation a rolled-back disk needs before a witness no longer notices it.
+// maxRunCount bounds a RunHistory. A witness cannot detect a rollback that this many isolated restarts have followed.
 const maxRunCount = 1024
 
 // BootID is a random, non-zero number that identifies one run of a node.

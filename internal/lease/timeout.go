@@ -74,7 +74,7 @@ func (t *Table) RecordMessages(node keyspace.NodeID, now hlc.Reading) (isHeartbe
 	return peer.IsAlive() && now.Monotonic-c.heartbeatAt >= RenewalInterval
 }
 
-// ListDueRenewals returns the peers to which only a heartbeat of its own can keep the promise of busySilence.
+// ListDueRenewals returns the busy peers that need a separate heartbeat to get a frame within busySilence.
 func (t *Table) ListDueRenewals(now hlc.Reading) (nodes []keyspace.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -109,7 +109,7 @@ func (t *Table) EndSilentEpochs(now hlc.Reading) (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-// HashExitToken returns what a run's heartbeats say about the token that is revealed once its process has exited.
+// HashExitToken returns the hash that a run's heartbeats carry. The token is revealed once its process has exited.
 func HashExitToken(token []byte) []byte {
 	hash := sha256.Sum256(token)
 	return hash[:]

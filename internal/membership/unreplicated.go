@@ -14,8 +14,8 @@ func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirme
 
 // confirmClusterSize asks every seed and every known node, until they have all answered or one knows a third node.
 func (m *Member) confirmClusterSize(ctx context.Context) error {
-	for interval := minPollInterval; !m.IsUnreplicated() &&
-		len(m.config.Router.ListNodes()) < minReplicatedNodeCount; interval = min(2*interval, maxPollInterval) {
+	isUndecided := func() bool { return !m.IsUnreplicated() && len(m.config.Router.ListNodes()) < minReplicatedNodeCount }
+	for interval := minPollInterval; isUndecided(); interval = min(2*interval, maxPollInterval) {
 		nodes, isComplete := m.config.Router.ListNodes(), true
 		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
 		for _, answer := range m.exchangeWith(ctx, addresses) {

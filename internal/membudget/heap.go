@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// headroomBytes holds the 14 or so copies that a node makes of the largest value.
+	// headroomBytes is for the copies, about 14, that a node makes of the largest value.
 	headroomBytes = 14 * keyspace.MaxValueBytes
 	// minAdmittedBytesPerSecond pass even if the heap is full, with bursts of burstDuration. An occasional value is not what fills it.
 	minAdmittedBytesPerSecond = 16 << 20

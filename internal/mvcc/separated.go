@@ -22,7 +22,7 @@ const (
 
 // valueCounters count the bytes of separated values.
 type valueCounters struct {
-	// unflushedBytes got pointers since the last flush began. The Raft log keeps them until the next.
+	// unflushedBytes counts the values that got pointers since the last flush began. The Raft log keeps them until the next.
 	unflushedBytes atomic.Int64
 	// removedBytes were swept or purged since the last measurement of the live bytes.
 	removedBytes atomic.Int64

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// minReservedDescriptors covers the Raft log, which has two for each segment and spare, and the outgoing connections of a small cluster.
+	// minReservedDescriptors covers the Raft log, which has two for each segment, used or spare, and the outgoing connections of a small cluster.
 	minReservedDescriptors = 128
 	minDescriptorLimit     = 2 * minReservedDescriptors
 	// memoryPerClientConnection keeps idle connections, of up to about 64 KiB each, within the Go heap's half of --memory.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoneClientStartsNoRounds(t *testing.T) {
+func TestSingleClientStartsNoRounds(t *testing.T) {
 	for latency := 10 * time.Microsecond; latency < time.Second; latency *= 2 {
 		require.Zero(t, chooseInterval(1/latency.Seconds(), latency), latency)
 	}

@@ -71,7 +71,7 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 		return nil, err
 	}
 	for _, shard := range plan.Shards {
-		// Clients may know generations that only the lost nodes had. None rises by one in each millisecond.
+		// Clients may know generations that only the lost nodes had. No generation reaches the Unix time in milliseconds.
 		shard.Shard.Generation = uint64(hlc.Timestamp(plan.Floor).UnixMilli())
 	}
 	for _, step := range planReplacements(plan) {

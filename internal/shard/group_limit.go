@@ -48,7 +48,7 @@ func (g *groupLimiter) enqueue(start keyspace.Key, sequence uint64) {
 	g.queue = append(g.queue, queuedGroup{start: start, sequence: sequence})
 }
 
-// restrictTo forgets the groups outside span, whose deletes this leader no longer sees.
+// restrictTo removes the groups outside span, whose deletes this leader no longer sees.
 func (g *groupLimiter) restrictTo(span keyspace.Span) {
 	isOutside := func(start keyspace.Key) bool { return !span.Contains(start.Tenant(), start.UserKey()) }
 	if g.running != nil {

@@ -27,7 +27,7 @@ func newReplicaWithHolds(t *testing.T, holds []mvcc.Hold) (*Replica, *holdHost) 
 	host := &holdHost{batch: openTestEngine(t).NewBatch(), holds: mvcc.MakeHolds(holds)}
 	t.Cleanup(func() { require.NoError(t, host.batch.Commit()) })
 	state := &wire.ShardState{Shard: &wire.Descriptor{ShardId: 2, StartKey: keyspace.FullSpan().Start}}
-	return &Replica{host: host, state: state, view: newView(state)}, host
+	return &Replica{host: host, state: state, view: newView(state, nil)}, host
 }
 
 func raiseWatermark(r *Replica, watermark hlc.Timestamp) *wire.HoldChange {

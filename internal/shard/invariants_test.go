@@ -95,7 +95,7 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 				host:   host,
 				log:    &raftlog.Group{},
 				state:  state,
-				view:   newView(state),
+				view:   newView(state, nil),
 				fences: map[keyspace.TenantID]*wire.Fence{},
 			}
 			mutation := &wire.Mutation{Kind: wire.MutationKind_MUTATION_KIND_PUT, TenantId: tenant, Key: []byte("key"), Timestamp: stamp + 1}

@@ -16,7 +16,7 @@ import (
 //  1. The left shard locks: it promises to keep its descriptor, watermark and holds.
 //  2. The right shard freezes, and serves nothing.
 //  3. Once every node has flushed both steps, the right shard seals. If that
-//     takes too long, or anything else is amiss, it aborts by raising its generation.
+//     takes too long, or a precondition fails, it aborts by raising its generation.
 //  4. The left shard absorbs a sealed shard, and unlocks after an abort.
 //
 // Only step 3 needs all replicas, and it can be abandoned, so a failed node never

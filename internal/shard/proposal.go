@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -87,7 +88,7 @@ func (p *pipeline) addWrite(to *proposal, write *pendingWrite) {
 }
 
 // visitWrites yields the pending writes to one key, newest first.
-func (p *pipeline) visitWrites(tenant keyspace.TenantID, key []byte) func(func(*pendingWrite) bool) {
+func (p *pipeline) visitWrites(tenant keyspace.TenantID, key []byte) iter.Seq[*pendingWrite] {
 	return func(yield func(*pendingWrite) bool) {
 		if len(p.newestWrites) == 0 {
 			return
@@ -119,12 +120,7 @@ func (r *Replica) propose(p *proposal) {
 	if p.changesDescriptor() || len(p.reads) > 0 {
 		l.AnnounceCommits()
 	}
-	data, err := p.command.MarshalVT()
-	if err != nil {
-		r.host.Fail(err)
-		return
-	}
-	l.Propose(data, p.command.NewDescriptor)
+	l.Propose(wire.Marshal(&p.command), p.command.NewDescriptor)
 }
 
 // finishProposals releases the results and reads of the proposals that the engine now holds.

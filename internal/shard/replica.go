@@ -40,7 +40,7 @@ type Replica struct {
 // Open starts the replica that stored describes. log is its group in the node's Raft log.
 func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group, promise *consensus.Promise) (r *Replica, err error) {
 	r = &Replica{
-		config: config, host: host, log: log, state: stored.State, holds: stored.Holds, view: newView(stored.State, stored.Holds...),
+		config: config, host: host, log: log, state: stored.State, holds: stored.Holds, view: newView(stored.State, stored.Holds),
 		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)),
 	}
 	for _, fence := range stored.Fences {
@@ -93,7 +93,7 @@ func (r *Replica) Tick() bool {
 	return r.HasWork() || r.currentStatus() != *r.status.Load()
 }
 
-// IsIdle reports whether the replica can do without ticks until it gets input, its node's Conditions
+// IsIdle reports whether the replica needs no tick until it gets input, its node's Conditions
 // change in more than time and grants, or a watermark is due.
 func (r *Replica) IsIdle() bool {
 	return r.state.Merge == nil && len(r.parked) == 0 && (r.leader == nil || !r.leader.hasCalls()) && r.Member.IsIdle()

@@ -79,7 +79,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	batch, stamp := r.host.Batch(), hlc.Timestamp(r.state.Stamp)
 	previous := r.view
 	r.state.Shard, r.state.Merge = reshape.Shard, reshape.Merge
-	r.view = newView(r.state, r.holds...)
+	r.view = newView(r.state, r.holds)
 	// Reads and sweeps in progress are dropped unless the step changes neither the span nor its owner (G4).
 	if reshape.Created != nil || reshape.Absorbed != nil || previous.IsFrozen != r.view.IsFrozen {
 		previous.invalidate()
@@ -90,19 +90,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	r.cleanup.recordGarbage(r.state.Stamp)
 	switch {
 	case reshape.Created != nil:
-		right := mvcc.StoredShard{State: consensus.NewState(reshape.Created), Fences: r.listFences(reshape.Created.Span())}
-		right.State.Stamp, right.State.Watermark = r.state.Stamp, r.state.Watermark
-		right.State.MemberRuns = r.state.MemberRuns
-		right.State.SafePointVersion, right.Holds = r.state.SafePointVersion, r.holds.SelectSpan(reshape.Created.Span())
-		batch.PutState(right.State)
-		batch.AddHolds(reshape.Created.ID(), right.Holds)
-		for _, fence := range right.Fences {
-			batch.PutFence(reshape.Created.ID(), fence)
-		}
-		batch.SplitShard(r.state.Shard.ID(), reshape.Created, stamp)
-		r.host.CreateReplica(right)
-		r.state.SplitOffShardId = reshape.Created.ShardId
-		r.load.reset()
+		r.applySplit(reshape.Created)
 	case reshape.Absorbed != nil:
 		r.absorb(previous.Span, reshape.Absorbed, reshape.AbsorbedFences, mvcc.DecodeHolds(reshape.AbsorbedHolds))
 		batch.MergeShard(r.state.Shard.ID(), reshape.Absorbed.Shard, stamp)
@@ -116,6 +104,24 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 		l.groups.restrictTo(r.view.Span)
 		l.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
+}
+
+// applySplit creates the right half, which inherits the stamp, the watermark, and the fences and holds of its span (S1).
+func (r *Replica) applySplit(created *wire.Descriptor) {
+	batch := r.host.Batch()
+	right := mvcc.StoredShard{State: consensus.NewState(created), Fences: r.listFences(created.Span())}
+	right.State.Stamp, right.State.Watermark = r.state.Stamp, r.state.Watermark
+	right.State.MemberRuns = r.state.MemberRuns
+	right.State.SafePointVersion, right.Holds = r.state.SafePointVersion, r.holds.SelectSpan(created.Span())
+	batch.PutState(right.State)
+	batch.AddHolds(created.ID(), right.Holds)
+	for _, fence := range right.Fences {
+		batch.PutFence(created.ID(), fence)
+	}
+	batch.SplitShard(r.state.Shard.ID(), created, hlc.Timestamp(r.state.Stamp))
+	r.host.CreateReplica(right)
+	r.state.SplitOffShardId = created.ShardId
+	r.load.reset()
 }
 
 // listFences returns the fences of the tenants that overlap span, in tenant order.

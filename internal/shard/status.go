@@ -81,9 +81,9 @@ type View struct {
 	isInvalid atomic.Bool
 }
 
-func newView(state *wire.ShardState, holds ...mvcc.Hold) *View {
+func newView(state *wire.ShardState, holds mvcc.Holds) *View {
 	view := &View{Shard: state.Shard.ID(), Span: state.Shard.Span(), IsFrozen: state.Merge.IsFrozen()}
-	view.holds.Store(new(mvcc.Holds(holds)))
+	view.holds.Store(&holds)
 	view.watermark.Store(state.Watermark)
 	return view
 }

@@ -57,7 +57,7 @@ func TestQuarantinedIDIsLostWithoutTheCatalog(t *testing.T) {
 	})
 }
 
-func TestOldCopyDoesNotGiveUpAnIDThatAShardNeeds(t *testing.T) {
+func TestOldCopyDoesNotRetireAnIDThatAShardNeeds(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		node, client := c.Nodes[2], c.NewClient()
 		old := node.CopyDisk()

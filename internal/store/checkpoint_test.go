@@ -63,7 +63,7 @@ func TestCheckpointWaitsForTheCycleInProgress(t *testing.T) {
 	})
 }
 
-func TestNodeWithoutTheCatalogExcludesNobody(t *testing.T) {
+func TestNodeWithoutTheCatalogExcludesNoPeer(t *testing.T) {
 	runWithStore(t, func(f *storeFixture) {
 		f.interceptCheckpoint = func(*wire.Checkpoint) error { return errCatalogDown }
 		f.stopPeer(3)

@@ -9,7 +9,7 @@ import (
 )
 
 // Drain hands over every leadership that another replica can take, and accepts no more. It returns
-// once the node's shards can do without it as well as they ever will, or with ctx's error.
+// once no shard needs this node to elect a leader or to complete a majority, or with ctx's error.
 func (s *Store) Drain(ctx context.Context) error {
 	s.isDraining.Store(true)
 	s.tickWorkers()

@@ -124,18 +124,18 @@ func (s *Store) openFile(id ID) (*file, *handle, error) {
 	return source, opened, s.cacheHandle(source, opened).release()
 }
 
-// cacheHandle returns the handle that opened displaces, or nil.
-func (s *Store) cacheHandle(source *file, opened *handle) (displaced *handle) {
+// cacheHandle returns the handle that opened evicts, or nil.
+func (s *Store) cacheHandle(source *file, opened *handle) (evicted *handle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if displaced, source.handle = source.handle, opened; displaced != nil {
-		return displaced
+	if evicted, source.handle = source.handle, opened; evicted != nil {
+		return evicted
 	}
 	if s.opened = append(s.opened, source); len(s.opened) > s.config.MaxOpenFiles {
-		displaced, s.opened[0].handle = s.opened[0].handle, nil
+		evicted, s.opened[0].handle = s.opened[0].handle, nil
 		s.opened = s.opened[1:]
 	}
-	return displaced
+	return evicted
 }
 
 func (s *Store) closeFile(closed *file) error {

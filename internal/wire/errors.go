@@ -62,11 +62,7 @@ func EncodeResult(result Marshaler, err error) *Response {
 	if err != nil {
 		return ErrorResponse(err)
 	}
-	value, err := result.MarshalVT()
-	if err != nil {
-		return Refusef(Code_CODE_OUTCOME_UNKNOWN, "encoding the response: %v", err)
-	}
-	return &Response{Value: value}
+	return &Response{Value: Marshal(result)}
 }
 
 // Err returns nil for CODE_OK and an *Error otherwise.

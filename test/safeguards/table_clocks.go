@@ -31,7 +31,7 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{clockSampleFile, "return own.count > other.count && ", "return own.count > other.count+1 || "}},
 	},
 	{
-		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestVerdictOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
+		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
 		edits: []edit{{clockSampleFile, "zoneWeight / sampledCounts[member.Zone]", "1"}},
 	},
 	{

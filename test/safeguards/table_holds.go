@@ -60,11 +60,11 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/shard/reshape.go", "r.holds.SelectSpan(reshape.Created.Span())", "nil"}},
+		edits: []edit{{"internal/shard/reshape.go", "r.holds.SelectSpan(created.Span())", "nil"}},
 	},
 	{
 		name: "S1-split-stores-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/shard/reshape.go", "batch.AddHolds(reshape.Created.ID(), right.Holds)", ""}},
+		edits: []edit{{"internal/shard/reshape.go", "batch.AddHolds(created.ID(), right.Holds)", ""}},
 	},
 	{
 		name: "S2-merge-adds-holds", guard: inSimulation("TestMergeAddsTheHoldsThatItsWatermarkPasses"), expected: lostHold,

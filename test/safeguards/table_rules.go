@@ -90,7 +90,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the split`,
-		edits: []edit{{"internal/shard/reshape.go", ", Fences: r.listFences(reshape.Created.Span())", ""}},
+		edits: []edit{{"internal/shard/reshape.go", ", Fences: r.listFences(created.Span())", ""}},
 	},
 	{
 		name: "S1-split-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the split`,
