@@ -53,6 +53,7 @@ func newParcelSpec() loadSpec {
 func newParcelCommand() *cobra.Command {
 	b := &parcelBenchmark{rig: newDenseRig(), spec: newParcelSpec()}
 	b.nodeCount, b.coresPerNode, b.shardCount, b.memory, b.needsFaults = 18, 1, 120, "256MiB", true
+	b.spec.NeedsTimeline = true
 	command := b.newCommand("parcel", "Highest open-loop rate within the latency limits on the fleet-density rig", b.run)
 	command.Example = "  bench/run.sh parcel --rate 50000 --duration 8s --keys 100000 --profile cpu.pprof"
 	addLoadFlags(command, &b.spec)
@@ -163,6 +164,7 @@ func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, d
 		}
 	}
 	fmt.Printf("rate %.0f for %s: %s\n", spec.Rate, duration, result)
+	fmt.Printf("    each second's p99: %s\n", b.session.buildTimeline())
 	if b.isFullLength(duration) {
 		fmt.Print(storage.formatFigures(spec, float64(result.classes[writeClass].Count), b.retention))
 	}
