@@ -18,9 +18,9 @@ type Read struct {
 	route *wire.Route
 	// fences are those of the span, for a checksum.
 	fences []*wire.Fence
-	// cacheEntry, if set, takes the result of a get.
-	cache      *Cache
-	cacheEntry *cacheEntry
+	// cache takes the result of a get, unless reservation is 0.
+	cache       *Cache
+	reservation cacheReservation
 	// measurement, if set, replaces a scan.
 	measurement *groupMeasurement
 }
@@ -83,8 +83,8 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 			version = mvcc.Version{Timestamp: read.Timestamp, Deleted: true}
 		}
 		// A sweep that overtook the read may have removed what it should have seen.
-		if read.cacheEntry != nil && err == nil && uint64(read.Timestamp) >= read.view.watermark.Load() {
-			read.cache.fill(read.cacheEntry, version)
+		if read.reservation != 0 && err == nil && uint64(read.Timestamp) >= read.view.watermark.Load() {
+			read.cache.fill(read.reservation, tenant, request.Key, version)
 		}
 		return read.describeVersion(version), err
 	}

@@ -202,13 +202,13 @@ func (r *Replica) startRead(read Read) {
 
 func (r *Replica) startCachedGet(read Read) {
 	cache, owner, tenant, key := r.host.Cache(), r.leader.cacheOwner, read.Call.tenant(), read.Call.Request.Key
-	if version := cache.get(owner, tenant, key, read.Timestamp); version != nil {
-		read.Call.Finish(read.describeVersion(*version))
+	if version, isCached := cache.get(owner, tenant, key, read.Timestamp); isCached {
+		read.Call.Finish(read.describeVersion(version))
 		return
 	}
 	// Only a read at or above the applied stamp is sure to see the newest version.
 	if read.Timestamp >= hlc.Timestamp(r.state.Stamp) {
-		read.cache, read.cacheEntry = cache, cache.reserve(owner, hashKey(tenant, key), tenant, key)
+		read.cache, read.reservation = cache, cache.reserve(owner, hashKey(tenant, key), tenant, key)
 	}
 	r.host.StartRead(read)
 }

@@ -191,8 +191,8 @@ func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.
 		case wire.MutationKind_MUTATION_KIND_REJECTED, wire.MutationKind_MUTATION_KIND_BATCH_RESULT:
 		}
 	}
-	switch version := r.host.Cache().get(r.leader.cacheOwner, tenant, key, hlc.Max); {
-	case version == nil:
+	switch version, isCached := r.host.Cache().get(r.leader.cacheOwner, tenant, key, hlc.Max); {
+	case !isCached:
 		return r.host.Reader().GetTimestamp(tenant, key)
 	case version.Deleted:
 		return 0, nil
