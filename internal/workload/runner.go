@@ -19,8 +19,6 @@ import (
 
 const (
 	progressInterval = time.Second
-	// maxQueuedArrivals bounds the open loop's backlog. A further arrival is dropped and counts as a miss.
-	maxQueuedArrivals = 1 << 18
 	// retryTimeout bounds the retries of one call in the load phase or the read-back.
 	retryTimeout = time.Minute
 	// The delay before a retry doubles from retryDelay to maxRetryDelay.
@@ -69,25 +67,25 @@ func (r *runner) measure(ctx context.Context, execute operation) time.Duration {
 	})
 	defer stopProgress()
 
-	var arrivals chan time.Time
-	if r.Rate > 0 {
-		arrivals = make(chan time.Time, maxQueuedArrivals)
-	}
 	var workers sync.WaitGroup
-	for range r.Concurrency {
+	startWorker := func(arrivals *arrivalQueue) {
 		w := &worker{runner: r, execute: execute, random: r.newRandom(), start: start, cancel: func() {}}
 		workers.Go(func() { w.run(ctx, arrivals, end) })
 	}
-	if arrivals != nil {
-		r.scheduleArrivals(ctx, arrivals, start, end)
+	if r.Rate > 0 {
+		r.scheduleArrivals(ctx, newArrivalQueue(r.Concurrency, startWorker), start, end)
+	} else {
+		for range r.Concurrency {
+			startWorker(nil)
+		}
 	}
 	workers.Wait()
 	return max(time.Since(start), 0)
 }
 
 // scheduleArrivals sends each arrival at or after its scheduled time, however slow the answers are.
-func (r *runner) scheduleArrivals(ctx context.Context, arrivals chan<- time.Time, start, end time.Time) {
-	defer close(arrivals)
+func (r *runner) scheduleArrivals(ctx context.Context, arrivals *arrivalQueue, start, end time.Time) {
+	defer arrivals.close()
 	random, now := r.newRandom(), time.Now()
 	origin, seconds := start.Add(-r.Warmup), 0.0
 	for {
@@ -103,12 +101,8 @@ func (r *runner) scheduleArrivals(ctx context.Context, arrivals chan<- time.Time
 			}
 			now = time.Now()
 		}
-		select {
-		case arrivals <- scheduled:
-		default:
-			if !scheduled.Before(start) {
-				r.stats.recordFailure(errDropped)
-			}
+		if !arrivals.addArrival(scheduled) && !scheduled.Before(start) {
+			r.stats.recordFailure(errDropped)
 		}
 	}
 }
@@ -128,7 +122,7 @@ type worker struct {
 	receipt router.Receipt
 }
 
-func (w *worker) run(ctx context.Context, arrivals <-chan time.Time, end time.Time) {
+func (w *worker) run(ctx context.Context, arrivals *arrivalQueue, end time.Time) {
 	defer func() { w.cancel() }()
 	ctx = router.WithReceipt(ctx, &w.receipt)
 	if arrivals == nil {
@@ -137,7 +131,7 @@ func (w *worker) run(ctx context.Context, arrivals <-chan time.Time, end time.Ti
 		}
 		return
 	}
-	for scheduled := range arrivals {
+	for scheduled := range arrivals.takeArrivals {
 		if ctx.Err() == nil {
 			w.call(ctx, scheduled)
 		}
