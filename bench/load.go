@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/workload"
@@ -21,6 +23,8 @@ const (
 
 	// loadGCPercent keeps the generator's own garbage collection out of the latencies, at the cost of its memory.
 	loadGCPercent = 400
+	// A generator's heap grows to nine times its ballast, which is then under 4% of the machine's memory.
+	ballastDivisor, maxBallastBytes = 256, 384 << 20
 	// preloadConcurrency is the number of calls in flight over all processes while the keys are loaded.
 	preloadConcurrency = 1024
 )
@@ -67,6 +71,7 @@ func newLoadCommand() *cobra.Command {
 			return err
 		}
 		debug.SetGCPercent(loadGCPercent)
+		defer runtime.KeepAlive(allocateBallast())
 		events, runs := json.NewEncoder(os.Stdout), json.NewDecoder(os.Stdin)
 		var measurement *workload.Measurement
 		if spec.NeedsTimeline {
@@ -83,6 +88,14 @@ func newLoadCommand() *cobra.Command {
 		})
 		return err
 	}}
+}
+
+// allocateBallast returns memory that is never touched but counts as live heap. A collection stalls a generator for
+// over 10 ms, and with its small heap that would happen to more than 1% of the operations (journal/tail-latency.md).
+func allocateBallast() []byte {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system) // It fails only for an invalid address.
+	return make([]byte, min(system.Totalram*uint64(system.Unit)/ballastDivisor, maxBallastBytes))
 }
 
 type runPlanner = func(previous *workload.Summary, next *workload.Config) bool
