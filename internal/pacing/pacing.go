@@ -6,6 +6,9 @@
 // and a short sleep idles the core for a millisecond. A Pacer instead waits for
 // a byte that it sends to itself through the network poller: it resumes behind
 // every request that was ready, and at once if there is none.
+//
+// With several cores, a request's goroutine also waits in the run queue of a busy scheduler slot.
+// Only a slot with no work of its own steals from there, so a Pacer then sleeps briefly instead.
 package pacing
 
 import (
@@ -13,16 +16,18 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"sync/atomic"
 	"time"
 )
 
-// Background work runs for a fifth of the time that it last had to wait, within these bounds, for each core.
-// The first core counts half, because requests have no other to run on.
+// Background work runs for a tenth of the time that it last had to wait, and at most maxQuantum, for each core.
 const (
-	waitDivisor = 5
-	minQuantum  = 250 * time.Microsecond
-	maxQuantum  = time.Millisecond
+	waitDivisor = 10
+	minQuantum  = 125 * time.Microsecond
+	maxQuantum  = 500 * time.Microsecond
+	// stealDelay is longer than the scheduler's search for a runnable goroutine.
+	stealDelay = 30 * time.Microsecond
 	// maxUrgencyFactor multiplies the quantum at an urgency of 1 (journal/overload.md).
 	maxUrgencyFactor = 32
 )
@@ -34,10 +39,13 @@ type Pacer struct {
 	reader, writer *os.File
 	// Pace(0) returns at once for quantum from quantumStart, which is a time since origin.
 	quantumStart, quantum atomic.Int64
-	// turn holds a value while a call of Pace waits for its byte. Further calls queue
+	// turn holds a value while a call of Pace yields. Further calls queue
 	// behind it, so that the share of background work does not grow with the number of its tasks.
 	turn   chan struct{}
 	polled chan struct{}
+	// These belong to the holder of turn. goroutineCounts are the runnable and the running ones.
+	timer           *preciseTimer
+	goroutineCounts [2]metrics.Sample
 }
 
 // New returns a running Pacer. The caller closes it after the last call of Pace.
@@ -46,7 +54,12 @@ func New() (*Pacer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pacer{origin: time.Now(), coreCount: runtime.GOMAXPROCS(0), reader: reader, writer: writer}
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return nil, errors.Join(err, reader.Close(), writer.Close())
+	}
+	p := &Pacer{origin: time.Now(), coreCount: runtime.GOMAXPROCS(0), reader: reader, writer: writer, timer: timer}
+	p.goroutineCounts = [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}}
 	p.turn, p.polled = make(chan struct{}, 1), make(chan struct{}, 1)
 	go p.readPipe()
 	return p, nil
@@ -54,7 +67,7 @@ func New() (*Pacer, error) {
 
 // Close stops the Pacer.
 func (p *Pacer) Close() error {
-	return errors.Join(p.writer.Close(), p.reader.Close())
+	return errors.Join(p.writer.Close(), p.reader.Close(), p.timer.close())
 }
 
 // Pace is called often by long loops. Once their quantum has ended, it blocks until waiting requests have run.
@@ -69,15 +82,28 @@ func (p *Pacer) Pace(urgency float64) {
 		return
 	}
 	start := time.Since(p.origin)
-	p.waitForPoll()
+	p.yieldToRequests()
 	end := time.Since(p.origin)
-	quantum := min(max((end-start)/waitDivisor, minQuantum), maxQuantum)
-	p.quantum.Store(int64(time.Duration(p.coreCount)*quantum - quantum/2))
+	p.quantum.Store(int64(max(time.Duration(p.coreCount)*min((end-start)/waitDivisor, maxQuantum), minQuantum)))
 	p.quantumStart.Store(int64(end))
 }
 
 func (p *Pacer) isInQuantum(urgency float64) bool {
 	return float64(int64(time.Since(p.origin))-p.quantumStart.Load()) < float64(p.quantum.Load())*math.Pow(maxUrgencyFactor, urgency)
+}
+
+// yieldToRequests returns at once if a scheduler slot is idle, because that slot polls the network and runs the timers.
+func (p *Pacer) yieldToRequests() {
+	if p.coreCount == 1 {
+		p.waitForPoll()
+		return
+	}
+	metrics.Read(p.goroutineCounts[:])
+	if runnableCount, runningCount := p.goroutineCounts[0].Value.Uint64(), p.goroutineCounts[1].Value.Uint64(); runnableCount > 0 {
+		p.timer.sleep(stealDelay)
+	} else if runningCount >= uint64(p.coreCount) {
+		p.waitForPoll()
+	}
 }
 
 func (p *Pacer) waitForPoll() {
