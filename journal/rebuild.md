@@ -23,7 +23,7 @@ None of the rejected ones was built; they failed on paper.
   So the plan must come out the same twice, and the controller checks it against its directory.
 - **The log's tail is committed.** A write is acknowledged once the survivor has logged it, and the commit notice travels only with the next
   message. Without this step the last write before the failure was lost (`S8-log-tail`). The price: a survivor that was cut off may hold an entry that a later
-  leader replaced. It stops before a change of members, which could destroy the survivor, or give it a majority again without a floor.
+  leader replaced. It first stopped before any change of members; [the review](storage-review.md) showed that this lost writes.
 - **The floor** is the highest clock and ceiling of all nodes, taken after the longest lead that a ceiling can have (about 5 s). Waiting is simpler than adding
   that lead, which would make sessions wait on every other shard. It also outlasts the leases.
 - **The generation** is the floor in milliseconds. The highest known one plus a margin fails when a rebuilt shard is itself lost with all replicas.
@@ -33,4 +33,4 @@ None of the rejected ones was built; they failed on paper.
 
 The catalog is not rebuilt: a survivor that missed entries would reuse tenant, shard and node IDs. Lost nodes that are in fact running behind a partition
 keep serving the clients on their side. Once restarted they cannot, because they cannot verify their clocks alone.
-The random simulation does not rebuild, since its checker allows no lost write; nine scripted scenarios passed 40 seeds each.
+Nine scripted scenarios passed 40 seeds each. The random simulation came with [the review](storage-review.md).

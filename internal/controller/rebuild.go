@@ -40,9 +40,6 @@ func (c *cluster) checkRebuild(request *wire.PrepareRebuildRequest) error {
 					return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "shard %d has a replica on node %d: start it, or name it too if its disk is gone", descriptor.ShardId, replica.NodeId)
 				}
 			}
-			if descriptor.HasQuorumWithout(request.LostNodeIds) {
-				return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "shard %d has a majority without the lost nodes", descriptor.ShardId)
-			}
 		}
 	}
 	return nil

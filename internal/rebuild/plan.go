@@ -52,29 +52,66 @@ func listSegments(replicas []*wire.ReplicaProgress) (segments []segment) {
 	return segments
 }
 
-// planShards returns a shard for each span whose newest descriptor has no majority without lostIDs.
-// replicas are those of all other nodes. spareNode takes the spans that none of them holds.
-func planShards(replicas []*wire.ReplicaProgress, lostIDs []uint64, spareNode uint64) (shards []*wire.RebuiltShard, err error) {
+// survey is what all nodes but the lost ones have answered.
+type survey struct {
+	lostIDs  []uint64
+	replicas []*wire.ReplicaProgress
+	// excluded holds each ExcludedReplicas.EndReplicaId.
+	excluded map[nodeShard]uint64
+	floor    uint64
+}
+
+type nodeShard struct{ node, shard uint64 }
+
+func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
+	s.replicas, s.floor = append(s.replicas, inventory.Replicas...), max(s.floor, inventory.Floor)
+	for _, excluded := range inventory.Excluded {
+		key := nodeShard{node, excluded.ShardId}
+		s.excluded[key] = max(s.excluded[key], excluded.EndReplicaId)
+	}
+}
+
+// hasMajority does not count a replica that a later descriptor has removed, which only the lost nodes may have had.
+func (s *survey) hasMajority(descriptor *wire.Descriptor) bool {
+	return descriptor.HasQuorum(func(replica *wire.Replica) bool {
+		return !slices.Contains(s.lostIDs, replica.NodeId) && replica.ReplicaId >= s.excluded[nodeShard{replica.NodeId, descriptor.ShardId}]
+	})
+}
+
+// planShards returns a shard for each span whose newest descriptor has no majority. spareNode takes the spans that no
+// replica holds. lagging, if not nil, is a survivor that has missed a split of a shard with a majority, and must catch up first.
+func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
 	hasMajority := map[uint64]bool{}
-	for _, segment := range listSegments(replicas) {
+	for _, segment := range listSegments(s.replicas) {
 		switch newest := segment.newest; {
-		case newest != nil && newest.Shard.HasQuorumWithout(lostIDs):
+		case newest != nil && s.hasMajority(newest.Shard):
 			hasMajority[newest.Shard.ShardId] = true
 		case segment.span.Overlaps(keyspace.TenantSpan(keyspace.CatalogTenant)):
-			return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
+			return nil, nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
 		default:
-			shards = append(shards, &wire.RebuiltShard{Survivor: newest, Shard: &wire.Descriptor{
+			survivor := s.findLongestLog(newest)
+			shards = append(shards, &wire.RebuiltShard{Survivor: survivor, Shard: &wire.Descriptor{
 				StartKey: segment.span.Start, EndKey: segment.span.End,
-				Replicas: []*wire.Replica{{NodeId: cmp.Or(newest.GetNodeId(), spareNode), ReplicaId: 1}}, NextReplicaId: 2,
+				Replicas: []*wire.Replica{{NodeId: cmp.Or(survivor.GetNodeId(), spareNode), ReplicaId: 1}}, NextReplicaId: 2,
 			}})
 		}
 	}
 	for _, shard := range shards {
-		if id := shard.Survivor.GetShard().GetShardId(); hasMajority[id] {
-			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is catching up with shard %d", shard.Survivor.NodeId, id)
+		if hasMajority[shard.Survivor.GetShard().GetShardId()] {
+			lagging = shard.Survivor
 		}
 	}
-	return shards, nil
+	return shards, lagging, nil
+}
+
+// findLongestLog returns newest, which may be nil, or the replica of its shard that overtakes it by applying its log.
+func (s *survey) findLongestLog(newest *wire.ReplicaProgress) *wire.ReplicaProgress {
+	for _, other := range s.replicas {
+		if other.HasLogTail && other.Shard.ShardId == newest.GetShard().GetShardId() && other.LastEntry.Compare(newest.LastEntry) > 0 {
+			newest = other
+		}
+	}
+	return newest
 }
 
 // planReplacements returns one step for each survivor, oldest first: a new shard makes

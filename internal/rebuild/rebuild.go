@@ -31,6 +31,10 @@ type Rebuild struct {
 	Caller  router.Caller
 	Runtime task.Runtime
 	Logger  *slog.Logger
+
+	// survey and lagging are from the last Plan.
+	survey  survey
+	lagging *wire.ReplicaProgress
 }
 
 // Plan returns the shards that Execute would create. It changes nothing, and needs no catalog.
@@ -42,17 +46,34 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	var replicas []*wire.ReplicaProgress
-	var floor uint64
-	for _, inventory := range inventories {
-		replicas, floor = append(replicas, inventory.Replicas...), max(floor, inventory.Floor)
+	r.survey = survey{lostIDs: r.LostIDs, excluded: map[nodeShard]uint64{}}
+	for index, inventory := range inventories {
+		r.survey.addInventory(r.Nodes[index].Id, inventory)
 	}
-	shards, err := planShards(replicas, r.LostIDs, r.Nodes[0].Id)
-	return &wire.RebuildResult{Shards: shards, Floor: floor}, err
+	shards, lagging, err := r.survey.planShards(r.Nodes[0].Id)
+	r.lagging = lagging
+	return &wire.RebuildResult{Shards: shards, Floor: r.survey.floor}, err
 }
 
-// Prepare has the controller check and complete the shards of plan.
+// checkDirectory refuses a span that has a majority by a newer descriptor than any node has answered with, unless a log may hold that.
+func (r *Rebuild) checkDirectory(ctx context.Context, plan *wire.RebuildResult) error {
+	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}}})
+	for _, route := range response.GetDirectory().GetRoutes() {
+		if r.survey.hasMajority(route.Shard) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
+			isNewer := route.Shard.Generation > shard.Survivor.GetShard().GetGeneration()
+			return isNewer && !shard.Survivor.GetHasLogTail() && shard.Shard.Span().Overlaps(route.Shard.Span())
+		}) {
+			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "shard %d has a majority without the lost nodes", route.Shard.ShardId)
+		}
+	}
+	return err
+}
+
+// Prepare has the controller check and complete the shards of the last plan.
 func (r *Rebuild) Prepare(ctx context.Context, plan *wire.RebuildResult, shouldAllocateIDs bool) error {
+	if err := r.checkDirectory(ctx, plan); err != nil {
+		return err
+	}
 	request := &wire.PrepareRebuildRequest{Shards: plan.Shards, LostNodeIds: r.LostIDs, AllocateIds: shouldAllocateIDs}
 	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_PrepareRebuild{PrepareRebuild: request}})
 	if err == nil {
@@ -93,6 +114,9 @@ func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 		plan, err := r.Plan(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if r.lagging != nil {
+			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is catching up with shard %d", r.lagging.NodeId, r.lagging.Shard.ShardId)
 		}
 		isFinal := slices.EqualFunc(plan.Shards, previous.Shards, func(a, b *wire.RebuiltShard) bool { return proto.Equal(a, b) })
 		for _, shard := range plan.Shards {

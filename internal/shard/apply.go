@@ -30,25 +30,37 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 	r.host.Batch().PutState(r.state)
 }
 
-func (r *Replica) applyEntry(entry *raftpb.Entry) error {
+// decodeEntry fills command, which shares memory with entry. change is nil unless the entry changes the members.
+func decodeEntry(entry *raftpb.Entry, command *wire.Command) (change *raftpb.ConfChangeV2, err error) {
 	data := entry.Data
-	if len(data) == 0 {
-		return nil
-	}
-	var change *raftpb.ConfChangeV2
 	switch entry.GetType() {
 	case raftpb.EntryNormal:
 	case raftpb.EntryConfChangeV2:
 		change = &raftpb.ConfChangeV2{}
 		if err := proto.Unmarshal(data, change); err != nil {
-			return err
+			return nil, err
 		}
 		data = change.Context
 	default:
-		return fmt.Errorf("entry type %s is not supported", entry.GetType())
+		return nil, fmt.Errorf("entry type %s is not supported", entry.GetType())
+	}
+	return change, command.UnmarshalVTUnsafe(data)
+}
+
+// IsRemovedBy reports whether applying entry would destroy the replica.
+func (r *Replica) IsRemovedBy(entry *raftpb.Entry) bool {
+	var command wire.Command
+	_, err := decodeEntry(entry, &command)
+	return err == nil && command.NewDescriptor.HasRemoved(r.Member.ID())
+}
+
+func (r *Replica) applyEntry(entry *raftpb.Entry) error {
+	if len(entry.Data) == 0 {
+		return nil
 	}
 	var command wire.Command
-	if err := command.UnmarshalVTUnsafe(data); err != nil {
+	change, err := decodeEntry(entry, &command)
+	if err != nil {
 		return err
 	}
 	if err := checkCommand(&command, change != nil, r.state); err != nil {

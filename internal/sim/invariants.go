@@ -30,6 +30,7 @@ type monitor struct {
 	leaders      map[shardVersion]keyspace.NodeID
 	descriptors  map[shardVersion]*wire.Descriptor
 	newest       map[keyspace.ShardID]*wire.Descriptor
+	rebuilds     rebuildMonitor
 }
 
 // shardVersion is a shard and one of its terms or generations.
@@ -72,6 +73,9 @@ func isReadRequest(request *wire.Request) bool {
 }
 
 func (c *Cluster) observeArrival(request *wire.Request) *arrival {
+	if request.Operation == wire.Operation_OPERATION_REBUILD_STEP {
+		c.observeRebuildStep(request)
+	}
 	id := keyspace.ShardID(request.ShardId)
 	observed := &arrival{highWater: c.monitor.highWaters[id]}
 	if write := (shardWrite{request.ShardId, string(request.RequestId)}); write.request != "" {
@@ -243,7 +247,7 @@ func (c *Cluster) checkHistory() {
 	if len(c.errors) > 0 || c.panicError != nil { // The run ended before its read-back.
 		options.NotExercised = append(options.NotExercised, checker.Durability)
 	}
-	report := checker.Check(&history.History{Records: c.records}, options)
+	report := checker.Check(&history.History{Records: c.monitor.rebuilds.excusePermittedLosses(c.records)}, options)
 	if !report.IsPassed {
 		c.errors = append(c.errors, errors.New(report.String()))
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -13,18 +12,6 @@ import (
 
 var rebuildConfig = Config{NodeCount: 9, HasClockErrors: true, RepairDelay: time.Hour}
 
-func (f *splitFixture) requestRebuild(isAccepted bool, lost ...*Node) (*wire.RebuildResult, error) {
-	request := &wire.RebuildRequest{AcceptDataLoss: isAccepted}
-	for _, node := range lost {
-		if request.LostNodeIds = append(request.LostNodeIds, uint64(node.id)); isAccepted {
-			node.lostID = node.id
-		}
-	}
-	ctx, cancel := f.driver.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	return f.client.session.RebuildShards(ctx, request)
-}
-
 // killAndRebuild heals the network only after the lost nodes have stopped.
 func (f *splitFixture) killAndRebuild(lost ...*Node) *wire.RebuildResult {
 	for _, node := range lost {
@@ -33,7 +20,7 @@ func (f *splitFixture) killAndRebuild(lost ...*Node) *wire.RebuildResult {
 	f.Sleep(time.Second)
 	f.HealNetwork()
 	f.Sleep(3 * time.Second)
-	result, err := f.requestRebuild(true, lost...)
+	result, err := f.client.Rebuild(true, lost...)
 	require.NoError(f, err)
 	return result
 }
@@ -144,7 +131,7 @@ func TestInterruptedRebuildIsCompletedByARepeat(t *testing.T) {
 		f.leader.Kill()
 		f.acknowledging.Kill()
 		c.WaitUntil("the rebuild succeeds", func() bool {
-			_, err := f.requestRebuild(true, f.leader, f.acknowledging)
+			_, err := f.client.Rebuild(true, f.leader, f.acknowledging)
 			return err == nil
 		})
 		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
@@ -170,13 +157,13 @@ func TestLostMajorityThatRestartsInIsolationServesNothing(t *testing.T) {
 func TestRebuildRequiresThatExactlyTheLostNodesAreSilent(t *testing.T) {
 	runScenario(t, rebuildConfig, func(c *Cluster) {
 		f := newSettledFixture(c)
-		_, err := f.requestRebuild(false, f.leader)
+		_, err := f.client.Rebuild(false, f.leader)
 		require.ErrorContains(c, err, "is not lost: it answers")
 		f.leader.Kill()
 		f.acknowledging.Kill()
-		_, err = f.requestRebuild(false, f.leader)
+		_, err = f.client.Rebuild(false, f.leader)
 		require.ErrorContains(c, err, "does not answer: start it, or name it too")
-		plan, err := f.requestRebuild(false, f.leader, f.acknowledging)
+		plan, err := f.client.Rebuild(false, f.leader, f.acknowledging)
 		require.NoError(c, err)
 		require.Len(c, listRebuilt(plan, f.original.Span()), 1)
 		require.False(c, f.lagging.instance.core.Member().IsLost(f.leader.id))
@@ -188,7 +175,7 @@ func TestCatalogIsNotRebuilt(t *testing.T) {
 		f := newSettledFixture(c)
 		f.leader.Kill()
 		f.acknowledging.Kill()
-		_, err := f.requestRebuild(false, f.leader, f.acknowledging)
+		_, err := f.client.Rebuild(false, f.leader, f.acknowledging)
 		require.ErrorContains(c, err, "restore a backup into a new cluster")
 	})
 }

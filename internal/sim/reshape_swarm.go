@@ -33,12 +33,16 @@ func RunReshapeSeed(seed uint64, trace io.Writer) Result {
 		tasks := s.startWorkers()
 		defer tasks.Wait()
 		defer func() { s.end = s.now }()
-		r := &reshaper{administrator: &administrator{
-			swarm: s, client: s.NewClient(), maxInterval: drawElement[time.Duration](s.random, 10, 300, 1000) * time.Millisecond,
-		}}
+		r := newReshaper(s)
 		r.changeShardsUnderFaults()
 		r.loseDiskDuringCatchUp()
 	})
+}
+
+func newReshaper(s *swarm) *reshaper {
+	return &reshaper{administrator: &administrator{
+		swarm: s, client: s.NewClient(), maxInterval: drawElement[time.Duration](s.random, 10, 300, 1000) * time.Millisecond,
+	}}
 }
 
 func (r *reshaper) changeShardsUnderFaults() {

@@ -139,6 +139,16 @@ func TestReshapeSeeds(t *testing.T) {
 	}
 }
 
+func TestRebuildSeeds(t *testing.T) {
+	totals := runSeeds(t, RunRebuildSeed, listSeeds(*firstSeed, getSeedCount(defaultReshapeSeedCount, 2)))
+	if *seedCount > 0 || isQuickRun() {
+		return
+	}
+	for _, name := range []string{"shard rebuilt", "log tail committed", "survivor in a merge", "survivor in a change of members"} {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
 func TestSameSeedGivesSameRun(t *testing.T) {
 	seeds := listSeeds(*firstSeed, max(getSeedCount(8, 2), 2))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

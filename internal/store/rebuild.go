@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -29,18 +27,22 @@ func (s *Store) runForReplica(descriptor *wire.Descriptor, action func(*worker, 
 
 // ListProgress describes every replica, with the descriptors that they had at one moment.
 func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
-	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted)}
+	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted), Excluded: s.tombstones.listExcluded()}
 	if now := s.config.Clock.Read(); !now.IsUnverified {
 		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
 	}
 	for _, owned := range s.claims.listOverlapping(keyspace.FullSpan()) {
 		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
-			state := slot.replica.State()
+			state, last := slot.replica.State(), s.findLastApplicable(slot)
 			inventory.Floor = max(inventory.Floor, state.Stamp+1)
 			inventory.Replicas = append(inventory.Replicas, &wire.ReplicaProgress{
 				Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp,
-				LastEntry: consensus.GetLastEntry(slot.log), HasLogTail: s.hasOrdinaryEntry(slot, state.AppliedIndex+1),
+				LastEntry: last, HasLogTail: last.Index > state.AppliedIndex,
 			})
+			// No other node can confirm an only voter that has rebooted (R2).
+			if member := slot.replica.Member; slices.Contains(member.GetStatus().Recovery.GetAwaitedNodes(), s.config.Node) {
+				inventory.Excluded = append(inventory.Excluded, &wire.ExcludedReplicas{ShardId: uint64(slot.id), EndReplicaId: uint64(member.ID()) + 1})
+			}
 			return nil
 		}); err != nil {
 			return nil, err
@@ -49,23 +51,25 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 	return inventory, nil
 }
 
-// hasOrdinaryEntry reports whether the log has an entry at index that leaves the members as they are.
-func (s *Store) hasOrdinaryEntry(slot *slot, index uint64) bool {
-	if index > consensus.GetLastEntry(slot.log).Index {
-		return false
+// findLastApplicable returns the last entry of the log, or the one before the replica's own removal.
+func (s *Store) findLastApplicable(slot *slot) *wire.EntryID {
+	state := slot.replica.State()
+	last := &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm}
+	for last.Index < consensus.GetLastEntry(slot.log).Index {
+		entries, err := slot.log.Entries(last.Index+1, last.Index+2, 0)
+		if !s.check(err) || slot.replica.IsRemovedBy(entries[0]) {
+			break
+		}
+		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
 	}
-	entries, err := slot.log.Entries(index, index+1, 0)
-	return s.check(err) && entries[0].GetType() == raftpb.EntryNormal
+	return last
 }
 
-// CommitLog makes the replica of survivor apply its log. It stops before a change of members, which could destroy the replica.
+// CommitLog makes the replica of survivor apply its log, which must be the most advanced of its shard. If the end
+// of a joint configuration then restores a majority, the replica is part of it, so no later leader lacks these entries.
 func (s *Store) CommitLog(survivor *wire.Descriptor) error {
 	return s.runForReplica(survivor, func(w *worker, slot *slot) error {
-		index := slot.replica.State().AppliedIndex
-		for s.hasOrdinaryEntry(slot, index+1) {
-			index++
-		}
-		w.reopenWithCommit(slot, slot.replica.State(), index)
+		w.reopenWithCommit(slot, slot.replica.State(), s.findLastApplicable(slot).Index)
 		return nil
 	})
 }

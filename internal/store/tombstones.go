@@ -2,12 +2,15 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // tombstones keeps a rollback of the engine alone from reviving a replica whose log is gone (S4).
@@ -51,4 +54,13 @@ func (t *tombstones) takeDestroyed() (destroyed []raftlog.GroupID, sum uint64) {
 	defer t.mutex.Unlock()
 	destroyed, t.destroyed = t.destroyed, nil
 	return destroyed, t.sum
+}
+
+func (t *tombstones) listExcluded() (excluded []*wire.ExcludedReplicas) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(t.minReplicas)) {
+		excluded = append(excluded, &wire.ExcludedReplicas{ShardId: uint64(id), EndReplicaId: uint64(t.minReplicas[id])})
+	}
+	return excluded
 }

@@ -95,11 +95,6 @@ func (d *Descriptor) HasQuorum(predicate func(*Replica) bool) bool {
 	return incomingMargin > 0 && outgoingMargin > 0
 }
 
-// HasQuorumWithout reports whether the voters on other nodes than nodeIDs are a majority.
-func (d *Descriptor) HasQuorumWithout(nodeIDs []uint64) bool {
-	return d.HasQuorum(func(replica *Replica) bool { return !slices.Contains(nodeIDs, replica.NodeId) })
-}
-
 // Compare orders logs that end with e and other as an election does. Either may be nil.
 func (e *EntryID) Compare(other *EntryID) int {
 	return cmp.Or(cmp.Compare(e.GetTerm(), other.GetTerm()), cmp.Compare(e.GetIndex(), other.GetIndex()))

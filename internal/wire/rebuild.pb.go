@@ -203,11 +203,12 @@ func (x *RebuiltShard) GetFences() []*Fence {
 }
 
 type ReplicaProgress struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Shard     *Descriptor            `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	NodeId    uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	LastEntry *EntryID               `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	Stamp     uint64                 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  *Descriptor            `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	NodeId uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The last entry that RebuildStep.commit_log would apply.
+	LastEntry *EntryID `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	Stamp     uint64   `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// RebuildStep.commit_log would apply more entries, or has not finished.
 	HasLogTail    bool `protobuf:"varint,5,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -283,7 +284,8 @@ type ReplicaInventory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*ReplicaProgress     `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// At or above the node's time, and every ceiling that it has granted.
-	Floor         uint64 `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor         uint64              `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Excluded      []*ExcludedReplicas `protobuf:"bytes,3,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,12 +334,73 @@ func (x *ReplicaInventory) GetFloor() uint64 {
 	return 0
 }
 
+func (x *ReplicaInventory) GetExcluded() []*ExcludedReplicas {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
+// ExcludedReplicas are a node's replicas of one shard that can never vote again, whichever descriptor lists them.
+type ExcludedReplicas struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// Their IDs are below this one.
+	EndReplicaId  uint64 `protobuf:"varint,2,opt,name=end_replica_id,json=endReplicaId,proto3" json:"end_replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcludedReplicas) Reset() {
+	*x = ExcludedReplicas{}
+	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcludedReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcludedReplicas) ProtoMessage() {}
+
+func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcludedReplicas.ProtoReflect.Descriptor instead.
+func (*ExcludedReplicas) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExcludedReplicas) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ExcludedReplicas) GetEndReplicaId() uint64 {
+	if x != nil {
+		return x.EndReplicaId
+	}
+	return 0
+}
+
 // RebuildStep is a request to one node. An empty one asks for its ReplicaInventory.
 type RebuildStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica to change, at the generation that it must have. Unset for an empty new shard.
 	Survivor *Descriptor `protobuf:"bytes,1,opt,name=survivor,proto3" json:"survivor,omitempty"`
-	// Treat the survivor's log as committed, up to its first change of members.
+	// Treat the survivor's log as committed, up to an entry that removes the survivor.
 	CommitLog bool `protobuf:"varint,2,opt,name=commit_log,json=commitLog,proto3" json:"commit_log,omitempty"`
 	// Replace the survivor by these shards.
 	Replacement   *RebuildResult `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
@@ -347,7 +410,7 @@ type RebuildStep struct {
 
 func (x *RebuildStep) Reset() {
 	*x = RebuildStep{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +422,7 @@ func (x *RebuildStep) String() string {
 func (*RebuildStep) ProtoMessage() {}
 
 func (x *RebuildStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +435,7 @@ func (x *RebuildStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildStep.ProtoReflect.Descriptor instead.
 func (*RebuildStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RebuildStep) GetSurvivor() *Descriptor {
@@ -396,7 +459,7 @@ func (x *RebuildStep) GetReplacement() *RebuildResult {
 	return nil
 }
 
-// PrepareRebuildRequest asks the controller to check shards against its directory, and to add their tenants and fences.
+// PrepareRebuildRequest asks the controller to check that no displaced node may hold shards, and to add their tenants and fences.
 type PrepareRebuildRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []*RebuiltShard        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -409,7 +472,7 @@ type PrepareRebuildRequest struct {
 
 func (x *PrepareRebuildRequest) Reset() {
 	*x = PrepareRebuildRequest{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +484,7 @@ func (x *PrepareRebuildRequest) String() string {
 func (*PrepareRebuildRequest) ProtoMessage() {}
 
 func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +497,7 @@ func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRebuildRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareRebuildRequest) GetShards() []*RebuiltShard {
@@ -481,10 +544,14 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"last_entry\x18\x03 \x01(\v2\x1f.driftproof.internal.v1.EntryIDR\tlastEntry\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12 \n" +
 	"\fhas_log_tail\x18\x05 \x01(\bR\n" +
-	"hasLogTail\"m\n" +
+	"hasLogTail\"\xb3\x01\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
-	"\x05floor\x18\x02 \x01(\x06R\x05floor\"\xb5\x01\n" +
+	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12D\n" +
+	"\bexcluded\x18\x03 \x03(\v2(.driftproof.internal.v1.ExcludedReplicasR\bexcluded\"S\n" +
+	"\x10ExcludedReplicas\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12$\n" +
+	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\xb5\x01\n" +
 	"\vRebuildStep\x12>\n" +
 	"\bsurvivor\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\bsurvivor\x12\x1d\n" +
 	"\n" +
@@ -507,35 +574,37 @@ func file_internal_wire_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_wire_rebuild_proto_rawDescData
 }
 
-var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*RebuildRequest)(nil),        // 0: driftproof.internal.v1.RebuildRequest
 	(*RebuildResult)(nil),         // 1: driftproof.internal.v1.RebuildResult
 	(*RebuiltShard)(nil),          // 2: driftproof.internal.v1.RebuiltShard
 	(*ReplicaProgress)(nil),       // 3: driftproof.internal.v1.ReplicaProgress
 	(*ReplicaInventory)(nil),      // 4: driftproof.internal.v1.ReplicaInventory
-	(*RebuildStep)(nil),           // 5: driftproof.internal.v1.RebuildStep
-	(*PrepareRebuildRequest)(nil), // 6: driftproof.internal.v1.PrepareRebuildRequest
-	(*Descriptor)(nil),            // 7: driftproof.internal.v1.Descriptor
-	(*Fence)(nil),                 // 8: driftproof.internal.v1.Fence
-	(*EntryID)(nil),               // 9: driftproof.internal.v1.EntryID
+	(*ExcludedReplicas)(nil),      // 5: driftproof.internal.v1.ExcludedReplicas
+	(*RebuildStep)(nil),           // 6: driftproof.internal.v1.RebuildStep
+	(*PrepareRebuildRequest)(nil), // 7: driftproof.internal.v1.PrepareRebuildRequest
+	(*Descriptor)(nil),            // 8: driftproof.internal.v1.Descriptor
+	(*Fence)(nil),                 // 9: driftproof.internal.v1.Fence
+	(*EntryID)(nil),               // 10: driftproof.internal.v1.EntryID
 }
 var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	2,  // 0: driftproof.internal.v1.RebuildResult.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	7,  // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
+	8,  // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 2: driftproof.internal.v1.RebuiltShard.survivor:type_name -> driftproof.internal.v1.ReplicaProgress
-	8,  // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
-	7,  // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
-	9,  // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
+	9,  // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
+	8,  // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
+	10, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
 	3,  // 6: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
-	7,  // 7: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
-	1,  // 8: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
-	2,  // 9: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 7: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
+	8,  // 8: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
+	1,  // 9: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
+	2,  // 10: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rebuild_proto_init() }
@@ -550,7 +619,7 @@ func file_internal_wire_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_rebuild_proto_rawDesc), len(file_internal_wire_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,7 +6,27 @@ const rebuildStepsFile = "internal/store/rebuild.go"
 var rebuildSafeguards = []safeguard{
 	{
 		name: "S8-log-tail", guard: inSimulation("TestRebuildKeepsAWriteThatTheSurvivorHasOnlyLogged"), expected: `is not greater than or equal`,
-		edits: []edit{{rebuildStepsFile, "s.hasOrdinaryEntry(slot, state.AppliedIndex+1)", "false"}},
+		edits: []edit{{rebuildStepsFile, "last.Index > state.AppliedIndex", "false"}},
+	},
+	{
+		name: "S8-tail-after-change", guard: inSimulation("TestRebuildKeepsAWriteThatFollowsALoggedChangeOfMembers"), expected: `is not greater than or equal`,
+		edits: []edit{{"internal/shard/apply.go", "command.NewDescriptor.HasRemoved(r.Member.ID())", "command.NewDescriptor != nil"}},
+	},
+	{
+		name: "S8-longest-log", guard: test{"internal/rebuild", "TestLongerLogPrecedesANewerDescriptor"}, expected: `Not equal`,
+		edits: []edit{{"internal/rebuild/plan.go", "s.findLongestLog(newest)", "newest"}},
+	},
+	{
+		name: "S8-removed-member", guard: inSimulation("TestRebuildDoesNotCountAMemberThatWasRemoved"), expected: `Should NOT be empty`,
+		edits: []edit{{rebuildStepsFile, ", Excluded: s.tombstones.listExcluded()", ""}},
+	},
+	{
+		name: "S8-rebooted-only-voter", guard: inSimulation("TestRepeatedRebuildReplacesAnOnlyVoterThatHasRebooted"), expected: `Should NOT be empty`,
+		edits: []edit{{rebuildStepsFile, "uint64(member.ID()) + 1", "0"}},
+	},
+	{
+		name: "S8-declaration-first", guard: inSimulation("TestRebuildDeclaresNodesLostBeforeItWaitsForASurvivor"), expected: `is catching up`,
+		edits: []edit{{"internal/rebuild/rebuild.go", "r.lagging = lagging", `if lagging != nil { err = wire.InvalidArgumentf("a survivor is catching up") }`}},
 	},
 	{
 		name: "S8-watermark", guard: inSimulation("TestRebuiltShardRefusesReadsThatAMissedWriteWouldChange"), expected: `Not equal`,

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestRebuildDoesNotCountAMemberThatWasRemoved(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second)
+		c.Partition(f.lagging)
+		added := f.findSpare(f.acknowledging)
+		f.replaceReplica("right", added, f.acknowledging)
+		c.WaitUntil("the removed replica is destroyed", func() bool { return f.findDescriptor(f.acknowledging, "right") == nil })
+		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.leader, added), f.original.Span()))
+	})
+}
+
+func TestRebuildKeepsAWriteThatFollowsALoggedChangeOfMembers(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSplitFixture(c)
+		c.GetLink(f.acknowledging, f.leader).Delay = 100 * time.Millisecond
+		administrator := f.client.clone()
+		c.Go(func() {
+			require.NoError(c, administrator.ChangeReplicas(f.original, f.findSpare(f.lagging).id, f.lagging.id))
+		})
+		c.Go(func() {
+			c.Sleep(80 * time.Millisecond)
+			c.GetLink(f.leader, f.acknowledging).IsCut = true
+		})
+		c.Sleep(20 * time.Millisecond)
+		f.findSpare(f.lagging).DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == f.original.ID() }
+		put := f.client.MustPut(f.tenant, "right")
+		require.GreaterOrEqual(c, listRebuilt(f.killAndRebuild(f.leader, f.lagging), f.original.Span())[0].Survivor.Stamp, uint64(put.Timestamp))
+	})
+}
+
+func TestLoggedEndOfAJointConfigurationRestoresTheMajority(t *testing.T) {
+	config := rebuildConfig
+	config.NetworkLatency = 20 * time.Millisecond
+	runScenario(t, config, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.acknowledging)
+		f.client.MustLead(f.tenant.ID, "right", f.leader)
+		require.NoError(c, f.client.ChangeReplicas(f.original, added.id, f.acknowledging.id))
+		f.waitForStep("the leader's configuration is joint", func() bool { return f.findDescriptor(f.leader, "right").IsJoint() })
+		for _, follower := range listOthers(c, f.leader) {
+			c.GetLink(follower, f.leader).Delay = 100 * time.Millisecond
+		}
+		c.Sleep(100 * time.Millisecond)
+		c.GetLink(f.leader, f.lagging).IsCut, c.GetLink(f.leader, added).IsCut = true, true
+		f.waitForStep("the leader leaves the joint configuration", func() bool { return !f.findDescriptor(f.leader, "right").IsJoint() })
+		require.True(c, f.findDescriptor(f.lagging, "right").IsJoint())
+		require.Empty(c, listRebuilt(f.killAndRebuild(f.leader, f.acknowledging), f.original.Span()))
+		f.client.MustPut(f.tenant, "right")
+	})
+}
+
+func TestRepeatedRebuildReplacesAnOnlyVoterThatHasRebooted(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second)
+		for _, node := range c.Nodes {
+			node.DropsSnapshot = func(*wire.Descriptor) bool { return true }
+		}
+		f.killAndRebuild(f.leader, f.acknowledging)
+		f.lagging.CutPower(1)
+		f.lagging.Start()
+		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.leader, f.acknowledging), f.original.Span()))
+		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
+	})
+}
+
+// The left half keeps a majority, which waits for the lost leader after a reboot. The right half survives only unsplit.
+func TestRebuildDeclaresNodesLostBeforeItWaitsForASurvivor(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second)
+		c.Partition(f.lagging)
+		f.client.MustSplit(f.tenant.ID, "unused")
+		added := f.findSpare(f.acknowledging)
+		f.replaceReplica("right", added, f.acknowledging)
+		c.Sleep(time.Second)
+		added.CutPower(0)
+		added.Start()
+		f.killAndRebuild(f.leader, f.acknowledging)
+	})
+}
