@@ -38,6 +38,6 @@ Only the chosen ones were built.
 
 ## Limits
 
-- The catalog keeps one version of the safe point's record for each held timestamp, and that record lists all holds. 9,000 holds taken evenly over a day would keep about 1 GB. One snapshot of the cluster avoids that.
+- The catalog first kept one version of the safe point's record for each held timestamp: about 1 GB for 9,000 holds. [The review](storage-review.md) removed that.
 - The usual random seeds end about when a watermark first passes a snapshot, so `TestHoldSeeds` runs four times as long. Its first 1,500 seeds had 2,434 merges and no wrong answer, wrong refusal or leaked version.
   Three failed other checks, and are not explained: a timestamp an hour ahead after steps of all three clocks, a current read by a deposed leader, and a rejoined node whose ID was retired.

@@ -10,11 +10,11 @@ import (
 
 // The catalog's keys. An ID is 8 big-endian bytes. Each comment gives the suffix and the value.
 const (
-	rootKey      = "root"       // wire.CatalogRoot
-	safePointKey = "safe-point" // wire.SafePoint
-	samplesKey   = "samples"    // wire.RetentionSamples
-	settingsKey  = "settings"   // wire.Settings
-	silencesKey  = "silences"   // wire.NodeSilences
+	rootKey      = "root"                       // wire.CatalogRoot
+	safePointKey = keyspace.SafePointKey        // wire.SafePoint
+	samplesKey   = keyspace.RetentionSamplesKey // wire.RetentionSamples
+	settingsKey  = "settings"                   // wire.Settings
+	silencesKey  = "silences"                   // wire.NodeSilences
 
 	namePrefix       = "name/"       // name: wire.Tenant, whose created_at is 0 in the version that created it
 	tenantPrefix     = "tenant/"     // ID: wire.Tenant with only the name

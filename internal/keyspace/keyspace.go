@@ -123,3 +123,10 @@ func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
 // TokenLogPrefix starts the keys of CatalogTenant that hold the log of access tokens. The key of
 // entry N continues with N in 8 big-endian bytes, from 1 without a gap.
 const TokenLogPrefix = "access-token/"
+
+// SafePointKey and RetentionSamplesKey are large keys of CatalogTenant that change with every cleanup. They are read
+// only at the present, so an exact snapshot keeps no version of them (G3).
+const (
+	SafePointKey        = "safe-point"
+	RetentionSamplesKey = "samples"
+)

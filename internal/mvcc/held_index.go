@@ -32,10 +32,19 @@ func validateHeldKey(key []byte) error {
 	return nil
 }
 
+// isNeverHeld takes the key of a version. The safe point lists all holds, so a version for each would take quadratic space.
+func isNeverHeld(key []byte) bool {
+	if keyspace.Key(key[1:]).Tenant() != keyspace.CatalogTenant {
+		return false
+	}
+	userKey := string(appendUserKey(nil, getPrefix(key)))
+	return userKey == keyspace.SafePointKey || userKey == keyspace.RetentionSamplesKey
+}
+
 // deleteUnlessHeld deletes the entry with key, whose successor has the timestamp newer, unless a hold sees it (G3).
 func (s *Sweep) deleteUnlessHeld(key []byte, valueBytes int, newer hlc.Timestamp) (isHeld bool, err error) {
 	if len(s.holds) > 0 && key[0] == tagVersion {
-		if held := s.holds.findHighestBelow(keyspace.Key(key[1:]).Tenant(), newer); held != 0 && held >= decodeTimestamp(key) {
+		if held := s.holds.findHighestBelow(keyspace.Key(key[1:]).Tenant(), newer); held != 0 && held >= decodeTimestamp(key) && !isNeverHeld(key) {
 			return true, s.deletions.Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)
 		}
 	}

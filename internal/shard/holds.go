@@ -51,13 +51,24 @@ func (r *Replica) applyHoldChange(change *wire.HoldChange) {
 	}
 }
 
+// canTakeHold reports whether a shard with span, watermark and holds has every version that hold sees there.
+func canTakeHold(hold mvcc.Hold, span keyspace.Span, watermark hlc.Timestamp, holds mvcc.Holds) bool {
+	return hold.Timestamp >= watermark || holds.Covers(hold.Tenant, hold.Timestamp) || !hold.Span().Overlaps(span)
+}
+
+// wouldMergeDropHold reports whether this shard or left cannot take a hold of their merged span, as after a rebuild (S8).
+func (r *Replica) wouldMergeDropHold(left *Status, span keyspace.Span) bool {
+	holds, _ := r.host.ListHolds(span)
+	return slices.ContainsFunc(holds, func(hold mvcc.Hold) bool {
+		return !canTakeHold(hold, left.Descriptor.Span(), left.Watermark, *left.Holds) || !canTakeHold(hold, r.view.Span, hlc.Timestamp(r.state.Watermark), r.holds)
+	})
+}
+
 // replaceHolds precedes a rise of the watermark. span is the one that the present watermark and holds apply to.
 // A hold that they do not permit is dropped, because its versions may be gone. That happens after a rebuild (S8).
 func (r *Replica) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
 	batch, shard, watermark := r.host.Batch(), r.state.Shard.ID(), hlc.Timestamp(r.state.Watermark)
-	holds = holds.Filter(func(hold mvcc.Hold) bool {
-		return hold.Timestamp >= watermark || r.holds.Covers(hold.Tenant, hold.Timestamp) || !hold.Span().Overlaps(span)
-	})
+	holds = holds.Filter(func(hold mvcc.Hold) bool { return canTakeHold(hold, span, watermark, r.holds) })
 	batch.AddHolds(shard, holds.Subtract(r.holds))
 	if released := r.holds.Subtract(holds); len(released) > 0 {
 		stamp := max(hlc.Timestamp(r.state.Stamp), watermark+1)

@@ -104,7 +104,7 @@ func (r *Replica) proposeFreeze(left *Status) {
 	isPermitted := own == left.Watermark || watermark <= r.host.GetWatermarkLimit(span)
 	change := r.planHoldChange(span, watermark, max(r.state.SafePointVersion, left.SafePointVersion))
 	needsChange := own != left.Watermark || len(r.holds)+len(*left.Holds) > 0
-	if !isPermitted || (needsChange && change == nil) {
+	if !isPermitted || (needsChange && change == nil) || r.wouldMergeDropHold(left, span) {
 		r.proposeMergeEnd()
 		return
 	}

@@ -64,14 +64,17 @@ func (a *administrator) splitShard() {
 	}
 }
 
-// mergeShards merges two neighbours or, if they are on different nodes, moves one replica toward that.
 func (a *administrator) mergeShards() {
 	routes := a.ListRoutes()
 	if len(routes) < 3 {
 		return
 	}
 	index := 1 + a.random.IntN(len(routes)-2)
-	left, right := routes[index].Shard, routes[index+1].Shard
+	a.approachMerge(routes[index].Shard, routes[index+1].Shard)
+}
+
+// approachMerge merges two neighbours or, if they are on different nodes, moves one replica toward that.
+func (a *administrator) approachMerge(left, right *wire.Descriptor) {
 	findUnshared := func(own, other *wire.Descriptor) int {
 		return slices.IndexFunc(own.Replicas, func(member *wire.Replica) bool { return other.FindByNode(member.Node()) == nil })
 	}

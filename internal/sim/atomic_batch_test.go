@@ -162,3 +162,23 @@ func TestOversizedGroupRefusesPutsUntilKeysAreDeleted(t *testing.T) {
 		require.NoError(c, err)
 	})
 }
+
+func TestOneOfSeveralPendingBatchesTakesAnAbsentKey(t *testing.T) {
+	runScenario(t, slowMaintenanceConfig, func(c *Cluster) {
+		client, tenant, _ := createGroup(c)
+		stallAllDisks(c, shortStall)
+		successCount := 0
+		for index := range 8 {
+			c.Go(func() {
+				if client.clone().WriteAtomic(tenant, 0, AtomicItem{Key: "g/a"}, AtomicItem{Key: "g/", Write: ifAbsent}).IsServed() {
+					successCount++
+				}
+			})
+			if c.Sleep(shortStall / 16); index == 3 {
+				c.Go(func() { client.clone().MustSplit(tenant.ID, "g/") })
+			}
+		}
+		c.Sleep(5 * time.Second)
+		require.Equal(c, 1, successCount)
+	})
+}

@@ -224,3 +224,48 @@ func TestOutdatedSafePointChangesNoHold(t *testing.T) {
 		mustRelease(client, snapshot)
 	})
 }
+
+func TestRebuiltShardDoesNotEndTheHoldOfItsNeighbour(t *testing.T) {
+	for _, intactKey := range []string{"left", "right"} {
+		t.Run(intactKey, func(t *testing.T) {
+			runScenario(t, rebuildConfig, func(c *Cluster) {
+				f := newMergeFixture(c)
+				f.replaceReplica(intactKey, f.findSpare(f.acknowledging), f.acknowledging)
+				snapshot := mustHoldExactly(f.client, f.tenant, 0)
+				waitUntilSwept(f.client, f.tenant, f.client.MustPut(f.tenant, intactKey))
+				f.killAndRebuild(f.leader, f.acknowledging)
+				c.Heal()
+				administrator := &administrator{swarm: &swarm{Cluster: c}, client: f.client}
+				for range 6 {
+					c.WaitUntilSettled()
+					left, _ := c.Locate(f.tenant.ID, "left")
+					right, _ := c.Locate(f.tenant.ID, "right")
+					administrator.approachMerge(left, right)
+					c.Sleep(3 * time.Second)
+				}
+				read := f.client.Get(f.tenant, intactKey, Read{At: snapshot.Timestamp})
+				require.True(c, read.IsServed(), "the snapshot is not readable: %s", read)
+				mustRelease(f.client, snapshot)
+				f.client.MustMerge(f.tenant.ID, "left", "right")
+			})
+		})
+	}
+}
+
+// Each version of the safe point lists every hold, so keeping one for each would take quadratic space.
+func TestHoldsKeepNoVersionOfTheSafePoint(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, node := createTenantWithKey(c)
+		c.Sleep(2 * time.Second)
+		held := mustHoldExactly(client, tenant, 0).Timestamp
+		c.Sleep(20 * time.Second)
+		requireReadable(c.NewClient(), kv.TenantInfo{Name: tenant.Name}, Read{At: held})
+		reader := node.instance.components.Engine.NewReader()
+		defer func() { require.NoError(c, reader.Close()) }()
+		for _, key := range []string{"safe-point", "samples"} {
+			_, isFound, err := reader.Get(keyspace.CatalogTenant, []byte(key), held)
+			require.NoError(c, err)
+			require.False(c, isFound, "a hold has kept a version of %q", key)
+		}
+	})
+}

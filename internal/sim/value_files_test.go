@@ -88,3 +88,37 @@ func TestRollbackOfOneDirectoryGivesNoWrongValue(t *testing.T) {
 		})
 	}
 }
+
+func TestHeldValuesSurviveTheCleanerAndShardChanges(t *testing.T) {
+	runScenario(t, Config{SeparatesEagerly: true, EngineLatency: 300 * time.Millisecond}, func(c *Cluster) {
+		client, tenant, node := createTenantWithKey(c)
+		writeLargeValues(client, tenant)
+		held := mustHoldExactly(client, tenant, 0)
+		for _, change := range []func(){
+			func() { client.MustSplit(tenant.ID, "2") },
+			func() { restartAfterPowerLoss(c) },
+			func() { client.MustMerge(tenant.ID, "1", "2") },
+			func() { node.WipeDisk(); node.Start() },
+			func() { client.DeleteTenant(tenant) },
+		} {
+			writeLargeValues(client, tenant)
+			next := mustHoldExactly(client, tenant, 0)
+			writeLargeValues(client, tenant)
+			c.Sleep(c.drawDuration(4*time.Second, 8*time.Second))
+			change()
+			c.Sleep(10 * time.Second)
+			c.WaitUntilSettled()
+			client.MustLead(tenant.ID, "1", node)
+			for options := range 8 {
+				read := Read{At: held.Timestamp, IsReverse: options&1 != 0, IsKeysOnly: options&2 != 0, PageSize: 7}
+				if options&4 != 0 {
+					read.Since, read.At = held.Timestamp, next.Timestamp
+				}
+				requireReadable(client, tenant, read)
+			}
+			require.True(c, hasValueFile(node, ".vpack"))
+			mustRelease(client, next)
+		}
+		mustRelease(client, held)
+	})
+}

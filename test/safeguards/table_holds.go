@@ -71,6 +71,14 @@ var holdSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/merge.go", ", HoldChange: change", ""}},
 	},
 	{
+		name: "S2-merge-drops-no-hold", guard: inSimulation("TestRebuiltShardDoesNotEndTheHoldOfItsNeighbour/left"), expected: lostHold,
+		edits: []edit{{"internal/shard/merge.go", " || r.wouldMergeDropHold(left, span)", ""}},
+	},
+	{
+		name: "G3-safe-point-not-held", guard: inSimulation("TestHoldsKeepNoVersionOfTheSafePoint"), expected: `a hold has kept a version`,
+		edits: []edit{{"internal/mvcc/held_index.go", " && !isNeverHeld(key)", ""}},
+	},
+	{
 		name: "S5-snapshot-carries-holds", guard: holdReshapeGuard, expected: lostHold,
 		edits: []edit{{"internal/store/snapshot_send.go", "Holds: export.Shard.Holds.Encode(), ", ""}},
 	},
