@@ -79,13 +79,17 @@ func (s *survey) hasMajority(descriptor *wire.Descriptor) bool {
 }
 
 // planShards returns a shard for each span whose newest descriptor has no majority. spareNode takes the spans that no
-// replica holds. lagging, if not nil, is a survivor that has missed a split of a shard with a majority, and must catch up first.
+// replica holds. lagging, if not nil, must first catch up with a shard that has a majority: it has missed a split, or has
+// logged a change of members that would end that majority.
 func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
 	hasMajority := map[uint64]bool{}
 	for _, segment := range listSegments(s.replicas) {
 		switch newest := segment.newest; {
 		case newest != nil && s.hasMajority(newest.Shard):
 			hasMajority[newest.Shard.ShardId] = true
+			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard) {
+				lagging = newest
+			}
 		case segment.span.Overlaps(keyspace.TenantSpan(keyspace.CatalogTenant)):
 			return nil, nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
 		default:

@@ -47,11 +47,11 @@ func decodeEntry(entry *raftpb.Entry, command *wire.Command) (change *raftpb.Con
 	return change, command.UnmarshalVTUnsafe(data)
 }
 
-// IsRemovedBy reports whether applying entry would destroy the replica.
-func (r *Replica) IsRemovedBy(entry *raftpb.Entry) bool {
+// DecodeNewDescriptor returns nil unless entry changes the members.
+func DecodeNewDescriptor(entry *raftpb.Entry) (*wire.Descriptor, error) {
 	var command wire.Command
 	_, err := decodeEntry(entry, &command)
-	return err == nil && command.NewDescriptor.HasRemoved(r.Member.ID())
+	return command.NewDescriptor, err
 }
 
 func (r *Replica) applyEntry(entry *raftpb.Entry) error {

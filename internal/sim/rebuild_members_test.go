@@ -91,3 +91,20 @@ func TestRebuildDeclaresNodesLostBeforeItWaitsForASurvivor(t *testing.T) {
 		f.killAndRebuild(f.leader, f.acknowledging)
 	})
 }
+
+// The two surviving voters are a majority until they commit the logged promotion of a lost learner.
+func TestRebuildWaitsForALoggedChangeThatEndsAMajority(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSplitFixture(c)
+		added := f.findSpare(f.lagging)
+		require.NoError(c, f.client.ChangeReplicas(f.original, added.id, f.lagging.id))
+		c.GetLink(f.leader, f.acknowledging).BulkDelay = 2 * time.Second
+		c.Sleep(time.Second)
+		f.acknowledging.Kill()
+		added.Kill()
+		c.HealNetwork()
+		c.GetLink(f.leader, f.lagging).BulkDelay = 15 * time.Second
+		c.Sleep(3 * time.Second)
+		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.acknowledging, added), f.original.Span()))
+	})
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -33,12 +35,8 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 	}
 	for _, owned := range s.claims.listOverlapping(keyspace.FullSpan()) {
 		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
-			state, last := slot.replica.State(), s.findLastApplicable(slot)
-			inventory.Floor = max(inventory.Floor, state.Stamp+1)
-			inventory.Replicas = append(inventory.Replicas, &wire.ReplicaProgress{
-				Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp,
-				LastEntry: last, HasLogTail: last.Index > state.AppliedIndex,
-			})
+			progress := s.describeProgress(slot)
+			inventory.Floor, inventory.Replicas = max(inventory.Floor, progress.Stamp+1), append(inventory.Replicas, progress)
 			// No other node can confirm an only voter that has rebooted (R2).
 			if member := slot.replica.Member; slices.Contains(member.GetStatus().Recovery.GetAwaitedNodes(), s.config.Node) {
 				inventory.Excluded = append(inventory.Excluded, &wire.ExcludedReplicas{ShardId: uint64(slot.id), EndReplicaId: uint64(member.ID()) + 1})
@@ -51,25 +49,31 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 	return inventory, nil
 }
 
-// findLastApplicable returns the last entry of the log, or the one before the replica's own removal.
-func (s *Store) findLastApplicable(slot *slot) *wire.EntryID {
+// describeProgress reads the log up to its end, or to the replica's own removal.
+func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 	state := slot.replica.State()
 	last := &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm}
+	progress := &wire.ReplicaProgress{Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp, LastEntry: last}
 	for last.Index < consensus.GetLastEntry(slot.log).Index {
+		var changed *wire.Descriptor
 		entries, err := slot.log.Entries(last.Index+1, last.Index+2, 0)
-		if !s.check(err) || slot.replica.IsRemovedBy(entries[0]) {
+		if err == nil {
+			changed, err = shard.DecodeNewDescriptor(entries[0])
+		}
+		if !s.check(err) || changed.HasRemoved(slot.replica.Member.ID()) {
 			break
 		}
 		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
+		progress.HasLogTail, progress.LoggedShard = true, cmp.Or(changed, progress.LoggedShard)
 	}
-	return last
+	return progress
 }
 
 // CommitLog makes the replica of survivor apply its log, which must be the most advanced of its shard. If the end
 // of a joint configuration then restores a majority, the replica is part of it, so no later leader lacks these entries.
 func (s *Store) CommitLog(survivor *wire.Descriptor) error {
 	return s.runForReplica(survivor, func(w *worker, slot *slot) error {
-		w.reopenWithCommit(slot, slot.replica.State(), s.findLastApplicable(slot).Index)
+		w.reopenWithCommit(slot, slot.replica.State(), s.describeProgress(slot).LastEntry.Index)
 		return nil
 	})
 }
@@ -78,13 +82,13 @@ func (s *Store) CommitLog(survivor *wire.Descriptor) error {
 func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.RebuildResult) (err error) {
 	var created []mvcc.StoredShard
 	var states []*wire.ShardState
-	for _, shard := range replacement.Shards {
-		state := consensus.NewState(shard.Shard)
+	for _, rebuilt := range replacement.Shards {
+		state := consensus.NewState(rebuilt.Shard)
 		state.Stamp, state.Watermark = replacement.Floor, replacement.Floor
-		for _, fence := range shard.Fences {
+		for _, fence := range rebuilt.Fences {
 			fence.Timestamp = replacement.Floor
 		}
-		created, states = append(created, mvcc.StoredShard{State: state, Fences: shard.Fences}), append(states, state)
+		created, states = append(created, mvcc.StoredShard{State: state, Fences: rebuilt.Fences}), append(states, state)
 	}
 	switch {
 	case slices.ContainsFunc(states, func(state *wire.ShardState) bool { return state.Shard.FindByNode(s.config.Node) == nil }):

@@ -210,7 +210,9 @@ type ReplicaProgress struct {
 	LastEntry *EntryID `protobuf:"bytes,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	Stamp     uint64   `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// RebuildStep.commit_log would apply more entries, or has not finished.
-	HasLogTail    bool `protobuf:"varint,5,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
+	HasLogTail bool `protobuf:"varint,5,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
+	// The result of the last change of members in those entries, if there is one.
+	LoggedShard   *Descriptor `protobuf:"bytes,6,opt,name=logged_shard,json=loggedShard,proto3" json:"logged_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *ReplicaProgress) GetHasLogTail() bool {
 		return x.HasLogTail
 	}
 	return false
+}
+
+func (x *ReplicaProgress) GetLoggedShard() *Descriptor {
+	if x != nil {
+		return x.LoggedShard
+	}
+	return nil
 }
 
 type ReplicaInventory struct {
@@ -536,7 +545,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
 	"\ftenant_names\x18\x03 \x03(\tR\vtenantNames\x125\n" +
-	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xdc\x01\n" +
+	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xa3\x02\n" +
 	"\x0fReplicaProgress\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12>\n" +
@@ -544,7 +553,8 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"last_entry\x18\x03 \x01(\v2\x1f.driftproof.internal.v1.EntryIDR\tlastEntry\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12 \n" +
 	"\fhas_log_tail\x18\x05 \x01(\bR\n" +
-	"hasLogTail\"\xb3\x01\n" +
+	"hasLogTail\x12E\n" +
+	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\"\xb3\x01\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12D\n" +
@@ -595,16 +605,17 @@ var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	9,  // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
 	8,  // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
 	10, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
-	3,  // 6: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
-	5,  // 7: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
-	8,  // 8: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
-	1,  // 9: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
-	2,  // 10: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
+	3,  // 7: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
+	5,  // 8: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
+	8,  // 9: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
+	1,  // 10: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
+	2,  // 11: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rebuild_proto_init() }

@@ -6,11 +6,11 @@ const rebuildStepsFile = "internal/store/rebuild.go"
 var rebuildSafeguards = []safeguard{
 	{
 		name: "S8-log-tail", guard: inSimulation("TestRebuildKeepsAWriteThatTheSurvivorHasOnlyLogged"), expected: `is not greater than or equal`,
-		edits: []edit{{rebuildStepsFile, "last.Index > state.AppliedIndex", "false"}},
+		edits: []edit{{rebuildStepsFile, "LoggedShard = true,", "LoggedShard = false,"}},
 	},
 	{
 		name: "S8-tail-after-change", guard: inSimulation("TestRebuildKeepsAWriteThatFollowsALoggedChangeOfMembers"), expected: `is not greater than or equal`,
-		edits: []edit{{"internal/shard/apply.go", "command.NewDescriptor.HasRemoved(r.Member.ID())", "command.NewDescriptor != nil"}},
+		edits: []edit{{rebuildStepsFile, "changed.HasRemoved(slot.replica.Member.ID())", "changed != nil"}},
 	},
 	{
 		name: "S8-longest-log", guard: test{"internal/rebuild", "TestLongerLogPrecedesANewerDescriptor"}, expected: `Not equal`,
@@ -29,11 +29,15 @@ var rebuildSafeguards = []safeguard{
 		edits: []edit{{"internal/rebuild/rebuild.go", "r.lagging = lagging", `if lagging != nil { err = wire.InvalidArgumentf("a survivor is catching up") }`}},
 	},
 	{
+		name: "S8-logged-promotion", guard: inSimulation("TestRebuildWaitsForALoggedChangeThatEndsAMajority"), expected: `Should NOT be empty`,
+		edits: []edit{{"internal/rebuild/plan.go", "newest.LoggedShard != nil", "false"}},
+	},
+	{
 		name: "S8-watermark", guard: inSimulation("TestRebuiltShardRefusesReadsThatAMissedWriteWouldChange"), expected: `Not equal`,
 		edits: []edit{{rebuildStepsFile, "= replacement.Floor, replacement.Floor", "= replacement.Floor, 0"}},
 	},
 	{
 		name: "S8-fences", guard: inSimulation("TestRebuiltShardHasTheFenceThatItsSurvivorMissed"), expected: `Not equal`,
-		edits: []edit{{rebuildStepsFile, ", Fences: shard.Fences}", "}"}},
+		edits: []edit{{rebuildStepsFile, ", Fences: rebuilt.Fences}", "}"}},
 	},
 }
