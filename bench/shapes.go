@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,17 +20,18 @@ import (
 const (
 	shapeValueBytes, idleValueBytes = 1024, 16 << 10
 	shardPollInterval               = 250 * time.Millisecond
+	printedShardCounts              = 7
 	// A second counts as overloaded if more than overloadedShare of its calls miss their limit.
 	overloadedShare = 0.1
 )
 
 type shapesBenchmark struct {
 	*rig
-	shapeNames       []string
-	changeName       string
-	rate, idleMiB    int
-	warmup, duration time.Duration
-	hasExport        bool
+	shapeNames             []string
+	changeName             string
+	rate, idleMiB          int
+	warmup, duration       time.Duration
+	hasExport, hasTimeline bool
 }
 
 // nodeChanges are the values of --change. Each concerns the last node.
@@ -62,6 +64,7 @@ func newShapesCommand() *cobra.Command {
 	flags.DurationVar(&b.warmup, "warmup", 30*time.Second, "time before the measured part")
 	flags.DurationVar(&b.duration, "duration", 90*time.Second, "measured time")
 	flags.BoolVar(&b.hasExport, "export", false, "scan whole tenants beside the calls")
+	flags.BoolVar(&b.hasTimeline, "timeline", false, "print the p99s of each second")
 	flags.StringVar(&b.changeName, "change", "none", "after the warm-up: add, decommission or kill a node")
 	flags.IntVar(&b.idleMiB, "idle-mib", 0, "MiB of further values, which get no requests")
 	return command
@@ -139,19 +142,51 @@ func (b *shapesBenchmark) loadData(ctx context.Context, connection *client.Clien
 
 // placementChanges holds what placement did after the warm-up.
 type placementChanges struct {
-	initialShardCount, finalShardCount int
 	// A move of all of a shard's replicas is replicaCount copies.
 	copyCount, maxShardCopyCount          int
 	copiedBytes, transferCount, diskBytes float64
-	// settledAt is the last time at which a shard was changing its replicas.
-	startedAt, settledAt time.Time
+	cpuSeconds, messageCount              float64
+	// returnCount counts the leaderships that went back to the node that had them before.
+	returnCount int
+	// copyingAt and settledAt are the first and the last time at which a shard was changing its replicas.
+	startedAt, copyingAt, settledAt time.Time
+	// shardCounts has one element for each poll.
+	shardCounts []int
+	histories   map[uint64]*shardHistory
+}
+
+type shardHistory struct {
+	nodeIDs                    []uint64
+	leaderID, previousLeaderID uint64
+	copyCount                  int
+}
+
+// recordShard takes the result of a poll. previousPollAt is the time of the one before.
+func (c *placementChanges) recordShard(shard client.Shard, previousPollAt time.Time) {
+	history := c.histories[shard.ID]
+	if history == nil {
+		history = &shardHistory{nodeIDs: shard.ReplicaNodeIDs}
+		c.histories[shard.ID] = history
+	}
+	addedCount := len(slices.DeleteFunc(slices.Clone(shard.ReplicaNodeIDs), func(id uint64) bool { return slices.Contains(history.nodeIDs, id) }))
+	if addedCount > 0 || len(shard.ReplicaNodeIDs) > replicaCount {
+		c.copyingAt, c.settledAt = cmp.Or(c.copyingAt, previousPollAt), time.Now()
+	}
+	history.nodeIDs, history.copyCount = shard.ReplicaNodeIDs, history.copyCount+addedCount
+	c.copyCount, c.maxShardCopyCount = c.copyCount+addedCount, max(c.maxShardCopyCount, history.copyCount)
+	if leaderID := shard.LeaderNodeID; leaderID != 0 && leaderID != history.leaderID {
+		if leaderID == history.previousLeaderID {
+			c.returnCount++
+		}
+		history.leaderID, history.previousLeaderID = leaderID, history.leaderID
+	}
 }
 
 // readNodeCounters returns the metric of each running node, or NaN for a build that lacks it.
 func (s *servers) readNodeCounters(ctx context.Context, name string) map[string]float64 {
 	values := map[string]float64{}
 	for _, node := range s.cluster.Nodes {
-		if value, err := node.ReadMetric(ctx, "driftproof_"+name); err == nil {
+		if value, err := node.ReadMetric(ctx, name); err == nil {
 			values[node.Name] = value
 		} else if node.IsRunning() {
 			values[node.Name] = math.NaN()
@@ -172,35 +207,30 @@ func (s *servers) startCounter(ctx context.Context, name string) (readIncrease f
 }
 
 func (b *shapesBenchmark) observePlacement(ctx context.Context, target *servers, connection *client.Client) (changes placementChanges, err error) {
-	readCopiedBytes, readTransfers := target.startCounter(ctx, "raft_snapshot_sent_bytes_total"), target.startCounter(ctx, "raft_handoffs_total")
+	readCopiedBytes, readTransfers := target.startCounter(ctx, "driftproof_raft_snapshot_sent_bytes_total"), target.startCounter(ctx, "driftproof_raft_handoffs_total")
+	readCPUSeconds, readMessages := target.startCounter(ctx, "process_cpu_seconds_total"), target.startCounter(ctx, "driftproof_transport_messages_sent_total")
 	initialDiskBytes, diskError := readDeviceWrites(b.directory)
 	shards, err := connection.ListShards(ctx)
-	changes.initialShardCount, changes.startedAt, changes.settledAt = len(shards)-1, time.Now(), time.Now()
+	changes = placementChanges{startedAt: time.Now(), histories: map[uint64]*shardHistory{}}
 	if err := errors.Join(err, diskError, nodeChanges[b.changeName](ctx, target, connection)); err != nil {
 		return changes, err
 	}
-	nodeIDs, copyCounts := map[uint64][]uint64{}, map[uint64]int{}
-	for time.Since(changes.startedAt) < b.duration && sleep(ctx, shardPollInterval) == nil {
+	for previousPollAt := changes.startedAt; time.Since(changes.startedAt) < b.duration; {
+		changes.shardCounts = append(changes.shardCounts, len(shards)-1)
 		for _, shard := range shards[1:] {
-			for _, id := range shard.ReplicaNodeIDs {
-				if previous := nodeIDs[shard.ID]; previous != nil && !slices.Contains(previous, id) {
-					copyCounts[shard.ID]++
-					changes.copyCount++
-					changes.settledAt = time.Now()
-				}
-			}
-			if len(shard.ReplicaNodeIDs) > replicaCount {
-				changes.settledAt = time.Now()
-			}
-			nodeIDs[shard.ID], changes.maxShardCopyCount = shard.ReplicaNodeIDs, max(changes.maxShardCopyCount, copyCounts[shard.ID])
+			changes.recordShard(shard, previousPollAt)
+		}
+		previousPollAt = time.Now()
+		if err := sleep(ctx, shardPollInterval); err != nil {
+			return changes, err
 		}
 		if shards, err = connection.ListShards(ctx); err != nil {
 			return changes, err
 		}
 	}
 	diskBytes, err := readDeviceWrites(b.directory)
-	changes.finalShardCount, changes.diskBytes = len(shards)-1, diskBytes-initialDiskBytes
-	changes.copiedBytes, changes.transferCount = readCopiedBytes(), readTransfers()
+	changes.shardCounts, changes.diskBytes = append(changes.shardCounts, len(shards)-1), diskBytes-initialDiskBytes
+	changes.copiedBytes, changes.transferCount, changes.cpuSeconds, changes.messageCount = readCopiedBytes(), readTransfers(), readCPUSeconds(), readMessages()
 	return changes, err
 }
 
@@ -245,13 +275,24 @@ func (b *shapesBenchmark) printFigures(t *traffic, samples []*sample, changes pl
 			writtenBytes += shapeValueBytes
 		}
 	}
-	fmt.Printf("%s: seed=%d shards=%d..%d transfers=%.0f copies=%d most_of_one_shard=%d copied_mib=%.0f copied_percent=%.1f disk_mib_per_second=%.0f\n",
-		t.name, t.seed, changes.initialShardCount, changes.finalShardCount, changes.transferCount, changes.copyCount, changes.maxShardCopyCount,
+	shardCounts := make([]int, printedShardCounts)
+	for index := range shardCounts {
+		shardCounts[index] = changes.shardCounts[index*(len(changes.shardCounts)-1)/(printedShardCounts-1)]
+	}
+	fmt.Printf("%s: seed=%d shards=%v transfers=%.0f returned_leaderships=%d copies=%d most_of_one_shard=%d copied_mib=%.0f copied_percent=%.1f disk_mib_per_second=%.0f\n",
+		t.name, t.seed, shardCounts, changes.transferCount, changes.returnCount, changes.copyCount, changes.maxShardCopyCount,
 		changes.copiedBytes/(1<<20), 100*changes.copiedBytes/writtenBytes, changes.diskBytes/(1<<20)/b.duration.Seconds())
-	fmt.Printf("    write/get/scan_p99_ms=%s failed_requests=%d overload_seconds=%d\n",
-		t.formatP99s(samples, changes.startedAt, time.Now()), countFailedSamples(samples), measureLongestOverload(samples, b.rate))
-	if elapsed := changes.settledAt.Sub(changes.startedAt).Seconds(); b.changeName != "none" {
-		fmt.Printf("    %s: seconds=%.1f mib_per_second=%.0f p99_before_ms=%s p99_during_ms=%s\n", b.changeName, elapsed, changes.copiedBytes/(1<<20)/elapsed,
-			t.formatP99s(samples, changes.startedAt.Add(-b.warmup/2), changes.startedAt), t.formatP99s(samples, changes.startedAt, changes.settledAt))
+	callCount := float64(b.rate) * b.duration.Seconds()
+	fmt.Printf("    write/get/scan_p99_ms=%s failed_requests=%d overload_seconds=%d cpu_us_per_call=%.0f peer_messages_per_call=%.2f\n",
+		t.formatP99s(samples, changes.startedAt, time.Now()), countFailedSamples(samples), measureLongestOverload(samples, b.rate),
+		1e6*changes.cpuSeconds/callCount, changes.messageCount/callCount)
+	if b.changeName != "none" && changes.copyCount > 0 {
+		fmt.Printf("    %s: seconds=%.1f copying_seconds=%.1f mib_per_second=%.0f p99_before_ms=%s p99_during_ms=%s p99_copying_ms=%s\n", b.changeName,
+			changes.settledAt.Sub(changes.startedAt).Seconds(), changes.settledAt.Sub(changes.copyingAt).Seconds(),
+			changes.copiedBytes/(1<<20)/changes.settledAt.Sub(changes.copyingAt).Seconds(), t.formatP99s(samples, changes.startedAt.Add(-b.warmup/2), changes.startedAt),
+			t.formatP99s(samples, changes.startedAt, changes.settledAt), t.formatP99s(samples, changes.copyingAt, changes.settledAt))
+	}
+	for start := changes.startedAt.Add(-b.warmup); b.hasTimeline && start.Before(changes.startedAt.Add(b.duration)); start = start.Add(time.Second) {
+		fmt.Printf("    %s %+4.0fs %s\n", start.Format("15:04:05.0"), start.Sub(changes.startedAt).Seconds(), t.formatP99s(samples, start, start.Add(time.Second)))
 	}
 }
