@@ -63,9 +63,14 @@ func (p *planner) balanceLeaders() {
 	}
 }
 
+// acceptsLeaderships excludes a filling node during its copies. They take its CPU and disk, and no request waits for a follower.
+func (n *nodeLoad) acceptsLeaderships() bool {
+	return n.acceptsBalancing() && (!n.isFilling || n.moveCount == 0)
+}
+
 // canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.
 func canTransfer(source, target *nodeLoad) bool {
-	return target.acceptsBalancing() && target.utilization <= max(busyUtilization, source.utilization) &&
+	return target.acceptsLeaderships() && target.utilization <= max(busyUtilization, source.utilization) &&
 		max(source.transferCount, target.transferCount) < maxNodeTransfers
 }
 
@@ -73,7 +78,7 @@ func canTransfer(source, target *nodeLoad) bool {
 func (s *shardView) computeMeanLeaderRate() float64 {
 	var total, count float64
 	for _, node := range s.members {
-		if node.acceptsBalancing() || node.id == s.leader {
+		if node.acceptsLeaderships() || node.id == s.leader {
 			total, count = total+node.leaderRate, count+1
 		}
 	}
@@ -139,7 +144,7 @@ func (p *planner) evenLeaderCount(shard *shardView, candidates []*nodeLoad) {
 	var target *nodeLoad
 	for _, node := range candidates {
 		staysLowLoad := node.leaderRate+shard.load.rate < 0.8*p.policy.getLowLoadRate()
-		if staysLowLoad && node.acceptsBalancing() && (target == nil || node.leaderCount < target.leaderCount) {
+		if staysLowLoad && node.acceptsLeaderships() && (target == nil || node.leaderCount < target.leaderCount) {
 			target = node
 		}
 	}

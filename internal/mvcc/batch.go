@@ -88,6 +88,7 @@ func (b *Batch) PutLoggedVersion(shard keyspace.ShardID, tenant keyspace.TenantI
 	if version.Deleted {
 		// The sweep of a tombstone always seeks, to find all older versions (G3).
 		entry.kind = kindDeleted
+		b.engine.runHints.recordDeletion(prefix, version.Timestamp)
 		b.engine.predecessors.exchange(prefix, predecessor{})
 		b.putEntry(shard, prefix, entry, nil, predecessor{})
 		return

@@ -48,7 +48,7 @@ func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*
 	}
 	result := newPage(options.Limit)
 	for cursor.isPositioned() {
-		r.engine.options.Pace(0)
+		r.paceScan(cursor)
 		prefix = append(prefix[:0], getPrefix(cursor.key)...)
 		if cursor.stepCount > maxScanSteps || result.isFull() {
 			return result.items, appendUserKey(nil, prefix), nil

@@ -52,16 +52,25 @@ type deletedRun struct {
 
 // skipDeletedKeys moves cursor, which is at the start of keys, past the deleted keys there. It ends at the newest version of a key.
 func (r *Reader) skipDeletedKeys(cursor *versionCursor, keys keyRange, at hlc.Timestamp) {
-	passed := keyRange{start: r.engine.deleted.findEnd(keys.start, at), end: keys.end}
+	for keys.start != nil && !keys.isEmpty() {
+		keys.start = r.skipToNextRun(cursor, keys, at)
+	}
+}
+
+// skipToNextRun is skipDeletedKeys up to the start of the next run. It returns that, or nil if it stopped before.
+func (r *Reader) skipToNextRun(cursor *versionCursor, keys keyRange, at hlc.Timestamp) (nextStart []byte) {
+	start := r.engine.deleted.findEnd(keys.start, at)
+	nextStart = r.engine.deleted.findNextStart(start, keys.end)
+	passed := keyRange{start, nextStart}
 	initialStepCount := cursor.stepCount
 	cursor.advanceTo(passed.start)
 	var deletedBy hlc.Timestamp
-	for ; cursor.isPositioned(); cursor.advanceTo(r.key) {
+	for ; cursor.isPositioned() && bytes.Compare(cursor.key, passed.end) < 0; cursor.advanceTo(r.key) {
 		r.paceScan(cursor)
 		// A key whose newest version is swept was deleted at or below the watermark.
 		entry, isSwept := decodeSuffix(cursor.key), cursor.state == pebble.IterAtLimit
 		if cursor.stepCount > maxScanSteps || (!isSwept && (entry.kind == kindValue || entry.timestamp > at.Add(-minRunAge))) {
-			passed.end = getPrefix(cursor.key)
+			passed.end, nextStart = getPrefix(cursor.key), nil
 			break
 		}
 		deletedBy, r.key = max(deletedBy, entry.timestamp), appendPrefixEnd(r.key[:0], getPrefix(cursor.key))
@@ -69,6 +78,7 @@ func (r *Reader) skipDeletedKeys(cursor *versionCursor, keys keyRange, at hlc.Ti
 	if cursor.stepCount-initialStepCount >= minRunSteps && !passed.isEmpty() && cursor.iterator.Error() == nil {
 		r.engine.deleted.record(keyRange{bytes.Clone(passed.start), bytes.Clone(passed.end)}, deletedBy, r.proposalCount)
 	}
+	return nextStart
 }
 
 // findPreceding returns the index of the last run that starts at or below key, or -1.
@@ -88,6 +98,16 @@ func (d *deletedRuns) findEnd(start []byte, at hlc.Timestamp) []byte {
 		return d.runs[index].end
 	}
 	return start
+}
+
+// findNextStart returns the start of the first run above key, or limit if that is lower.
+func (d *deletedRuns) findNextStart(key, limit []byte) []byte {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if index := d.findPreceding(key) + 1; index < len(d.runs) {
+		return selectLower(d.runs[index].start, limit)
+	}
+	return limit
 }
 
 // record takes a range in which a Reader found only deleted keys, and keeps its bounds. proposalCount is the Reader's.

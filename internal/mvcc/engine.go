@@ -40,6 +40,7 @@ type Engine struct {
 	space        spaceTracker
 	backlog      backlog
 	deleted      deletedRuns
+	runHints     runHints
 
 	valueFiles *valuefile.Store
 	separated  valueCounters

@@ -21,7 +21,7 @@ type Export struct {
 	ranges     []keyRange
 	isStarted  bool
 	chunkCount uint32
-	// chunk is set during Next.
+	// chunk is the result of the last Next.
 	chunk []byte
 }
 
@@ -38,10 +38,11 @@ func (e *Engine) NewExport(shard keyspace.ShardID) (*Export, error) {
 	if err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
+	reader.deferred.reusesBuffer = true
 	return &Export{Shard: shards[0], reader: reader, ranges: makeSnapshotRanges(shards[0].State.Shard)}, nil
 }
 
-// Next returns a new chunk of about 1 MiB, or io.EOF after the last one. There is at least one chunk.
+// Next returns a chunk, which is valid until the next call, or io.EOF after the last one. There is at least one chunk.
 func (x *Export) Next() ([]byte, error) {
 	if err := x.reader.getError(); err != nil {
 		return nil, err
@@ -49,10 +50,7 @@ func (x *Export) Next() ([]byte, error) {
 	if len(x.ranges) == 0 {
 		return nil, io.EOF
 	}
-	x.chunk = make([]byte, chunkHeaderBytes)
-	if x.chunkCount > 0 {
-		x.chunk = make([]byte, chunkHeaderBytes, targetChunkBytes+targetChunkBytes/16)
-	}
+	x.chunk = append(x.chunk[:0], make([]byte, chunkHeaderBytes)...)
 	for len(x.ranges) > 0 && len(x.chunk) < targetChunkBytes {
 		x.reader.engine.options.Pace(0)
 		if err := x.appendEntry(x.reader.iterator); err != nil {
@@ -62,10 +60,9 @@ func (x *Export) Next() ([]byte, error) {
 	if err := x.reader.completeReads(); err != nil {
 		return nil, x.reader.engine.fail(err)
 	}
-	chunk := x.chunk
-	x.chunk = nil
+	x.chunk = sealChunk(x.chunk, chunkHeader{index: x.chunkCount, isLast: len(x.ranges) == 0})
 	x.chunkCount++
-	return sealChunk(chunk, chunkHeader{index: x.chunkCount - 1, isLast: len(x.ranges) == 0}), nil
+	return x.chunk, nil
 }
 
 // appendEntry appends the next entry of the current range, with its value in place of a pointer, or finishes that range.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -152,7 +153,7 @@ func readChunks(t testingT, export *Export) (chunks [][]byte) {
 			return chunks
 		}
 		require.NoError(t, err)
-		chunks = append(chunks, chunk)
+		chunks = append(chunks, bytes.Clone(chunk))
 	}
 }
 

@@ -22,6 +22,7 @@ type Import struct {
 	shard  *wire.Descriptor
 	tables tableStager
 	values *valuefile.Writer
+	runs   runFinder
 	// ranges[0] is being staged, and lastKey is the last key staged.
 	ranges     []keyRange
 	lastKey    []byte
@@ -151,6 +152,7 @@ func (i *Import) stageEntry(key, value []byte) error {
 	if err := i.skipRanges(rangeIndex); err != nil {
 		return err
 	}
+	i.runs.recordEntry(key)
 	if getSeparatedBytes(key) > 0 {
 		i.engine.options.Pace(0)
 		pointer, err := i.values.Append(value)
@@ -225,6 +227,8 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		}
 		e.options.SimulateLatency()
 		e.deleted.excludeRange(makeSpanRange(tagVersion, i.shard.Span()))
+		i.runs.finishRun()
+		e.runHints.addHints(i.runs.hints...)
 		i.tables.paths, i.phase = nil, phaseClosed // Ingest has removed the files.
 		return e.loadGarbageIndexes(makeShardRange(tagGarbage, i.shard.ID()))
 	})

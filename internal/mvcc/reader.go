@@ -34,8 +34,10 @@ type Reader struct {
 	// proposalCount is that of Engine.deleted before the iterator was opened.
 	proposalCount uint64
 	epoch         valuefile.Epoch
-	deferred      []deferredRead
-	key           []byte
+	deferred      deferredReads
+	// isForeground is IsShortScan of the limit of the page in progress.
+	isForeground bool
+	key          []byte
 	// keyStorage backs key while keys are short.
 	keyStorage [96]byte
 	// omittedValueBytes sums the lengths of the values that keys-only scans have omitted.
@@ -182,6 +184,7 @@ func (r *Reader) FindRequest(tenant keyspace.TenantID, key []byte, request keysp
 // shard has swept (G5). Items have no Key. The next page is read just below the last item's timestamp.
 func (r *Reader) History(tenant keyspace.TenantID, key []byte, at, watermark hlc.Timestamp, limit int) (items []*wire.Item, hasMore bool, err error) {
 	result := newPage(limit)
+	r.isForeground = IsShortScan(limit)
 	for isValid := r.seekVersion(tenant, key, at); isValid; isValid = r.iterator.Next() {
 		entry := decodeSuffix(r.iterator.Key())
 		isOldest, isDeleted := entry.timestamp <= watermark, entry.kind == kindDeleted

@@ -118,12 +118,12 @@ func (c *cleaning) runRound(victims []fileUsage, relocationsByFile map[valuefile
 // copyValues sets the destinations of relocations, and makes them durable.
 func (c *cleaning) copyValues(relocations []relocation, writer *valuefile.Writer) error {
 	files := c.engine.valueFiles
-	var window valuefile.Pointer
+	var window valuefile.Extent
 	for index := range relocations {
 		c.engine.options.Pace(c.urgency)
 		from := relocations[index].from
-		if from.File != window.File || from.Offset+int64(from.Length) > window.Offset+int64(window.Length) {
-			window = valuefile.Pointer{File: from.File, Offset: from.Offset, Length: readAheadBytes}
+		if from.File != window.File || from.Offset+int64(from.Length) > window.Offset+window.Length {
+			window = valuefile.Extent{File: from.File, Offset: from.Offset, Length: readAheadBytes}
 			files.Prefetch(window)
 		}
 		value, err := files.Read(from)

@@ -38,7 +38,6 @@ func (r *Reader) scanReverse(span keyspace.Span, options ScanOptions) (items []*
 	}
 	defer func() { err = r.engine.fail(errors.Join(err, r.completeReads(), s.iterator.Close())) }()
 	result := newPage(options.Limit)
-	s.isShort = IsShortScan(result.limit)
 	var prefix []byte
 	for s.seekBelow(keys.end); s.isPositioned(); {
 		r.paceScan(s.versionCursor)

@@ -38,6 +38,7 @@ type ScanOptions struct {
 // of the remaining span, or in reverse its exclusive end, and nil if none remains. A page may be empty without being
 // the last. It may omit a key whose deletion at or below options.At was committed after NewReader.
 func (r *Reader) ScanPage(span keyspace.Span, options ScanOptions) (items []*wire.Item, resumeUserKey []byte, err error) {
+	r.isForeground = IsShortScan(options.Limit)
 	switch {
 	case options.IsReverse:
 		return r.scanReverse(span, options)
@@ -114,7 +115,6 @@ func (r *Reader) visitValues(span keyspace.Span, at hlc.Timestamp, bounded *page
 	}
 	defer func() { err = r.engine.fail(errors.Join(err, r.completeReads(), cursor.iterator.Close())) }()
 	if bounded != nil {
-		cursor.isShort = IsShortScan(bounded.limit)
 		r.skipDeletedKeys(cursor, keys, at)
 	}
 	var prefix, target []byte
@@ -163,8 +163,6 @@ type versionCursor struct {
 	key       []byte
 	limit     []byte
 	stepCount int
-	// isShort is IsShortScan of the page's limit.
-	isShort bool
 }
 
 func newVersionCursor(view *pebble.Iterator, keys keyRange) (*versionCursor, error) {

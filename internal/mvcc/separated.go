@@ -16,8 +16,6 @@ const (
 	minSeparatedBytes, minEagerlySeparatedBytes = 1 << 10, 64
 	// compressionSampleBytes of a value show whether Pebble, which compresses blocks of that size, would store it in less space.
 	compressionSampleBytes = 4 << 10
-	// maxDeferredReads bounds the reads that a Reader has the disk serve at once.
-	maxDeferredReads = 32
 )
 
 // valueCounters count the bytes of separated values.
@@ -73,37 +71,4 @@ func getValueLength(iterator *pebble.Iterator) int {
 func (r *Reader) readSeparated(pointer valuefile.Pointer) ([]byte, error) {
 	defer r.admitValue(int(pointer.Length))()
 	return r.engine.valueFiles.Read(pointer)
-}
-
-type deferredRead struct {
-	pointer valuefile.Pointer
-	receive func(value []byte)
-}
-
-// deferRead has completeReads pass a separated value to receive. Values are stored in the order of their writes, so a
-// scan that waited for each would run at the disk's latency.
-func (r *Reader) deferRead(encodedPointer []byte, receive func(value []byte)) error {
-	pointer, err := valuefile.DecodePointer(encodedPointer)
-	if err != nil {
-		return err
-	}
-	r.engine.valueFiles.Prefetch(pointer)
-	if r.deferred = append(r.deferred, deferredRead{pointer, receive}); len(r.deferred) < maxDeferredReads {
-		return nil
-	}
-	return r.completeReads()
-}
-
-func (r *Reader) completeReads() error {
-	reads := r.deferred
-	r.deferred = nil
-	for _, read := range reads {
-		r.engine.options.Pace(0)
-		value, err := r.readSeparated(read.pointer)
-		if err != nil {
-			return err
-		}
-		read.receive(value)
-	}
-	return nil
 }

@@ -293,3 +293,17 @@ func TestPreviousFormatIsRaised(t *testing.T) {
 	require.Equal(t, []byte{formatVersion}, stored)
 	require.NoError(t, closer.Close())
 }
+
+func TestShortScanOfSeparatedValuesIsNotPaced(t *testing.T) {
+	options, paceCount := eagerOptions, 0
+	options.Pace = func(float64) { paceCount++ }
+	f := newFixture(t, options)
+	for index := range maxShortScanItems {
+		f.putLogged(formatTestKey(index), hlc.Timestamp(index+1))
+	}
+	for limit, isPaced := range map[int]bool{maxShortScanItems: false, maxShortScanItems + 1: true} {
+		paceCount = 0
+		f.read(func(reader *Reader) { scanAll(t, reader, keyspace.TenantSpan(testTenant), hlc.Max, limit) })
+		require.Equal(t, isPaced, paceCount > 0, "limit %d", limit)
+	}
+}

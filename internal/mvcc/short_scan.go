@@ -12,7 +12,14 @@ func IsShortScan(limit int) bool { return 0 < limit && limit <= maxShortScanItem
 
 // paceScan treats a short scan as background work only once it has passed many versions.
 func (r *Reader) paceScan(cursor *versionCursor) {
-	if !cursor.isShort || cursor.stepCount > maxUnpacedSteps || r.engine.options.pacesShortScans {
+	if !r.isForeground || cursor.stepCount > maxUnpacedSteps || r.engine.options.pacesShortScans {
+		r.engine.options.Pace(0)
+	}
+}
+
+// paceRead precedes a read of a value file, of which a short scan makes a bounded number.
+func (r *Reader) paceRead() {
+	if !r.isForeground {
 		r.engine.options.Pace(0)
 	}
 }

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"errors"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -89,4 +90,13 @@ func (f yieldingFile) Sync() error {
 func (f yieldingFile) SyncData() error {
 	_, err := runSync("fdatasync", unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0)
 	return err
+}
+
+// SyncTo waits for the previous writeback of the first length bytes, and starts the next.
+func (f yieldingFile) SyncTo(length int64) (isFullSync bool, err error) {
+	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
+	if _, err = runBlocking("sync_file_range", unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), flags); errors.Is(err, errors.ErrUnsupported) {
+		return f.File.SyncTo(length)
+	}
+	return false, err
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -60,8 +61,8 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	if status.IsLeader && state.AppliedTerm == status.Term {
 		part.Header.Term = status.Term
 	}
-	for isCurrent() {
-		if err := s.sendSnapshotPart(to.Node(), part); err != nil || part.IsLast {
+	for frame := []byte(nil); isCurrent(); {
+		if frame, err = s.sendSnapshotPart(to.Node(), part, frame); err != nil || part.IsLast {
 			return err
 		}
 		chunk, err := export.Next()
@@ -73,16 +74,17 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	return errSnapshotObsolete
 }
 
-func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart) error {
+// sendSnapshotPart encodes part into buffer if it fits. It returns the buffer for the next part.
+func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart, buffer []byte) ([]byte, error) {
 	size := part.SizeVT()
 	s.counters.snapshotBytesSent.Add(uint64(size))
-	frame := s.newFrame(frameSnapshot, size)
+	frame := slices.Grow(append(buffer[:0], s.newFrame(frameSnapshot, 0)...), size)
 	frame = frame[:len(frame)+size]
 	if _, err := part.MarshalToSizedBufferVT(frame); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, snapshotPartTimeout)
 	defer cancel()
 	_, err := s.config.Network.Call(ctx, to, frame)
-	return err
+	return frame, err
 }

@@ -34,7 +34,7 @@ type Network interface {
 	// Send and SendUrgent never block, own frame, and may lose it. Urgent frames do not queue behind others.
 	Send(to keyspace.NodeID, frame []byte)
 	SendUrgent(to keyspace.NodeID, frame []byte)
-	// Call returns the result of the peer's HandleCall.
+	// Call returns the result of the peer's HandleCall. It does not use payload after a success.
 	Call(ctx context.Context, to keyspace.NodeID, payload []byte) ([]byte, error)
 }
 
@@ -192,6 +192,7 @@ func Open(config Config) (*Store, error) {
 	s.runPeriodically(maintenanceInterval, s.runMaintenance)
 	s.runPeriodically(lease.HeartbeatInterval, s.checkpointer.maintain)
 	s.runPeriodically(loadInterval, s.reactToLoad)
+	s.runPeriodically(maintenanceInterval, func() { s.check(config.Engine.RecordDeletedRuns()) })
 	s.runPeriodically(reclaimInterval, s.sweeper.reclaimSpace)
 	return s, nil
 }

@@ -3,8 +3,6 @@ package valuefile
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"slices"
 	"sync/atomic"
 
@@ -26,30 +24,12 @@ func (h *handle) release() error {
 }
 
 // Read returns the verified value in a new buffer. The pointer must come from a pinned view.
-func (s *Store) Read(pointer Pointer) (value []byte, err error) {
-	err = s.withFile(pointer, func(source *file, opened vfs.File, start, end int64) error {
-		value = make([]byte, end-start)
-		if _, err := opened.ReadAt(value, start); err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		if source.isLinked {
-			value = removeSectorHeaders(value, start)
-		}
-		if crc32.Checksum(value, crcTable) != pointer.checksum {
-			return fmt.Errorf("%w: checksum mismatch in %s at offset %d", ErrCorrupt, s.getPath(source), start)
-		}
-		return nil
-	})
+func (s *Store) Read(pointer Pointer) ([]byte, error) {
+	payload, err := s.ReadExtent(pointer.GetExtent(), nil)
 	if err != nil {
 		return nil, err
 	}
-	return value, nil
-}
-
-// Prefetch starts to load a value into the page cache, so that the disk serves several reads at once.
-func (s *Store) Prefetch(pointer Pointer) {
-	// Read reports the errors.
-	_ = s.withFile(pointer, func(_ *file, opened vfs.File, start, end int64) error { return opened.Prefetch(start, end-start) })
+	return s.ExtractValue(pointer.GetExtent(), payload, pointer)
 }
 
 // CheckBounds returns an error if the pointer's file is missing or too short. It does no I/O.
@@ -60,7 +40,7 @@ func (s *Store) CheckBounds(pointer Pointer) error {
 	if err != nil {
 		return err
 	}
-	if _, end := source.computeRange(pointer); end > source.size {
+	if _, end := source.computeRange(pointer.GetExtent()); end > source.size {
 		return fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrCorrupt, s.getPath(source), source.size, end)
 	}
 	return nil
@@ -83,9 +63,9 @@ func removeSectorHeaders(data []byte, fileOffset int64) []byte {
 	return payload
 }
 
-// computeRange returns the file offsets of the pointer's value.
-func (f *file) computeRange(pointer Pointer) (start, end int64) {
-	start, end = pointer.Offset, pointer.Offset+int64(pointer.Length)
+// computeRange returns the file offsets of extent.
+func (f *file) computeRange(extent Extent) (start, end int64) {
+	start, end = extent.Offset, extent.Offset+extent.Length
 	if f.isLinked {
 		start += (start/SectorPayloadBytes + 1) * SectorHeaderBytes
 		end += ((end-1)/SectorPayloadBytes + 1) * SectorHeaderBytes
@@ -93,11 +73,11 @@ func (f *file) computeRange(pointer Pointer) (start, end int64) {
 	return start, end
 }
 
-// withFile calls use with the pointer's open file and its range there.
-func (s *Store) withFile(pointer Pointer, use func(source *file, opened vfs.File, start, end int64) error) error {
-	source, opened, err := s.openFile(pointer.File)
+// withFile calls use with the extent's open file and its range there.
+func (s *Store) withFile(extent Extent, use func(source *file, opened vfs.File, start, end int64) error) error {
+	source, opened, err := s.openFile(extent.File)
 	if err == nil {
-		start, end := source.computeRange(pointer)
+		start, end := source.computeRange(extent)
 		err = use(source, opened.File, start, end)
 	}
 	return errors.Join(err, opened.release())

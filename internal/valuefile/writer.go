@@ -10,8 +10,10 @@ import (
 const (
 	// packedFileBytes ends a packed file after the value that reaches it. It is the default size of a segment.
 	packedFileBytes = 16 << 20
-	// writeBufferBytes is also the interval of writeback, which keeps the final sync from delaying those of the Raft log.
-	writeBufferBytes = 512 << 10
+	// writeBufferBytes keeps one write, which allocates pages of the cache, within a quantum of background work.
+	writeBufferBytes = 64 << 10
+	// writebackBytes keeps the final sync from delaying those of the Raft log.
+	writebackBytes = 512 << 10
 )
 
 // Writer packs values into new files, for one goroutine at a time. It ends with Release or Abort.
@@ -41,7 +43,7 @@ func (w *Writer) Append(value []byte) (Pointer, error) {
 			w.unfinished = nil
 			return Pointer{}, err
 		}
-		w.output = vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writeBufferBytes})
+		w.output = vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 		w.buffer = bufio.NewWriterSize(w.output, writeBufferBytes)
 	}
 	pointer := w.unfinished.makePointer(w.unfinished.size, value)

@@ -19,7 +19,7 @@ var valueSafeguards = []safeguard{
 		name: "cleaner-sync", guard: cleanerPowerLossTest, expected: lostValueError,
 		edits: []edit{
 			{"internal/valuefile/writer.go", "output.Sync(), ", ""},
-			{"internal/valuefile/writer.go", "vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writeBufferBytes})", "output"},
+			{"internal/valuefile/writer.go", "vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})", "output"},
 		},
 	},
 	{
