@@ -25,7 +25,7 @@ const (
 
 const (
 	// leadershipPollInterval separates the checks of a local replica of the catalog.
-	leadershipPollInterval = 50 * time.Millisecond
+	leadershipPollInterval = 100 * time.Millisecond
 	// idlePollInterval replaces it on a node without such a replica, and after a failed start.
 	idlePollInterval = 500 * time.Millisecond
 )
@@ -104,7 +104,7 @@ func (c *Controller) Run(ctx context.Context) {
 		if !hasReplica || c.startError.Load() != nil {
 			interval = idlePollInterval
 		}
-		if c.config.Runtime.Sleep(ctx, interval) != nil {
+		if c.config.Runtime.WaitForTick(ctx, interval) != nil {
 			return
 		}
 	}
@@ -118,7 +118,7 @@ func (c *Controller) runTerm(ctx context.Context, term uint64) {
 	defer cancel()
 	group.Go(func() {
 		defer cancel()
-		for c.config.Runtime.Sleep(ctx, leadershipPollInterval) == nil {
+		for c.config.Runtime.WaitForTick(ctx, leadershipPollInterval) == nil {
 			if replica, _ := c.config.Store.GetReplica(keyspace.CatalogShard); !replica.IsLeader || replica.Route.Term != term {
 				return
 			}

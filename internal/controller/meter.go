@@ -82,7 +82,7 @@ func newMeter(config *AgentConfig) *meter {
 }
 
 func (m *meter) run(ctx context.Context) {
-	for m.config.Runtime.Sleep(ctx, measureInterval) == nil {
+	for m.config.Runtime.WaitForTick(ctx, measureInterval) == nil {
 		m.measureShards()
 	}
 }

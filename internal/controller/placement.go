@@ -24,7 +24,7 @@ func (s *session) runPlacement(ctx context.Context) {
 	runtime := s.config.Runtime
 	for previous := runtime.Now(); ; {
 		interval := s.cluster.getPlanInterval(runtime.Now())
-		if runtime.Sleep(ctx, interval) != nil {
+		if runtime.WaitForTick(ctx, interval) != nil {
 			return
 		}
 		// The limit keeps a pause of this process from counting as the nodes' silence.

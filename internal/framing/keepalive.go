@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/task"
 )
 
 const (
-	// keepaliveTicks divide the timeout. A ticker drops the ticks that it could not deliver, so a pause of this process is no silence.
+	// keepaliveTicks divide the timeout. Missed ticks are dropped, so a pause of this process is no silence.
 	keepaliveTicks = 4
 	// The other end starts a round trip later, so its first bytes get firstBytesFactor times the timeout.
 	firstBytesFactor = 5
@@ -39,12 +41,7 @@ func (s *Stream) CountReads() uint64 { return s.socket.readSequence.Load() / 2 }
 func (s *Stream) watchSilence(timeout time.Duration, onTick func()) {
 	interval, initialReadCount := timeout/keepaliveTicks, s.CountReads()
 	var lastSequence uint64
-	for ticks, silentTicks := time.Tick(interval), 0; ; onTick() {
-		select {
-		case <-ticks:
-		case <-s.ctx.Done():
-			return
-		}
+	for silentTicks := 0; (task.System{}).WaitForTick(s.ctx, interval) == nil; onTick() {
 		sequence, limit := s.socket.readSequence.Load(), keepaliveTicks
 		if silentTicks++; sequence != lastSequence || sequence%2 == 0 {
 			silentTicks, lastSequence = 0, sequence

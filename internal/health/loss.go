@@ -29,3 +29,6 @@ func (m *LossMeter) Observe(counts SegmentCounts, now time.Duration) time.Durati
 	m.counts, m.observedAt = counts, now
 	return m.meter.GetDelay(now)
 }
+
+// GetDelay returns the delay without a new observation.
+func (m *LossMeter) GetDelay(now time.Duration) time.Duration { return m.meter.GetDelay(now) }

@@ -18,7 +18,7 @@ func (p *process) startExitNotices(ctx context.Context, group *errgroup.Group, s
 	})
 	// A stopped observer can block the pipe, which must not hold up a shutdown.
 	go func() {
-		for (task.System{}).Sleep(ctx, exitnotice.UpdateInterval) == nil {
+		for (task.System{}).WaitForTick(ctx, exitnotice.UpdateInterval) == nil {
 			if err := p.observer.SetPeers(p.node.ListPeerAddresses()); err != nil {
 				p.config.Logger.Warn("the observer process has ended, so peers will notice a crash only when the lease expires", "error", err)
 				return

@@ -153,3 +153,8 @@ func (s *signal) Wait(ctx context.Context) error {
 	}
 	return nil
 }
+
+// WaitForTick implements task.Runtime. A simulated wake-up costs nothing.
+func (p *process) WaitForTick(ctx context.Context, interval time.Duration) error {
+	return p.Sleep(ctx, interval)
+}

@@ -11,6 +11,9 @@ import (
 	"github.com/driftproof/driftproof/internal/lease"
 )
 
+// minLossTraffic is the fewest requests and messages that are worth reading the segment counts for, which takes 0.4 ms.
+const minLossTraffic = 32
+
 // nodeHealth measures the node's own delays, and holds the resulting status.
 type nodeHealth struct {
 	status atomic.Pointer[health.Status]
@@ -19,7 +22,10 @@ type nodeHealth struct {
 	syncs health.Meter
 
 	// These belong to tick.
-	loss                health.LossMeter
+	loss health.LossMeter
+	// loss last got the segment counts at segmentsReadAt, when the node had handled trafficCount requests and messages.
+	segmentsReadAt      time.Duration
+	trafficCount        uint64
 	scheduling          health.Meter
 	monitor             health.Monitor
 	tickedAt, updatedAt time.Duration
@@ -44,21 +50,17 @@ func (h *nodeHealth) getSyncDelay(now hlc.Reading) time.Duration {
 	return h.syncs.GetDelay(now.Monotonic)
 }
 
-func (s *Store) tickHealth(now hlc.Reading) {
+func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	h := &s.health
 	if h.tickedAt != 0 {
-		h.scheduling.Observe(max(now.Monotonic-h.tickedAt-tickInterval, 0), now.Monotonic)
+		h.scheduling.Observe(max(now.Monotonic-h.tickedAt-interval, 0), now.Monotonic)
 	}
 	if h.tickedAt = now.Monotonic; now.Monotonic-h.updatedAt < lease.HeartbeatInterval {
 		return
 	}
 	h.updatedAt = now.Monotonic
 	sample := health.Sample{Sync: h.getSyncDelay(now), Scheduling: h.scheduling.GetDelay(now.Monotonic), Peers: s.peers.SamplePeers(now)}
-	if read := s.config.ReadSegmentCounts; read == nil || len(sample.Peers) == 0 {
-		h.loss = health.LossMeter{} // The retransmissions during a partition say nothing about the link after it.
-	} else {
-		sample.Loss = h.loss.Observe(read(), now.Monotonic)
-	}
+	sample.Loss = s.measureLoss(len(sample.Peers), now.Monotonic)
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
 	h.status.Store(&status)
 	if status.IsDegraded() && !previous.IsDegraded() {
@@ -67,6 +69,18 @@ func (s *Store) tickHealth(now hlc.Reading) {
 	} else if previous.IsDegraded() && !status.IsDegraded() {
 		s.config.Logger.Info("this node accepts leaderships again")
 	}
+}
+
+func (s *Store) measureLoss(peerCount int, now time.Duration) time.Duration {
+	h, trafficCount := &s.health, s.counters.requests.Load()+s.counters.messagesSent.Load()
+	switch {
+	case s.config.ReadSegmentCounts == nil || peerCount == 0:
+		h.loss = health.LossMeter{} // The retransmissions during a partition say nothing about the link after it.
+	case trafficCount-h.trafficCount >= minLossTraffic || now-h.segmentsReadAt >= idleTickInterval:
+		h.trafficCount, h.segmentsReadAt = trafficCount, now
+		return h.loss.Observe(s.config.ReadSegmentCounts(), now)
+	}
+	return h.loss.GetDelay(now)
 }
 
 // ReportFailedCall notes that a call to node, on behalf of a client, got no answer. If two peers of a

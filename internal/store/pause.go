@@ -3,8 +3,8 @@ package store
 import "time"
 
 const (
-	// A tick that comes pauseTimeout after the previous one shows that the process did not run. It is below the shortest lease.
-	pauseTimeout = 3 * tickInterval
+	// A tick that is pauseTimeout late shows that the process did not run. It is below the shortest lease.
+	pauseTimeout = 2 * tickInterval
 	// resumeTickCount ticks are enough to read the frames that arrived meanwhile, or a new heartbeat from each peer.
 	resumeTickCount = 8
 )
@@ -17,10 +17,10 @@ type pauseDetector struct {
 }
 
 // recordTick returns false while the silence of a peer may be due to a pause of this process.
-func (d *pauseDetector) recordTick(now time.Duration) (mayEndEpochs bool) {
+func (d *pauseDetector) recordTick(now, interval time.Duration) (mayEndEpochs bool) {
 	if d.remainingTickCount > 0 {
 		d.remainingTickCount--
-	} else if now-d.tickedAt > pauseTimeout {
+	} else if now-d.tickedAt > interval+pauseTimeout {
 		d.remainingTickCount = resumeTickCount
 	}
 	d.tickedAt = now

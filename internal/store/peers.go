@@ -81,6 +81,7 @@ func (s *Store) receiveHeartbeat(from keyspace.NodeID, origin lease.Origin, body
 		return nil
 	}
 	reaction := s.peers.ReceiveHeartbeat(from, origin.Boot, &heartbeat, now)
+	s.ticker.recordHeartbeat(heartbeat.IsBusy, now.Monotonic)
 	if reaction.NeedsSync {
 		s.syncer.requestRecord()
 	}
@@ -145,6 +146,7 @@ func (s *Store) makeHeartbeat(to keyspace.NodeID, isReply, wantsReply bool) *wir
 		return nil
 	}
 	heartbeat := s.peers.MakeHeartbeat(to, now)
+	s.ticker.recordHeartbeat(heartbeat.IsBusy, now.Monotonic)
 	heartbeat.IsReply, heartbeat.WantsReply, heartbeat.IsDraining = isReply, wantsReply, s.isDraining.Load()
 	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
 	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()

@@ -122,6 +122,7 @@ type Store struct {
 	writeLoad     writeLoad
 	safePoints    safePoints
 	counters      counters
+	ticker        ticker
 	// tickedVersion is the peer table's version at tickedAllAt. They and pause belong to tick.
 	pause         pauseDetector
 	tickedVersion uint64
@@ -172,6 +173,7 @@ func Open(config Config) (*Store, error) {
 	s.reads = newReadExecutor(s)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
+	s.ticker.trigger = task.NewTrigger(s.tasks, s.runTicks)
 	s.truncator = &logTruncator{log: config.Log, engine: config.Engine, registry: &s.registry, keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes)}
 	s.sweeper = newSweeper(s)
 	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
@@ -186,7 +188,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.runPeriodically(tickInterval, s.tick)
+	s.runPeriodically(idleWorkerTickInterval, s.ticker.start)
 	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweeper.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.runMaintenance)
@@ -201,7 +203,7 @@ func (s *Store) runPeriodically(interval time.Duration, function func()) {
 	s.tasks.Go(func() {
 		for s.ctx.Err() == nil {
 			function()
-			_ = s.config.Runtime.Sleep(s.ctx, interval) // The loop condition sees the cancellation.
+			_ = s.config.Runtime.WaitForTick(s.ctx, interval) // The loop condition sees the cancellation.
 		}
 	})
 }

@@ -20,10 +20,11 @@ const (
 	workerStallTimeout = 3 * time.Second
 )
 
-func (s *Store) tick() {
+// tick was due at most interval after the previous one.
+func (s *Store) tick(interval time.Duration) {
 	s.tickClock()
 	now := s.config.Clock.Read()
-	if s.pause.recordTick(now.Monotonic) {
+	if s.pause.recordTick(now.Monotonic, interval) {
 		for _, node := range s.peers.EndSilentEpochs(now) {
 			if slices.Contains(s.registry.getPeerNodes(), node) { // A node that no longer shares a shard is silent on purpose.
 				s.counters.peerTimeouts.Add(1)
@@ -33,7 +34,7 @@ func (s *Store) tick() {
 	for _, node := range s.peers.ListDueRenewals(now) {
 		s.sendHeartbeat(node, true, false)
 	}
-	s.tickHealth(now)
+	s.tickHealth(now, interval)
 	s.safePoints.advance(now.Monotonic)
 	s.tickCatchUp(now)
 	version := s.peers.Snapshot().Version

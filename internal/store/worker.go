@@ -162,6 +162,9 @@ func (w *worker) runCycle() {
 	w.publishDemand()
 	w.cache.Trim()
 	w.isIdle.Store(len(w.ticking) == 0)
+	if len(w.ticking) > 0 {
+		w.store.ticker.start()
+	}
 	if writeDelay > 0 {
 		_ = w.store.config.Runtime.Sleep(w.store.ctx, writeDelay) // The next cycle sees a cancellation.
 	}

@@ -19,6 +19,8 @@ type Runtime interface {
 	Now() time.Time
 	// Sleep blocks for duration, or returns ctx.Err() once ctx is done.
 	Sleep(ctx context.Context, duration time.Duration) error
+	// WaitForTick is Sleep for periodic work. It may end early, so that the tasks of an idle process share their wake-ups.
+	WaitForTick(ctx context.Context, interval time.Duration) error
 	// WithTimeout is context.WithTimeout on this runtime's clock.
 	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
 	// Go runs function concurrently. It never runs it before returning control to the scheduler.
@@ -75,6 +77,14 @@ func (System) Sleep(ctx context.Context, duration time.Duration) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// tickOrigin differs between processes, so that they do not send or sync at the same moment.
+var tickOrigin = time.Now()
+
+// WaitForTick implements Runtime. It ends at the next multiple of interval.
+func (s System) WaitForTick(ctx context.Context, interval time.Duration) error {
+	return s.Sleep(ctx, interval-time.Since(tickOrigin)%interval)
 }
 
 // WithTimeout implements Runtime.

@@ -209,7 +209,7 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 // and fails once this ID is lost. It is the only task that changes the identity.
 func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	directory, runtime := c.node.directory, c.node.config.Runtime
-	for runtime.Sleep(ctx, maintenanceInterval) == nil {
+	for runtime.WaitForTick(ctx, maintenanceInterval) == nil {
 		if err := c.saveClusterVersion(); err != nil {
 			return err
 		}

@@ -256,7 +256,7 @@ func (n *Node) monitorDisk(ctx context.Context) error {
 			}
 			n.config.Logger.Warn(message, "available_bytes", space.AvailableBytes, "reserve_bytes", space.ReserveBytes())
 		}
-		if err := n.config.Runtime.Sleep(ctx, diskPollInterval); err != nil {
+		if err := n.config.Runtime.WaitForTick(ctx, diskPollInterval); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/task"
+)
+
+// heartbeatTimeout is the age from which a peer's newest heartbeat should have had a successor.
+const heartbeatTimeout = lease.HeartbeatInterval + tickInterval
+
+// ticker runs Store.tick every tickInterval, or every idleWorkerTickInterval while no timeout can expire within that.
+// Wake-ups are most of an idle node's CPU time.
+type ticker struct {
+	trigger *task.Trigger
+	// isRunning is set while the next tick is at most tickInterval away.
+	isRunning atomic.Bool
+	// busyLinkAt is the monotonic time of the last heartbeat, sent or received, of a link with short leases.
+	busyLinkAt atomic.Int64
+}
+
+func (t *ticker) start() {
+	if !t.isRunning.Load() && !t.isRunning.Swap(true) {
+		t.trigger.Fire()
+	}
+}
+
+func (t *ticker) recordHeartbeat(isBusy bool, now time.Duration) {
+	if isBusy {
+		t.busyLinkAt.Store(int64(now))
+		t.start()
+	}
+}
+
+// runTicks returns once the node is idle.
+func (s *Store) runTicks() {
+	for interval := idleWorkerTickInterval; s.ctx.Err() == nil; interval = tickInterval {
+		s.tick(interval)
+		// An event that isIdle misses then starts the next run.
+		s.ticker.isRunning.Store(false)
+		if s.isIdle() || s.ticker.isRunning.Swap(true) {
+			return
+		}
+		_ = s.config.Runtime.Sleep(s.ctx, tickInterval) // The loop condition sees the cancellation.
+	}
+}
+
+func (s *Store) isIdle() bool {
+	now, peers := s.config.Clock.Read(), s.peers.Snapshot()
+	isOverdue := func(node keyspace.NodeID) bool {
+		peer := peers.GetPeer(node)
+		return peer.PreviousEpoch != 0 || (peer.IsAlive() && now.Monotonic-peer.HeartbeatAt >= heartbeatTimeout)
+	}
+	return !now.IsUnverified && s.hasCaughtUp.Load() && s.pause.remainingTickCount == 0 &&
+		now.Monotonic-time.Duration(s.ticker.busyLinkAt.Load()) > heartbeatTimeout &&
+		!slices.ContainsFunc(s.workers, func(w *worker) bool { return !w.isIdle.Load() }) &&
+		!slices.ContainsFunc(s.registry.getPeerNodes(), isOverdue)
+}
