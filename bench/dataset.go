@@ -63,9 +63,11 @@ func (d *dataset) delete(ctx context.Context, index int) error {
 }
 
 // verify fails unless the key at index has its value.
-func (d *dataset) verify(ctx context.Context, index int) error {
+func (d *dataset) verify(ctx context.Context, index int) error { return d.verifyWith(ctx, index) }
+
+func (d *dataset) verifyWith(ctx context.Context, index int, options ...client.ReadOption) error {
 	key := formatDatasetKey(index)
-	result, err := d.getTenant(index).Get(ctx, key)
+	result, err := d.getTenant(index).Get(ctx, key, options...)
 	if err != nil {
 		return err
 	}

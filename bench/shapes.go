@@ -27,11 +27,11 @@ const (
 
 type shapesBenchmark struct {
 	*rig
-	shapeNames             []string
-	changeName             string
-	rate, idleMiB          int
-	warmup, duration       time.Duration
-	hasExport, hasTimeline bool
+	shapeNames                 []string
+	changeName                 string
+	rate, idleMiB, jumpSeconds int
+	warmup, duration           time.Duration
+	hasExport, hasTimeline     bool
 }
 
 // nodeChanges are the values of --change. Each concerns the last node.
@@ -63,6 +63,7 @@ func newShapesCommand() *cobra.Command {
 	flags.IntVar(&b.rate, "rate", 8000, "calls a second")
 	flags.DurationVar(&b.warmup, "warmup", 30*time.Second, "time before the measured part")
 	flags.DurationVar(&b.duration, "duration", 90*time.Second, "measured time")
+	flags.IntVar(&b.jumpSeconds, "jump-seconds", 15, "time for which the shape moving stays in one range")
 	flags.BoolVar(&b.hasExport, "export", false, "scan whole tenants beside the calls")
 	flags.BoolVar(&b.hasTimeline, "timeline", false, "print the p99s of each second")
 	flags.StringVar(&b.changeName, "change", "none", "after the warm-up: add, decommission or kill a node")
@@ -71,7 +72,7 @@ func newShapesCommand() *cobra.Command {
 }
 
 func (b *shapesBenchmark) run(ctx context.Context) error {
-	if err := errors.Join(checkPositive("rate", b.rate), checkPositive("warmup", b.warmup), checkPositive("duration", b.duration)); err != nil {
+	if err := errors.Join(checkPositive("rate", b.rate), checkPositive("jump-seconds", b.jumpSeconds), checkPositive("warmup", b.warmup), checkPositive("duration", b.duration)); err != nil {
 		return err
 	}
 	if nodeChanges[b.changeName] == nil {
@@ -82,7 +83,7 @@ func (b *shapesBenchmark) run(ctx context.Context) error {
 		if index < 0 {
 			return fmt.Errorf("--shapes has %q, expected some of its default values", name)
 		}
-		if err := b.runShape(ctx, &traffic{shape: shapes[index], seed: rand.Uint64(), rate: b.rate}); err != nil {
+		if err := b.runShape(ctx, &traffic{shape: shapes[index], seed: rand.Uint64(), rate: b.rate, jumpSeconds: b.jumpSeconds}); err != nil {
 			return fmt.Errorf("shape %s: %w", name, err)
 		}
 	}

@@ -15,7 +15,6 @@ const (
 	shapeKeyCount, hotKeyCount = 200_000, 20_000
 	// One call in scanPeriod is a scan of shortScanItems keys.
 	scanPeriod, shortScanItems = 101, 50
-	jumpSeconds                = 15
 	burstPeriodSeconds         = 5
 )
 
@@ -29,6 +28,8 @@ type shape struct {
 	writePeriod int
 	// A queue deletes in each call that is not a put, and scans from its head. A bursty shape is idle in most seconds.
 	isQueue, isBursty bool
+	// readsFollowers lets any replica answer the gets, at a timestamp that is 100 to 200 ms old.
+	readsFollowers bool
 }
 
 var shapes = []shape{
@@ -38,9 +39,10 @@ var shapes = []shape{
 		return t.drawInteger(callIndex, hotKeyCount)
 	}},
 	{name: "moving", tenantCount: 1, loadedCount: shapeKeyCount, writePeriod: 4, selectKey: func(t *traffic, callIndex int) int {
-		return t.drawInteger(-1-callIndex/t.rate/jumpSeconds, shapeKeyCount-hotKeyCount) + t.drawInteger(callIndex, hotKeyCount)
+		return t.drawInteger(-1-callIndex/t.rate/t.jumpSeconds, shapeKeyCount-hotKeyCount) + t.drawInteger(callIndex, hotKeyCount)
 	}},
 	{name: "hot_key", tenantCount: 1, loadedCount: shortScanItems, writePeriod: 10, selectKey: func(*traffic, int) int { return 0 }},
+	{name: "hot_key_followers", tenantCount: 1, loadedCount: shortScanItems, writePeriod: 10, readsFollowers: true, selectKey: func(*traffic, int) int { return 0 }},
 	{name: "bulk_load", tenantCount: 1, writePeriod: 1, selectKey: func(t *traffic, callIndex int) int { return t.drawInteger(callIndex, keyStride) }},
 	{name: "bursts", tenantCount: 16, loadedCount: shapeKeyCount, writePeriod: 4, isBursty: true, selectKey: func(t *traffic, callIndex int) int {
 		tenantCount := len(t.data.tenants)
@@ -54,11 +56,18 @@ var shapes = []shape{
 // traffic generates a shape at rate calls a second.
 type traffic struct {
 	shape
-	data *dataset
-	seed uint64
-	rate int
+	data              *dataset
+	seed              uint64
+	rate, jumpSeconds int
 	// writtenIndex is that of the last acknowledged put.
 	writtenIndex atomic.Int64
+	// timestamps holds the last put's timestamp in each of the latest tenths of a second.
+	timestamps [3]atomic.Uint64
+}
+
+// getTimestamp returns the element of timestamps that is tenthCount before the call's own.
+func (t *traffic) getTimestamp(callIndex, tenthCount int) *atomic.Uint64 {
+	return &t.timestamps[(10*callIndex/t.rate+len(t.timestamps)-tenthCount)%len(t.timestamps)]
 }
 
 // drawInteger returns the same value below limit for the same seed and stream.
@@ -89,12 +98,16 @@ func (t *traffic) sendCall(ctx context.Context, callIndex int) (isWrite bool, er
 	case isScanCall(callIndex):
 		return false, t.scanBefore(ctx, t.findStoredKey(keyIndex))
 	case t.isPutCall(callIndex):
-		if err = t.data.put(ctx, keyIndex); err == nil {
+		timestamp, err := t.data.getTenant(keyIndex).Put(ctx, formatDatasetKey(keyIndex), makeDatasetValue(keyIndex, t.data.valueBytes))
+		if err == nil {
+			t.getTimestamp(callIndex, 0).Store(uint64(timestamp))
 			t.writtenIndex.Store(int64(keyIndex))
 		}
 		return true, err
 	case t.isQueue:
 		return true, t.data.delete(ctx, max(keyIndex-t.rate, 0))
+	case t.readsFollowers && t.getTimestamp(callIndex, 2).Load() != 0:
+		return false, t.data.verifyWith(ctx, keyIndex, client.At(client.Timestamp(t.getTimestamp(callIndex, 2).Load())), client.AllowFollower())
 	default:
 		return false, t.data.verify(ctx, t.findStoredKey(keyIndex))
 	}
