@@ -119,12 +119,12 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		}
 		entry.servedTerms[route.Shard.ID()], c.hasChanged = route.Term, true
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
-			shard.recordLoad(served.Load)
+			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)
 		}
 	}
 }
 
-func (s *shardEntry) recordLoad(load *wire.ShardLoad) {
+func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDuration time.Duration) {
 	validate := func(key keyspace.Key) keyspace.Key {
 		if span := s.getSpan(); len(key) < keyspace.PrefixBytes || bytes.Equal(key, span.Start) || !span.Contains(key.Tenant(), key.UserKey()) {
 			return nil
@@ -132,7 +132,7 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad) {
 		return key
 	}
 	if load.RequestRate > 2*s.load.rate {
-		s.busySince = time.Time{}
+		s.busySince, s.rateBeforeBurst, s.burstUntil = time.Time{}, s.getLastingRate(now), now.Add(burstDuration)
 	}
 	s.load.rate, s.load.sizeSplitKey, s.load.loadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
 	if load.SizeBytes != nil {

@@ -23,6 +23,9 @@ type shardEntry struct {
 	activeAt time.Time
 	// busySince is zero unless the shard's nodes have been busy from then on, and its rate has not jumped.
 	busySince time.Time
+	// A rate that has jumped from rateBeforeBurst may be a burst until burstUntil, unless it makes a node busy.
+	rateBeforeBurst float64
+	burstUntil      time.Time
 	// isPresplit is set from a split that a client requested until the shard has load or data.
 	isPresplit bool
 	// sibling is the other half of the shard's last split, at splitAt, or nil.
@@ -32,6 +35,14 @@ type shardEntry struct {
 }
 
 func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }
+
+// getLastingRate excludes a burst, which would be over before a leader transfer could help.
+func (s *shardEntry) getLastingRate(now time.Time) float64 {
+	if now.Before(s.burstUntil) {
+		return min(s.rateBeforeBurst, s.load.rate)
+	}
+	return s.load.rate
+}
 
 // findOverlapping returns the bounds in c.shards of the shards that overlap span.
 func (c *cluster) findOverlapping(span keyspace.Span) (start, end int) {

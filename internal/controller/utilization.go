@@ -4,6 +4,7 @@ package controller
 // some requests, so the more capacity a node has left, the more imbalance it keeps.
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -41,15 +42,20 @@ func estimateUtilization(metrics *wire.NodeMetrics) float64 {
 	return float64(min(1, max(utilization, writes.estimateQuantile(0.5)/limit)))
 }
 
-// hasBusyNodes uses the mean over the replicas, which a change of leaders, as from a degraded node, leaves the same.
-func (c *cluster) hasBusyNodes(descriptor *wire.Descriptor) bool {
-	var total float64
-	for _, replica := range descriptor.Replicas {
+// observeUtilization judges whether shard is busy by the mean over its replicas, which a change of leaders, as from a degraded node, leaves the same.
+func (c *cluster) observeUtilization(shard *shardEntry, now time.Time) {
+	var total, highest float64
+	for _, replica := range shard.route.Shard.Replicas {
 		if node := c.nodesByID[replica.Node()]; node != nil {
-			total += node.utilization
+			total, highest = total+node.utilization, max(highest, node.utilization)
 		}
 	}
-	return total >= busyUtilization*float64(len(descriptor.Replicas))
+	if shard.busySince = cmp.Or(shard.busySince, now); total < busyUtilization*float64(len(shard.route.Shard.Replicas)) {
+		shard.busySince = time.Time{}
+	}
+	if highest >= busyUtilization {
+		shard.burstUntil = time.Time{}
+	}
 }
 
 func getSplitKeyDelay(utilization float64) time.Duration {

@@ -37,7 +37,7 @@ func TestShardIsBusyOnlyWhileItsNodesAreAndItsRateIsSteady(t *testing.T) {
 	require.Zero(t, measureBusyTime(slow, &wire.NodeMetrics{CpuUtilization: 0.4}))
 	require.Greater(t, measureBusyTime(slow, slow), 25*time.Second)
 	require.Greater(t, measureBusyTime(busy, busy), 55*time.Second)
-	c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 1000})
+	c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 1000}, now, DefaultTransferCooldown)
 	require.Less(t, measureBusyTime(busy, busy), 30*time.Second)
 	fast := makeWriteMetrics(time.Millisecond)
 	fast.CpuUtilization = 1

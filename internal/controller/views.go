@@ -61,9 +61,7 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
-		if shard.busySince = cmp.Or(shard.busySince, now); !c.hasBusyNodes(shard.route.Shard) {
-			shard.busySince = time.Time{}
-		}
+		c.observeUtilization(shard, now)
 		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
 		if shard.destination != nil && c.isMoveOver(shard, now) {
 			shard.destination = nil
@@ -143,6 +141,7 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: now.Sub(cmp.Or(entry.busySince, now)),
 		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
+	view.load.rate = entry.getLastingRate(now)
 	if view.isCatalog() {
 		// The catalog's lasting load is the nodes' reports, which in a large cluster exceed a node's share of the requests.
 		view.load.rate = reportCost * float64(c.nodeCount) / c.getSteadyReportInterval().Seconds()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/controller"
+	"github.com/driftproof/driftproof/internal/kv"
 )
 
 // keyShapes return the key number of the put with index.
@@ -76,4 +77,28 @@ func TestPlacementSettles(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBurstsMoveNoLeadership(t *testing.T) {
+	const shardCount, burstCount, writerCount = 9, 18, 16
+	runScenario(t, Config{NodeCount: 3, ShardCount: shardCount, Placement: controller.Policy{BusyRate: 20}}, func(c *Cluster) {
+		var tenants []kv.TenantInfo
+		for index := range shardCount {
+			tenants = append(tenants, c.NewClient().MustCreateTenant(fmt.Sprint("tenant-", index)))
+		}
+		c.Sleep(10 * time.Second)
+		initial := countPlacement(c)
+		for burstIndex := range burstCount {
+			end := c.now + time.Second
+			for writerIndex := range writerCount {
+				c.Go(func() {
+					for client := c.NewClient(); c.now < end; c.Sleep(80 * time.Millisecond) {
+						client.MustPut(tenants[(burstIndex+writerIndex%2*4)%shardCount], "key")
+					}
+				})
+			}
+			c.Sleep(5 * time.Second)
+		}
+		require.Equal(c, initial, countPlacement(c))
+	})
 }
