@@ -15,6 +15,8 @@ import (
 const (
 	// maxRoundTenantEstimates bounds the tenants whose sizes a node estimates in each measureInterval.
 	maxRoundTenantEstimates = activeEstimateRate
+	// idleTenantEstimateInterval replaces measureInterval on a node without sampled requests.
+	idleTenantEstimateInterval = measureInterval * activeEstimateRate / idleEstimateRate
 	// minTenantPassInterval separates the starts of two passes over all of a node's tenants.
 	minTenantPassInterval = 10 * time.Second
 	// maxReportedTenantSizes exceeds maxListedTenants, because a tenant's size is a sum over several nodes.
@@ -57,8 +59,8 @@ func selectHighest[T any, K uint64 | float32 | float64](elements []T, count int,
 
 // tenantMeter divides the load of the shards that a node serves by tenant. Only the meter's task uses it, except for published.
 type tenantMeter struct {
-	requestCounts map[keyspace.ShardID]uint64
-	countedAt     time.Time
+	requestCounts          map[keyspace.ShardID]uint64
+	countedAt, estimatedAt time.Time
 	// The pass that began at passStartedAt has summed partialSizes, and has yet to visit pendingSpans.
 	passStartedAt time.Time
 	pendingSpans  []keyspace.Span
@@ -86,7 +88,7 @@ func (m *tenantMeter) measureTenants(config *AgentConfig, served []store.Replica
 		}
 	}
 	m.requestCounts, m.countedAt = requestCounts, now
-	if config.FindFirstTenant != nil {
+	if config.FindFirstTenant != nil && (len(loads) > 0 || now.Sub(m.estimatedAt) >= idleTenantEstimateInterval) {
 		m.estimateSizes(config, served, now)
 	}
 	for _, load := range m.largest {
@@ -116,6 +118,7 @@ func (m *tenantMeter) estimateSizes(config *AgentConfig, served []store.ReplicaS
 			m.pendingSpans = append(m.pendingSpans, replica.Route.Shard.Span())
 		}
 	}
+	m.estimatedAt = now
 	for count := 0; count < maxRoundTenantEstimates && len(m.pendingSpans) > 0; count++ {
 		span := &m.pendingSpans[0]
 		tenant, isFound, _ := config.FindFirstTenant(*span)
