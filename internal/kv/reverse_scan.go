@@ -22,7 +22,7 @@ func (db *DB) scanLastShard(ctx context.Context, view readView, keys keyRange, s
 		switch {
 		case response.Code != wire.Code_CODE_OK:
 			return response
-		case response.Route.GetShard() == nil:
+		case !response.Reverse || response.Route.GetShard() == nil:
 			return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node does not support reverse scans")
 		case !routeReaches(response.Route, span.End):
 			span.Start = response.Route.Shard.EndKey // The shard has split.

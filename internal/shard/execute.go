@@ -92,7 +92,7 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 }
 
 func (read Read) fetchScanPage(reader *mvcc.Reader) (response *wire.Response, err error) {
-	request, response := read.Call.Request, &wire.Response{}
+	request, response := read.Call.Request, &wire.Response{Reverse: read.Call.Request.Reverse}
 	requested := keyspace.UserSpan(read.Call.tenant(), request.Key, request.EndKey)
 	span := requested.Intersect(read.view.Span)
 	reachesEnd := bytes.Equal(span.End, requested.End)

@@ -900,8 +900,10 @@ type Response struct {
 	VersionTimestamp uint64  `protobuf:"fixed64,6,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
 	Items            []*Item `protobuf:"bytes,7,rep,name=items,proto3" json:"items,omitempty"`
 	// The user key at which a scan continues, in this shard or the next. Empty when the scan is complete.
-	ResumeKey  []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	HasMore    bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	ResumeKey []byte `protobuf:"bytes,8,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	HasMore   bool   `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The request's reverse, which a node of cluster version 1 ignores.
+	Reverse    bool   `protobuf:"varint,71,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	Route      *Route `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`
 	Watermark  uint64 `protobuf:"fixed64,11,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	Checksum   uint64 `protobuf:"fixed64,12,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -1006,6 +1008,13 @@ func (x *Response) GetResumeKey() []byte {
 func (x *Response) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
+	}
+	return false
+}
+
+func (x *Response) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
 	}
 	return false
 }
@@ -1392,7 +1401,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05Route\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf9\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x93\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x1c.driftproof.internal.v1.CodeR\x04code\x12\x18\n" +
@@ -1403,7 +1412,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x05items\x18\a \x03(\v2\x1c.driftproof.internal.v1.ItemR\x05items\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\b \x01(\fR\tresumeKey\x12\x19\n" +
-	"\bhas_more\x18\t \x01(\bR\ahasMore\x123\n" +
+	"\bhas_more\x18\t \x01(\bR\ahasMore\x12\x18\n" +
+	"\areverse\x18G \x01(\bR\areverse\x123\n" +
 	"\x05route\x18\n" +
 	" \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x12\x1c\n" +
 	"\twatermark\x18\v \x01(\x06R\twatermark\x12\x1a\n" +

@@ -181,6 +181,7 @@ func (m *Response) CloneVT() *Response {
 	r.Timestamp = m.Timestamp
 	r.VersionTimestamp = m.VersionTimestamp
 	r.HasMore = m.HasMore
+	r.Reverse = m.Reverse
 	r.Route = m.Route.CloneVT()
 	r.Watermark = m.Watermark
 	r.Checksum = m.Checksum
@@ -852,6 +853,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reverse {
+		i--
+		if m.Reverse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.FailedStep != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedStep))
 		i--
@@ -1497,6 +1510,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.FailedStep != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedStep))
+	}
+	if m.Reverse {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3184,6 +3200,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reverse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reverse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5411,6 +5447,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reverse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reverse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/clusterversion"
@@ -66,6 +68,19 @@ func TestUpgradeFromVersion1(t *testing.T) {
 		require.NoError(t, node.Wipe())
 		replaceBinaries(t, current, node)
 		waitForLogLine(t, node, "another node refused this node", fullStopHint)
+	})
+
+	t.Run("later clients", func(t *testing.T) {
+		t.Parallel()
+		node := clustertest.Start(t, localcluster.Config{Binary: legacy, NodeCount: 1}).Nodes[0]
+		harness.CreateTenant(t, node, "acme").PutKeys(t, node, "key-", 3, 16)
+		for command, expected := range map[string]string{
+			"scan -t acme --reverse": "does not support reverse scans", "tenant usage acme": "invalid_argument",
+			"tenant create grouped --group-delimiter / --group-depth 1": "does not support key groups",
+		} {
+			_, err := runCommand(t, current, append(strings.Fields(command), "--endpoints", node.Address)...)
+			assert.ErrorContains(t, err, expected, command)
+		}
 	})
 
 	t.Run("later backups", func(t *testing.T) {
