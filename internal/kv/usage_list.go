@@ -28,7 +28,7 @@ func (s *Session) ListUsage(ctx context.Context, token string, at OptionalTimest
 		return UsagePage{}, err
 	}
 	listed, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListTenants{
-		ListTenants: &wire.ListTenantsRequest{StartName: string(position.position), At: uint64(position.timestamp)},
+		ListTenants: &wire.ListTenantsRequest{StartName: string(position.position), At: uint64(Explicit(position.timestamp).Encode())},
 	}})
 	if err != nil {
 		return UsagePage{}, at.CorrectError(err)
@@ -64,7 +64,7 @@ func (s *Session) findUsagePosition(ctx context.Context, token string, at Option
 	if token != "" {
 		return decodePageTokenAt(token, usageListDigest, at)
 	}
-	position.timestamp = at.Encode()
+	position.timestamp = at.Value
 	if !at.IsSet {
 		position.timestamp, err = s.db.router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), s.Timestamp())
 	}
