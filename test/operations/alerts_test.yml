@@ -25,3 +25,15 @@ tests:
           - {labels: '{alertname="DriftproofClockOffsetHigh", instance="b"}', value: 1}
           - {labels: '{alertname="DriftproofLogStalled", instance="b"}', value: 1}
           - {labels: '{alertname="DriftproofWatermarkStalled", instance="b"}', value: 1}
+  # A busy node has a small headroom, and a single sample can be negative.
+  - interval: 15s
+    input_series:
+      - {series: 'driftproof_leaders{instance="a"}', values: 5x40}
+      - {series: 'driftproof_leaders{instance="b"}', values: 5x40}
+      - {series: 'driftproof_ceiling_headroom_seconds{instance="a"}', values: 0.07x19 -0.01 0.07x19}
+      - {series: 'driftproof_ceiling_headroom_seconds{instance="b"}', values: 0.07x19 -1x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="DriftproofCeilingExhausted", instance="b"}', value: 1}
