@@ -47,9 +47,10 @@ type connection struct {
 
 	mutex sync.Mutex
 	// stream is nil unless the node has accepted one.
-	stream *framing.Stream
-	calls  map[uint64]*call
-	queue  []*encodedBatch
+	stream     *framing.Stream
+	calls      map[uint64]*call
+	queue      []*encodedBatch
+	coalescing coalescing
 	// queueSpace is not nil while calls wait for the queue to shrink, and is closed to unblock them.
 	queueSpace chan struct{}
 	// sentID <= lastID. A request with an ID above sentID is still in queue. ID 0 is a ping that is not timed.
@@ -125,16 +126,11 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 		return c.stream, nil
 	}
 	if wasEmpty {
-		c.scheduleWrite()
+		c.startBatch()
+	} else {
+		c.sendDueBatch()
 	}
 	return nil, nil
-}
-
-// scheduleWrite requires c.mutex.
-func (c *connection) scheduleWrite() {
-	if c.stream != nil {
-		c.stream.ScheduleWrite()
-	}
 }
 
 // awaitQueueSpace requires c.mutex and releases it while waiting. It returns what is left of timeout.
@@ -236,6 +232,7 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 		buffer = append(buffer, c.calls[response.Id])
 		delete(c.calls, response.Id)
 	}
+	c.sendDueBatch()
 	c.mutex.Unlock()
 	for index, pending := range buffer {
 		if pending != nil {

@@ -1,7 +1,7 @@
 // Package batchconn carries concurrent calls to a node in batches on one stream of package framing.
 //
-// Batching adds no wait: a batch is whatever was queued while the previous one
-// was being sent. A call costs no timer and no goroutine. One watchdog for each
+// A lone call is sent at once, and only a busy connection waits for further ones.
+// A call costs no timer and no goroutine. One watchdog for each
 // stream expires calls and detects a node that has stopped responding.
 package batchconn
 
