@@ -50,7 +50,7 @@ type AgentConfig struct {
 	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node refuses puts for lack of space.
 	IsDiskFull func() bool
-	// ReadCPUTime returns the CPU time of the process, divided by its cores.
+	// ReadCPUTime returns for how long the node's cores have been busy, on average.
 	ReadCPUTime func() time.Duration
 	// VersionGate returns the cluster version that the node has stored.
 	VersionGate clusterversion.Gate

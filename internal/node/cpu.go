@@ -4,10 +4,54 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
-func readCPUTimePerCore() time.Duration {
+// cpuMeter measures for how long the node's cores could take no further work. The process's own CPU time understates
+// that: the network stack, other processes and the hypervisor can take half of a saturated machine (journal/fleet-peak.md).
+type cpuMeter struct {
+	sampledAt                       time.Time
+	processTime, idleTime, busyTime time.Duration
+}
+
+// readBusyTime returns the total for one core. It is not safe for concurrent use.
+func (m *cpuMeter) readBusyTime() time.Duration {
+	return m.addSample(time.Now(), readProcessTimePerCore(), readIdleTimePerCore())
+}
+
+// addSample takes totals for one core; idleTime is 0 if unknown. processTime decides under a CPU quota, which leaves cores idle.
+func (m *cpuMeter) addSample(now time.Time, processTime, idleTime time.Duration) (busyTime time.Duration) {
+	increase := processTime - m.processTime
+	if m.idleTime != 0 && idleTime >= m.idleTime {
+		increase = max(increase, now.Sub(m.sampledAt)-(idleTime-m.idleTime))
+	}
+	*m = cpuMeter{sampledAt: now, processTime: processTime, idleTime: idleTime, busyTime: m.busyTime + increase}
+	return m.busyTime
+}
+
+func readProcessTimePerCore() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+}
+
+// readIdleTimePerCore returns the mean over the cores that the process may use, or 0 without /proc.
+func readIdleTimePerCore() time.Duration {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, statusError := self.NewStatus()
+	proc, err := procfs.NewDefaultFS()
+	if statusError != nil || err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat() // It has no cores after an error.
+	var seconds float64
+	for _, index := range status.CpusAllowedList {
+		core := stat.CPU[int64(index)]
+		seconds += (core.Idle + core.Iowait) / float64(len(status.CpusAllowedList))
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
