@@ -76,7 +76,12 @@ type clockRange struct {
 	boundMilliseconds int64
 }
 
+// add ignores a node that agrees with all its peers. Each offset is from the median of other
+// peers, so two of them can differ by twice as much as any two clocks.
 func (r *clockRange) add(report *wire.NodeReport) {
+	if !report.Metrics.HasSkewedPeer {
+		return
+	}
 	if r.lowest == nil {
 		*r = clockRange{report, report, report.Metrics.MaxClockSkewMs}
 	}

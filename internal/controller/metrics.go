@@ -39,7 +39,7 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		MaxClockSkewMs: config.MaxClockSkew.Milliseconds(), CeilingHeadroomMs: stats.CeilingHeadroom.Milliseconds(), GarbageWriteCount: stats.GarbageBacklog,
 		ReadRates: computeBucketRates(m.stats.ReadLatency, stats.ReadLatency, elapsed), WriteRates: computeBucketRates(m.stats.WriteLatency, stats.WriteLatency, elapsed),
 		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
-		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(),
+		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(), HasSkewedPeer: stats.HasSkewedPeer,
 	}
 	if config.ReadCPUTime != nil {
 		cpuTime := config.ReadCPUTime()

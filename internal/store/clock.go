@@ -1,8 +1,10 @@
 package store
 
 import (
+	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -13,6 +15,15 @@ import (
 func (s *Store) ClockStatus() (offset time.Duration, isHealthy bool) {
 	now := s.config.Clock.Read()
 	return s.peers.Snapshot().EstimateClockOffset(now), !now.IsUnverified || now.Monotonic-s.startedAt < lease.Period
+}
+
+func (s *Store) hasSkewedMember(descriptor *wire.Descriptor, now hlc.Reading) bool {
+	peers := s.peers.Snapshot()
+	return slices.ContainsFunc(descriptor.GetReplicas(), func(member *wire.Replica) bool {
+		peer := peers.GetPeer(member.Node())
+		isMeasured := peer.IsAlive() && peer.Grant.Epoch != 0
+		return isMeasured && !peers.AgreesWithClock(member.Node(), now)
+	})
 }
 
 func (s *Store) tickClock() {

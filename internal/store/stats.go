@@ -46,7 +46,9 @@ type Stats struct {
 	CeilingHeadroom time.Duration
 	// TimeCorrection is the time that the node stamps with, less its clock.
 	TimeCorrection time.Duration
-	Health         health.Status
+	// HasSkewedPeer is set while the clock of a live peer is beyond the bound of the local one.
+	HasSkewedPeer bool
+	Health        health.Status
 	// GarbageBacklog is the present number of writes that no sweep has visited.
 	GarbageBacklog uint64
 }
@@ -63,7 +65,9 @@ func (s *Store) Stats() Stats {
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),
 	}
 	for _, replica := range s.registry.list() {
-		stats.GarbageBacklog += s.config.Engine.EstimateBacklog(replica.Status().Descriptor.ID())
+		descriptor := replica.Status().Descriptor
+		stats.GarbageBacklog += s.config.Engine.EstimateBacklog(descriptor.ID())
+		stats.HasSkewedPeer = stats.HasSkewedPeer || s.hasSkewedMember(descriptor, now)
 	}
 	return stats
 }

@@ -400,10 +400,12 @@ type NodeMetrics struct {
 	TimeCorrectionMs int64 `protobuf:"varint,20,opt,name=time_correction_ms,json=timeCorrectionMs,proto3" json:"time_correction_ms,omitempty"`
 	// Unset unless the node is much slower than its peers.
 	Degradation *Degradation `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
-	// The share of its cores that the process uses.
+	// The share of the time for which the node's cores are busy.
 	CpuUtilization float32 `protobuf:"fixed32,60,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The clock of a live node that shares a shard with this one differs by more than max_clock_skew_ms.
+	HasSkewedPeer bool `protobuf:"varint,90,opt,name=has_skewed_peer,json=hasSkewedPeer,proto3" json:"has_skewed_peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMetrics) Reset() {
@@ -546,6 +548,13 @@ func (x *NodeMetrics) GetCpuUtilization() float32 {
 		return x.CpuUtilization
 	}
 	return 0
+}
+
+func (x *NodeMetrics) GetHasSkewedPeer() bool {
+	if x != nil {
+		return x.HasSkewedPeer
+	}
+	return false
 }
 
 // Degradation is a health.Status.
@@ -1143,7 +1152,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xda\x05\n" +
+	"\x06change\"\x82\x06\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -1163,7 +1172,8 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"logStalled\x12,\n" +
 	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
 	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12'\n" +
-	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\"b\n" +
+	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12&\n" +
+	"\x0fhas_skewed_peer\x18Z \x01(\bR\rhasSkewedPeer\"b\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +
