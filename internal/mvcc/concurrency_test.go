@@ -46,7 +46,7 @@ func TestReadsStayExactDuringSweepsAndCompactions(t *testing.T) {
 		return err
 	}
 	sweepStep := func() error {
-		sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), hlc.Timestamp(committedRound.Load()))
+		sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), hlc.Timestamp(committedRound.Load()), nil)
 		if sweep != nil {
 			_, err = sweep.Commit()
 		}

@@ -101,7 +101,7 @@ func (f *fixture) get(key string, at hlc.Timestamp) (value []byte) {
 }
 
 func (f *fixture) planSweep(watermark hlc.Timestamp) *Sweep {
-	sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), watermark)
+	sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), watermark, nil)
 	require.NoError(f.t, err)
 	return sweep
 }
@@ -114,7 +114,7 @@ func (f *fixture) commitSweep(sweep *Sweep) int {
 
 func (f *fixture) sweepAll(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp, holds ...Hold) (removedCount int) {
 	for {
-		sweep, err := f.PlanSweep(shard, span, watermark, holds...)
+		sweep, err := f.PlanSweep(shard, span, watermark, holds)
 		require.NoError(f.t, err)
 		if sweep == nil {
 			return removedCount

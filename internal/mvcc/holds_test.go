@@ -62,7 +62,7 @@ func TestReleaseVisitsOnlyTheKeysThatItsHoldKept(t *testing.T) {
 	})
 	require.Zero(t, f.sweepAll(testShard, span, 3, remaining, released))
 	f.write(func(batch *Batch) { batch.ReleaseHolds(testShard, Holds{released}, 4) })
-	sweep, err := f.PlanSweep(testShard, span, 4, remaining)
+	sweep, err := f.PlanSweep(testShard, span, 4, Holds{remaining})
 	require.NoError(t, err)
 	require.Equal(t, 1, f.commitSweep(sweep))
 	require.Zero(t, f.EstimateBacklog(testShard), "the release took more than one step")

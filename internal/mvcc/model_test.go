@@ -137,7 +137,7 @@ func (m *modelMachine) planSweep(t *rapid.T) {
 	node, shard := m.drawShard(t)
 	state := &node.current[shard]
 	state.watermark = hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "watermark"))
-	sweep, err := node.PlanSweep(keyspace.ShardID(shard), state.span, state.watermark, state.holds...)
+	sweep, err := node.PlanSweep(keyspace.ShardID(shard), state.span, state.watermark, state.holds)
 	require.NoError(t, err)
 	if previous := node.plannedSweeps[shard]; previous != nil {
 		node.commitSweep(previous)

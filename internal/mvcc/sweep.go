@@ -48,7 +48,7 @@ type Sweep struct {
 
 // PlanSweep reads the next bounded step of shard's sweep at watermark, and changes nothing. It
 // deletes only keys in span. holds are the shard's Holds at that watermark. It returns nil if no step is left.
-func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp, holds ...Hold) (*Sweep, error) {
+func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark hlc.Timestamp, holds Holds) (*Sweep, error) {
 	index := e.garbage.find(shard)
 	if index == nil {
 		return nil, nil

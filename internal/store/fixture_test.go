@@ -118,7 +118,7 @@ func (f *storeFixture) advanceTime() {
 		for node, runs := range f.livePeers {
 			body, err := (&wire.Heartbeat{Runs: runs}).MarshalVT()
 			require.NoError(f, err)
-			require.NoError(f, f.store.receiveHeartbeat(node, lease.Origin{Boot: runs.GetBoot()}, body, f.Read()))
+			require.NoError(f, f.store.heartbeats.receiveHeartbeat(node, lease.Origin{Boot: runs.GetBoot()}, body, f.Read()))
 		}
 		f.runUnlocked(func() { time.Sleep(lease.HeartbeatInterval) })
 	}

@@ -88,10 +88,10 @@ func (w *worker) DemandCeiling(timestamp hlc.Timestamp, isBlocked bool) {
 // publishDemand asks for a renewal at once if the regular heartbeats would not unblock this cycle's requests.
 func (w *worker) publishDemand() {
 	if w.isBlocked {
-		w.store.awaitsCeiling.Store(true)
+		w.store.heartbeats.awaitsCeiling.Store(true)
 	}
 	if w.store.peers.Demand(w.demand, w.conditions.Now) && w.isBlocked {
-		w.store.renewal.Fire()
+		w.store.heartbeats.renewal.Fire()
 	}
 	w.demand, w.isBlocked = 0, false
 }

@@ -97,9 +97,9 @@ func (s *Store) syncLog() {
 	}
 	if record != nil {
 		for _, node := range s.peers.MarkDurable(record) {
-			s.sendHeartbeat(node, true, false)
+			s.heartbeats.sendHeartbeat(node, heartbeatReply)
 		}
-		s.retryBlockedCalls()
+		s.heartbeats.retryBlockedCalls()
 	}
 	s.check(s.truncator.truncateIfDue())
 }

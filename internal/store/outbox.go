@@ -43,7 +43,7 @@ func (o *outbox) flush(s *Store) {
 		var frame []byte
 		for position, outgoing := range peer.envelopes {
 			if frame == nil {
-				frame = s.newMessagesFrame(outgoing.node, max(min(peer.byteCount, maxFrameBytes), estimateMessageBytes(outgoing.message)))
+				frame = s.heartbeats.newMessagesFrame(outgoing.node, max(min(peer.byteCount, maxFrameBytes), estimateMessageBytes(outgoing.message)))
 			}
 			frame = appendMessage(frame, outgoing.shard, outgoing.message)
 			if len(frame) >= maxFrameBytes || position == len(peer.envelopes)-1 {

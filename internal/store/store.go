@@ -110,9 +110,7 @@ type Store struct {
 	health        nodeHealth
 	tombstones    tombstones
 	checkpointer  checkpointer
-	// renewal asks the peers for a higher ceiling ahead of the timer. awaitsCeiling is set while a request is blocked on one.
-	renewal       *task.Trigger
-	awaitsCeiling atomic.Bool
+	heartbeats    *heartbeats
 	reads         *readExecutor
 	sweeper       *sweeper
 	sendPool      *task.Pool
@@ -123,10 +121,6 @@ type Store struct {
 	safePoints    safePoints
 	counters      counters
 	ticker        ticker
-	// tickedVersion is the peer table's version at tickedAllAt. They and pause belong to tick.
-	pause         pauseDetector
-	tickedVersion uint64
-	tickedAllAt   time.Duration
 }
 
 // Bootstrap durably writes node's founding replicas of shards. It must precede the first Open.
@@ -173,10 +167,10 @@ func Open(config Config) (*Store, error) {
 	s.reads = newReadExecutor(s)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)
 	s.syncer.trigger = task.NewTrigger(s.tasks, s.syncLog)
-	s.ticker.trigger = task.NewTrigger(s.tasks, s.runTicks)
+	s.ticker.store, s.ticker.trigger = s, task.NewTrigger(s.tasks, s.ticker.runTicks)
 	s.truncator = &logTruncator{log: config.Log, engine: config.Engine, registry: &s.registry, keepBytes: cmp.Or(config.LogKeepBytes, defaultLogKeepBytes)}
 	s.sweeper = newSweeper(s)
-	s.renewal = task.NewTrigger(s.tasks, func() { s.sendHeartbeats(true) })
+	s.heartbeats = newHeartbeats(s)
 	for range config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s))
 	}
@@ -189,7 +183,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.runPeriodically(idleWorkerTickInterval, s.ticker.start)
-	s.runPeriodically(lease.HeartbeatInterval, func() { s.sendHeartbeats(false) })
+	s.runPeriodically(lease.HeartbeatInterval, func() { s.heartbeats.sendHeartbeats(heartbeatPeriodic) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweeper.sweepReplicas)
 	s.runPeriodically(maintenanceInterval, s.runMaintenance)
 	s.runPeriodically(lease.HeartbeatInterval, s.checkpointer.maintain)

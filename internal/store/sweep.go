@@ -53,7 +53,7 @@ func (s *sweeper) sweepReplicas() {
 // sweepBatch reports whether the replica may have more garbage.
 func (s *sweeper) sweepBatch(status *shard.Status) bool {
 	view := status.View
-	sweep, err := s.engine.PlanSweep(view.Shard, view.Span, status.Watermark, *status.Holds...)
+	sweep, err := s.engine.PlanSweep(view.Shard, view.Span, status.Watermark, *status.Holds)
 	if !s.store.check(err) || sweep == nil {
 		return false
 	}

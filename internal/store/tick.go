@@ -21,10 +21,11 @@ const (
 )
 
 // tick was due at most interval after the previous one.
-func (s *Store) tick(interval time.Duration) {
+func (t *ticker) tick(interval time.Duration) {
+	s := t.store
 	s.tickClock()
 	now := s.config.Clock.Read()
-	if s.pause.recordTick(now.Monotonic, interval) {
+	if t.pause.recordTick(now.Monotonic, interval) {
 		for _, node := range s.peers.EndSilentEpochs(now) {
 			if slices.Contains(s.registry.getPeerNodes(), node) { // A node that no longer shares a shard is silent on purpose.
 				s.counters.peerTimeouts.Add(1)
@@ -32,15 +33,15 @@ func (s *Store) tick(interval time.Duration) {
 		}
 	}
 	for _, node := range s.peers.ListDueRenewals(now) {
-		s.sendHeartbeat(node, true, false)
+		s.heartbeats.sendHeartbeat(node, heartbeatReply)
 	}
 	s.tickHealth(now, interval)
 	s.safePoints.advance(now.Monotonic)
 	s.tickCatchUp(now)
 	version := s.peers.Snapshot().Version
-	isDue := version != s.tickedVersion || now.Monotonic-s.tickedAllAt >= idleWorkerTickInterval
+	isDue := version != t.tickedVersion || now.Monotonic-t.tickedAllAt >= idleWorkerTickInterval
 	if isDue {
-		s.tickedVersion, s.tickedAllAt = version, now.Monotonic
+		t.tickedVersion, t.tickedAllAt = version, now.Monotonic
 	}
 	for _, w := range s.workers {
 		if isDue || !w.isIdle.Load() {

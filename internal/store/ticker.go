@@ -13,14 +13,21 @@ import (
 // heartbeatTimeout is the age from which a peer's newest heartbeat should have had a successor.
 const heartbeatTimeout = lease.HeartbeatInterval + tickInterval
 
-// ticker runs Store.tick every tickInterval, or every idleWorkerTickInterval while no timeout can expire within that.
+// ticker runs tick every tickInterval, or every idleWorkerTickInterval while no timeout can expire within that.
 // Wake-ups are most of an idle node's CPU time.
 type ticker struct {
+	store   *Store
 	trigger *task.Trigger
 	// isRunning is set while the next tick is at most tickInterval away.
 	isRunning atomic.Bool
 	// busyLinkAt is the monotonic time of the last heartbeat, sent or received, of a link with short leases.
 	busyLinkAt atomic.Int64
+
+	// The remaining fields belong to tick.
+	pause pauseDetector
+	// tickedVersion is the peer table's version at tickedAllAt.
+	tickedVersion uint64
+	tickedAllAt   time.Duration
 }
 
 func (t *ticker) start() {
@@ -37,26 +44,28 @@ func (t *ticker) recordHeartbeat(isBusy bool, now time.Duration) {
 }
 
 // runTicks returns once the node is idle.
-func (s *Store) runTicks() {
+func (t *ticker) runTicks() {
+	s := t.store
 	for interval := idleWorkerTickInterval; s.ctx.Err() == nil; interval = tickInterval {
-		s.tick(interval)
+		t.tick(interval)
 		// An event that isIdle misses then starts the next run.
-		s.ticker.isRunning.Store(false)
-		if s.isIdle() || s.ticker.isRunning.Swap(true) {
+		t.isRunning.Store(false)
+		if t.isIdle() || t.isRunning.Swap(true) {
 			return
 		}
 		_ = s.config.Runtime.Sleep(s.ctx, tickInterval) // The loop condition sees the cancellation.
 	}
 }
 
-func (s *Store) isIdle() bool {
+func (t *ticker) isIdle() bool {
+	s := t.store
 	now, peers := s.config.Clock.Read(), s.peers.Snapshot()
 	isOverdue := func(node keyspace.NodeID) bool {
 		peer := peers.GetPeer(node)
 		return peer.PreviousEpoch != 0 || (peer.IsAlive() && now.Monotonic-peer.HeartbeatAt >= heartbeatTimeout)
 	}
-	return !now.IsUnverified && s.hasCaughtUp.Load() && s.pause.remainingTickCount == 0 &&
-		now.Monotonic-time.Duration(s.ticker.busyLinkAt.Load()) > heartbeatTimeout &&
+	return !now.IsUnverified && s.hasCaughtUp.Load() && t.pause.remainingTickCount == 0 &&
+		now.Monotonic-time.Duration(t.busyLinkAt.Load()) > heartbeatTimeout &&
 		!slices.ContainsFunc(s.workers, func(w *worker) bool { return !w.isIdle.Load() }) &&
 		!slices.ContainsFunc(s.registry.getPeerNodes(), isOverdue)
 }

@@ -32,7 +32,7 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "G3-held-version", guard: holdGuard, expected: wrongRead,
-		edits: []edit{{"internal/store/sweep.go", ", *status.Holds...", ""}},
+		edits: []edit{{"internal/store/sweep.go", "*status.Holds", "nil"}},
 	},
 	{
 		name: "G3-held-tombstone", guard: holdGuard, expected: wrongRead,

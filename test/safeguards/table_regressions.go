@@ -62,7 +62,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-own-pause", guard: inSimulation("TestPauseOfAllNodesCostsNoElection"), expected: `Should be zero, but was`,
-		edits: []edit{{"internal/store/tick.go", "s.pause.recordTick(now.Monotonic, interval)", "true"}},
+		edits: []edit{{"internal/store/tick.go", "t.pause.recordTick(now.Monotonic, interval)", "true"}},
 	},
 	{
 		name: "fix-slow-sync-election", guard: inSimulation("TestElectionsAllowForSlowSyncs"), expected: `is not less than or equal to "180"`,
