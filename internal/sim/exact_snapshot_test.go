@@ -39,8 +39,9 @@ func mustRelease(client *Client, snapshot *history.Record) {
 
 // requireReadable leaves the answer to the checker.
 func requireReadable(client *Client, tenant kv.TenantInfo, read Read) {
-	page := client.Scan(tenant, "", "", read)[0]
-	require.True(client.cluster, page.IsServed(), "the snapshot is not readable: %s", page)
+	for _, page := range client.Scan(tenant, "", "", read) {
+		require.True(client.cluster, page.IsServed(), "the snapshot is not readable: %s", page)
+	}
 }
 
 // countStoredVersions ignores the watermark.
