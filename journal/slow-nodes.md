@@ -43,3 +43,4 @@ Not waiting for the leader's disk shows alone in the second before the handoff: 
 - **A starved CPU misses on one machine,** at 1.03 to 1.93 times. The cause was not found. On separate machines it was also named `slow_disk` or `slow_network` in two runs of three.
 - **Random slowness on all nodes moves a few.** In 15 to 20 s on 15 machines, 5% loss everywhere degraded 5 nodes without the loss measure, 2 with its first form and 1 with the present one. Starving all CPUs degraded 2.
 - `chaos` at first rebooted a node while a wiped one was unrepaired, and shards waited for an operator, as documented. Reboots and disk losses now take turns.
+- A failed call first counted as a delay of 100 ms. On a machine so loaded that every node had over 50 ms, an unreachable node then kept leading. It now counts as the request timeout.

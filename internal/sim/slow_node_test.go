@@ -157,6 +157,21 @@ func TestNodeThatAnswersNoCallHandsOverForAsLongAsThatLasts(t *testing.T) {
 	})
 }
 
+func TestNodeThatAnswersNoCallHandsOverToSlowPeers(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		for _, node := range c.Nodes {
+			node.SyncDelay = 120 * time.Millisecond
+		}
+		c.Sleep(3 * time.Second)
+		client.MustLead(tenant.ID, "key", leader)
+		leader.DropsCalls = true
+		client.Write(tenant, "key", Write{})
+		put := client.Write(tenant, "key", Write{})
+		require.True(c, put.IsServed(), "the unreachable node still leads: %s", put)
+	})
+}
+
 func TestRestartedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
 	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
 		f := newSplitFixture(c)

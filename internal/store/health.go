@@ -84,7 +84,7 @@ func (s *Store) measureLoss(peerCount int, now time.Duration) time.Duration {
 }
 
 // ReportFailedCall notes that a call to node, on behalf of a client, got no answer. If two peers of a
-// live node report that, it hands over its leaderships. A failure costs the client at least a retry interval.
+// live node report that, it hands over its leaderships. Without a relay, a client waits for its whole timeout.
 func (s *Store) ReportFailedCall(node keyspace.NodeID) (isAlive bool) {
-	return s.peers.ObserveFailedCall(node, lease.HeartbeatInterval, s.config.Clock.Read())
+	return s.peers.ObserveFailedCall(node, defaultTimeout, s.config.Clock.Read())
 }
