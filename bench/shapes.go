@@ -260,7 +260,8 @@ func measureLongestOverload(samples []*sample, rate int) (longest int) {
 	current := 0
 	for second := range slices.Chunk(samples, rate) {
 		missCount := len(selectLatencies(second, func(s *sample) bool { return !s.isWithinLimit() }))
-		if current++; float64(missCount) <= overloadedShare*float64(rate) {
+		current++
+		if float64(missCount) <= overloadedShare*float64(rate) {
 			current = 0
 		}
 		longest = max(longest, current)

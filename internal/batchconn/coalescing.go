@@ -29,7 +29,8 @@ func (c *connection) startBatch() {
 		c.scheduleWrite()
 		return
 	}
-	if c.coalescing.isDelayed = true; c.coalescing.timer != nil {
+	c.coalescing.isDelayed = true
+	if c.coalescing.timer != nil {
 		c.coalescing.timer.Reset(maxCoalescingDelay)
 		return
 	}

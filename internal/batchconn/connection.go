@@ -199,7 +199,8 @@ func (c *connection) takeBatch(buffer []byte) (extended []byte, hasMore bool) {
 	c.releaseQueueSpace()
 	c.mutex.Unlock()
 	buffer = framing.AppendFrame(buffer, batch.data)
-	if batch.data = batch.data[:0]; cap(batch.data) <= 2*maxBatchBytes {
+	batch.data = batch.data[:0]
+	if cap(batch.data) <= 2*maxBatchBytes {
 		batchPool.Put(batch)
 	}
 	return buffer, hasMore

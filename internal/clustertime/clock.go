@@ -115,7 +115,8 @@ func (c *Clock) updateTimeline(modify func(t *timeline, now hlc.Reading)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.timeline.Load()
-	if modify(&next, c.config.Source.Read()); next != *c.timeline.Load() {
+	modify(&next, c.config.Source.Read())
+	if next != *c.timeline.Load() {
 		c.timeline.Store(&next)
 	}
 }
@@ -145,7 +146,8 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 		if c.isVerified(t, now) && t.getMinimum(now) < now.Monotonic+t.acceptedOffset {
 			t.minimumOrigin = 0
 		}
-		if now.Correction = t.getCorrection(now); c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead {
+		now.Correction = t.getCorrection(now)
+		if c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead {
 			c.cover(t, maxGranted, now)
 		}
 	})
@@ -165,7 +167,8 @@ func (c *Clock) selectTargets(t *timeline, now hlc.Reading) []keyspace.NodeID {
 	if c.sample.seed == 0 || now.Monotonic >= c.nextDrawAt {
 		c.sample.seed, c.nextDrawAt = c.config.DrawSeed(), now.Monotonic+redrawInterval
 	}
-	if c.nextQueryAt = c.nextDrawAt; !c.isVerified(t, now) {
+	c.nextQueryAt = c.nextDrawAt
+	if !c.isVerified(t, now) {
 		c.nextQueryAt = now.Monotonic + queryInterval
 	}
 	return c.sample.drawNodes(c.config.Self, c.config.ListNodes())

@@ -164,7 +164,8 @@ func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descripto
 	if !bytes.Equal(key, shard.candidateKey) {
 		shard.candidateKey, shard.candidateSince = key, now
 	}
-	if shard.current.loadSplitKey = nil; now.Sub(shard.candidateSince) >= thresholds.keyDelay {
+	shard.current.loadSplitKey = nil
+	if now.Sub(shard.candidateSince) >= thresholds.keyDelay {
 		shard.current.loadSplitKey = key
 	}
 }

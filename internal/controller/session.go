@@ -103,7 +103,8 @@ func (s *session) repeatStep(ctx context.Context, name string, interval time.Dur
 		if err != nil && !isFailing && ctx.Err() == nil {
 			s.config.Logger.Warn("a controller step failed and will be retried", "step", name, "error", err)
 		}
-		if isFailing = err != nil; s.config.Runtime.WaitForTick(ctx, interval) != nil {
+		isFailing = err != nil
+		if s.config.Runtime.WaitForTick(ctx, interval) != nil {
 			return
 		}
 	}

@@ -43,7 +43,8 @@ func (s *Stream) watchSilence(timeout time.Duration, onTick func()) {
 	var lastSequence uint64
 	for silentTicks := 0; (task.System{}).WaitForTick(s.ctx, interval) == nil; onTick() {
 		sequence, limit := s.socket.readSequence.Load(), keepaliveTicks
-		if silentTicks++; sequence != lastSequence || sequence%2 == 0 {
+		silentTicks++
+		if sequence != lastSequence || sequence%2 == 0 {
 			silentTicks, lastSequence = 0, sequence
 		}
 		if s.CountReads() == initialReadCount {

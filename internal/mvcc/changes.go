@@ -41,7 +41,8 @@ func (r *Reader) scanChanges(span keyspace.Span, options ScanOptions) (items []*
 	// findVersion returns the zero suffix if the key has no stored version at or below timestamp.
 	findVersion := func(timestamp hlc.Timestamp) suffix {
 		target = appendSeekSuffix(append(target[:0], prefix...), timestamp)
-		if cursor.advanceTo(target); cursor.state != pebble.IterValid || !bytes.HasPrefix(cursor.key, prefix) {
+		cursor.advanceTo(target)
+		if cursor.state != pebble.IterValid || !bytes.HasPrefix(cursor.key, prefix) {
 			return suffix{}
 		}
 		return decodeSuffix(cursor.key)

@@ -37,7 +37,8 @@ func (r *Reader) deferRead(encodedPointer []byte, receive func(value []byte)) er
 		d.extents = append(d.extents, deferredExtent{Extent: pointer.GetExtent()})
 	}
 	d.extents[len(d.extents)-1].valueCount++
-	if d.values = append(d.values, deferredValue{pointer, receive}); len(d.extents) < maxDeferredExtents {
+	d.values = append(d.values, deferredValue{pointer, receive})
+	if len(d.extents) < maxDeferredExtents {
 		return nil
 	}
 	return r.completeReads()

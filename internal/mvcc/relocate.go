@@ -32,7 +32,8 @@ type relocation struct {
 // countWithinBudget returns the length of the longest prefix of files whose cost is at most budget, and at least 1.
 func countWithinBudget(files []fileUsage, budget int64, getCost func(fileUsage) int64) int {
 	for count, file := range files {
-		if budget -= getCost(file); budget < 0 {
+		budget -= getCost(file)
+		if budget < 0 {
 			return max(count, 1)
 		}
 	}

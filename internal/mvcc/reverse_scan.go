@@ -91,7 +91,8 @@ func (s *reverseScan) passKey(prefix []byte) error {
 			return s.seekVersions(prefix)
 		}
 		if entry := decodeSuffix(s.key); s.state == pebble.IterValid && entry.timestamp <= s.At {
-			if s.newest = entry; entry.timestamp <= s.Since {
+			s.newest = entry
+			if entry.timestamp <= s.Since {
 				s.hadValue = entry.kind == kindValue
 			}
 			if value := s.iterator.LazyValue(); !s.IsKeysOnly {

@@ -89,7 +89,8 @@ func (f *runFinder) recordEntry(key []byte) {
 	}
 	f.lastPrefix = append(f.lastPrefix[:0], prefix...)
 	if newest.kind == kindDeleted {
-		if f.keyCount++; f.keyCount == 1 {
+		f.keyCount++
+		if f.keyCount == 1 {
 			f.current = runHint{keys: keyRange{start: bytes.Clone(prefix)}}
 		}
 		f.current.at = max(f.current.at, newest.timestamp)

@@ -95,7 +95,8 @@ func (b *Batcher) startRound() (hasNext bool) {
 		b.releaseWorkers()
 	}
 	b.reading, b.next = b.next, nil
-	if hasNext = b.interval.Load() > 0; hasNext {
+	hasNext = b.interval.Load() > 0
+	if hasNext {
 		b.next = newRound()
 	}
 	close(b.reading.readersReleased)
@@ -153,7 +154,8 @@ func (r *RoundReader) RecordArrival() (shouldPoll bool) {
 func (r *RoundReader) WaitForPoll() bool {
 	r.FinishPoll()
 	r.batcher.mutex.Lock()
-	if r.joined = r.batcher.next; r.joined == nil {
+	r.joined = r.batcher.next
+	if r.joined == nil {
 		r.batcher.mutex.Unlock()
 		return false
 	}
@@ -170,7 +172,8 @@ func (r *RoundReader) FinishPoll() {
 	}
 	r.batcher.mutex.Lock()
 	defer r.batcher.mutex.Unlock()
-	if r.joined.readerCount--; r.joined.readerCount == 0 && r.joined == r.batcher.reading {
+	r.joined.readerCount--
+	if r.joined.readerCount == 0 && r.joined == r.batcher.reading {
 		r.batcher.releaseWorkers()
 	}
 	r.joined = nil

@@ -27,7 +27,8 @@ func listSegments(replicas []*wire.ReplicaProgress) (segments []segment) {
 	compareKeys := func(a, b keyspace.Key) int { return bytes.Compare(a, b) }
 	starts := []keyspace.Key{keyspace.FullSpan().Start}
 	for _, replica := range replicas {
-		if starts = append(starts, replica.Shard.StartKey); len(replica.Shard.EndKey) > 0 {
+		starts = append(starts, replica.Shard.StartKey)
+		if len(replica.Shard.EndKey) > 0 {
 			starts = append(starts, replica.Shard.EndKey)
 		}
 	}

@@ -127,7 +127,8 @@ func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 				}
 			}
 		}
-		if previous = plan; isFinal {
+		previous = plan
+		if isFinal {
 			return plan, nil
 		}
 		if err := r.Runtime.Sleep(ctx, retryInterval); err != nil {

@@ -43,7 +43,8 @@ func (l *leadership) promoteLightTenants() {
 	counts := map[keyspace.TenantID]int{}
 	var deferred []*Call
 	l.writes = slices.DeleteFunc(l.writes, func(call *Call) bool {
-		if counts[call.tenant()]++; counts[call.tenant()] > fairShareWrites {
+		counts[call.tenant()]++
+		if counts[call.tenant()] > fairShareWrites {
 			deferred = append(deferred, call)
 			return true
 		}

@@ -174,7 +174,8 @@ func TestOneOfSeveralPendingBatchesTakesAnAbsentKey(t *testing.T) {
 					successCount++
 				}
 			})
-			if c.Sleep(shortStall / 16); index == 3 {
+			c.Sleep(shortStall / 16)
+			if index == 3 {
 				c.Go(func() { client.clone().MustSplit(tenant.ID, "g/") })
 			}
 		}

@@ -79,7 +79,8 @@ func TestOneDeclarationEndsTheWaitForAMissingZone(t *testing.T) {
 		put := client.MustPut(tenant, "key")
 		var missingIDs, declarableIDs []uint64
 		for index, node := range c.Nodes {
-			if node.CutPower(1); index%c.config.ZoneCount == 0 {
+			node.CutPower(1)
+			if index%c.config.ZoneCount == 0 {
 				missingIDs, node.lostID = append(missingIDs, uint64(node.id)), node.id
 			} else {
 				node.Start()

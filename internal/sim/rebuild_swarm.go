@@ -152,7 +152,8 @@ func (n *Node) isUnconfirmedOnlyVoter() bool {
 func (c *Client) Rebuild(isAccepted bool, lost ...*Node) (*wire.RebuildResult, error) {
 	request := &wire.RebuildRequest{AcceptDataLoss: isAccepted}
 	for _, node := range lost {
-		if request.LostNodeIds = append(request.LostNodeIds, uint64(node.id)); isAccepted {
+		request.LostNodeIds = append(request.LostNodeIds, uint64(node.id))
+		if isAccepted {
 			node.lostID = node.id
 		}
 	}

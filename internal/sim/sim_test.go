@@ -80,7 +80,8 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds []uint64) 
 			for name, count := range result.Counts {
 				totals[name] += count
 			}
-			if finishedCount++; finishedCount%progressInterval == 0 {
+			finishedCount++
+			if finishedCount%progressInterval == 0 {
 				fmt.Printf("%d of %d seeds have run, and %d have failed\n", finishedCount, len(seeds), len(failed))
 			}
 			if result.Err != nil {
@@ -96,7 +97,8 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds []uint64) 
 		fmt.Fprintf(&table, "\n%12d  %s", totals[name], name)
 	}
 	t.Logf("totals of %d seeds:%s", len(seeds), table.String())
-	if slices.Sort(failed); len(failed) > 0 {
+	slices.Sort(failed)
+	if len(failed) > 0 {
 		t.Fatalf("%d seeds failed: %v\nreproduce: go test ./internal/sim -run %s -seed %d -seeds 1 -events -v", len(failed), failed, t.Name(), failed[0])
 	}
 	return totals

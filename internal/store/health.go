@@ -55,7 +55,8 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	if h.tickedAt != 0 {
 		h.scheduling.Observe(max(now.Monotonic-h.tickedAt-interval, 0), now.Monotonic)
 	}
-	if h.tickedAt = now.Monotonic; now.Monotonic-h.updatedAt < lease.HeartbeatInterval {
+	h.tickedAt = now.Monotonic
+	if now.Monotonic-h.updatedAt < lease.HeartbeatInterval {
 		return
 	}
 	h.updatedAt = now.Monotonic

@@ -42,7 +42,8 @@ func (h *heartbeats) receiveHeartbeat(from keyspace.NodeID, origin lease.Origin,
 	if err := heartbeat.UnmarshalVT(body); err != nil {
 		return err
 	}
-	if origin.Runs = heartbeat.Runs; !s.admitFrame(from, origin, now) {
+	origin.Runs = heartbeat.Runs
+	if !s.admitFrame(from, origin, now) {
 		return nil
 	}
 	reaction := s.peers.ReceiveHeartbeat(from, origin.Boot, &heartbeat, now)

@@ -127,7 +127,8 @@ func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.Sto
 	for _, stored := range created {
 		batch.PutState(stored.State)
 		for _, fence := range stored.Fences {
-			if batch.PutFence(stored.State.Shard.ID(), fence); fence.DeletedAt != 0 && fence.DeletedAt <= stored.State.Watermark {
+			batch.PutFence(stored.State.Shard.ID(), fence)
+			if fence.DeletedAt != 0 && fence.DeletedAt <= stored.State.Watermark {
 				batch.PurgeTenant(stored.State.Shard.Span(), keyspace.TenantID(fence.TenantId))
 			}
 		}

@@ -108,7 +108,8 @@ func (s *Store) openFile(id ID) (*file, *handle, error) {
 func (s *Store) cacheHandle(source *file, opened *handle) (evicted *handle) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if evicted, source.handle = source.handle, opened; evicted != nil {
+	evicted, source.handle = source.handle, opened
+	if evicted != nil {
 		return evicted
 	}
 	if s.opened = append(s.opened, source); len(s.opened) > s.config.MaxOpenFiles {

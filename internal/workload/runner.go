@@ -252,7 +252,8 @@ func (r *runner) repeatRuns(ctx context.Context, coordinator Coordinator, run fu
 		r.stats = newStats()
 		var measurement *Measurement
 		measurement, err = run()
-		if summary = measurement.Summarize(); r.OnMeasurement != nil {
+		summary = measurement.Summarize()
+		if r.OnMeasurement != nil {
 			err = errors.Join(err, r.OnMeasurement(measurement))
 		}
 	}
