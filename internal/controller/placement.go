@@ -142,7 +142,7 @@ func (c *cluster) markPending(actions []action, now time.Time) {
 		}
 		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
 		if planned.startsCooldown {
-			entry.movedAt = now
+			entry.movedAt, entry.movedLoad = now, movedLoad{rate: entry.load.rate, startedAt: entry.busySince}
 		}
 		switch planned.operation {
 		case wire.Operation_OPERATION_TRANSFER_LEADER:

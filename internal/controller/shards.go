@@ -26,6 +26,9 @@ type shardEntry struct {
 	// A rate that has jumped from rateBeforeBurst may be a burst until burstUntil, unless it makes a node busy.
 	rateBeforeBurst float64
 	burstUntil      time.Time
+	// isOverloaded is set while one of the shard's nodes refuses requests.
+	isOverloaded bool
+	movedLoad    movedLoad
 	// isPresplit is set from a split that a client requested until the shard has load or data.
 	isPresplit bool
 	// sibling is the other half of the shard's last split, at splitAt, or nil.
@@ -172,6 +175,7 @@ func (c *cluster) learnSplit(split action, now time.Time) {
 		left.load = shardLoad{rate: left.load.rate / 2, sizeBytes: left.load.sizeBytes / 2}
 		right.load = left.load
 	}
+	left.movedLoad.rate /= 2
 	if right.route.LeaderNodeId == 0 {
 		right.route = &wire.Route{Shard: right.route.Shard, LeaderNodeId: left.route.LeaderNodeId}
 	}

@@ -45,12 +45,15 @@ func estimateUtilization(metrics *wire.NodeMetrics) float64 {
 // observeUtilization judges whether shard is busy by the mean over its replicas, which a change of leaders, as from a degraded node, leaves the same.
 func (c *cluster) observeUtilization(shard *shardEntry, now time.Time) {
 	var total, highest float64
+	shard.isOverloaded = false
 	for _, replica := range shard.route.Shard.Replicas {
 		if node := c.nodesByID[replica.Node()]; node != nil {
 			total, highest = total+node.utilization, max(highest, node.utilization)
+			shard.isOverloaded = shard.isOverloaded || node.report.GetMetrics().GetOverloadedRate() > 0
 		}
 	}
-	if shard.busySince = cmp.Or(shard.busySince, now); total < busyUtilization*float64(len(shard.route.Shard.Replicas)) {
+	shard.busySince = cmp.Or(shard.busySince, now)
+	if total < busyUtilization*float64(len(shard.route.Shard.Replicas)) {
 		shard.busySince = time.Time{}
 	}
 	if highest >= busyUtilization {

@@ -127,3 +127,33 @@ func TestOnlyALastingSizeSplitsAShard(t *testing.T) {
 	}
 	require.NotNil(t, shard.current.sizeSplitKey)
 }
+
+func TestLoadMustOutlastOneThatEndedSoonAfterItsMove(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+	shard := c.shards[1]
+	runLoad := func(rate float64, overloadedRate float32, secondCount int) (busyFor time.Duration) {
+		for _, report := range reports {
+			report.Metrics = &wire.NodeMetrics{CpuUtilization: 1, OverloadedRate: overloadedRate}
+		}
+		for range secondCount {
+			now = now.Add(time.Second)
+			sendReports(t, c, now, reports...)
+			shard.recordLoad(&wire.ShardLoad{RequestRate: rate}, now, DefaultTransferCooldown)
+			c.preparePass(now, time.Second)
+		}
+		return c.buildShardView(shard, now).busyFor
+	}
+	for _, loadSeconds := range []int{70, 20} {
+		require.Positive(t, runLoad(1000, 0, 10))
+		c.markPending([]action{{descriptor: shard.route.Shard, startsCooldown: true}}, now)
+		runLoad(1000, 0, loadSeconds-10)
+		runLoad(0, 0, 1)
+	}
+	require.Zero(t, runLoad(1000, 0, 10))
+	require.Positive(t, runLoad(1000, 1, 1))
+	require.Zero(t, runLoad(1000, 0, 1))
+	require.Positive(t, runLoad(1000, 0, 10))
+	runLoad(0, 0, int(DefaultMoveCooldown/time.Second))
+	require.Positive(t, runLoad(1000, 0, 10))
+}

@@ -62,6 +62,7 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 			shard.activeAt = now
 		}
 		c.observeUtilization(shard, now)
+		c.observeMovedLoad(shard, now)
 		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
 		if shard.destination != nil && c.isMoveOver(shard, now) {
 			shard.destination = nil
@@ -138,7 +139,7 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 		descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
 		destination: entry.destination, load: entry.load, isCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
 		wasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, isPresplit: entry.isPresplit,
-		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: now.Sub(cmp.Or(entry.busySince, now)),
+		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: c.getBusyDuration(entry, now),
 		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
 	view.load.rate = entry.getLastingRate(now)
