@@ -84,7 +84,9 @@ var tickOrigin = time.Now()
 
 // WaitForTick implements Runtime. It ends at the next multiple of interval.
 func (s System) WaitForTick(ctx context.Context, interval time.Duration) error {
-	return s.Sleep(ctx, interval-time.Since(tickOrigin)%interval)
+	// The time of package synctest precedes tickOrigin.
+	phase := (time.Since(tickOrigin)%interval + interval) % interval
+	return s.Sleep(ctx, interval-phase)
 }
 
 // WithTimeout implements Runtime.
