@@ -156,7 +156,6 @@ func placeDataShards(zones [][]keyspace.NodeID, nodeCount, shardCount int) [][]k
 			position++
 		}
 	}
-	addSecondSets(placements, zones)
 	return placements
 }
 
@@ -214,25 +213,4 @@ func makeDescriptor(id keyspace.ShardID, span keyspace.Span, placement []keyspac
 		descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: uint64(node), ReplicaId: uint64(index + 1)})
 	}
 	return descriptor
-}
-
-// addSecondSets gives each node a second set of peers, so that four nodes share its leaderships and copies after a failure.
-// In the second half of a set's shards, each replica moves on within its zone by as many nodes as the zone's index.
-func addSecondSets(placements, zones [][]keyspace.NodeID) {
-	successors := map[keyspace.NodeID]keyspace.NodeID{}
-	for shift, zone := range zones {
-		for index, node := range zone {
-			successors[node] = zone[(index+shift)%len(zone)]
-		}
-	}
-	for start, end := 0, 0; start < len(placements); start = end {
-		for end < len(placements) && slices.Equal(placements[end], placements[start]) {
-			end++
-		}
-		for _, placement := range placements[(start+end+1)/2 : end] {
-			for index, node := range placement {
-				placement[index] = successors[node]
-			}
-		}
-	}
 }
