@@ -74,14 +74,26 @@ func (e *Engine) CleanValues(ctx context.Context, isDiskFull func() bool) (retir
 	return c.retiredCount, err
 }
 
-func (c *cleaning) prefersSpace() bool { return c.engine.space.isIdle.Load() || c.isDiskFull() }
+// SetDiskHeadroom takes the bytes that can be written until puts are refused.
+func (e *Engine) SetDiskHeadroom(byteCount uint64) {
+	e.space.isHeadroomLow.Store(byteCount < uint64(e.estimateBytesBetweenCycles()))
+}
+
+// estimateBytesBetweenCycles returns how much the value files of a busy node grow from one cycle to the next.
+func (e *Engine) estimateBytesBetweenCycles() int64 {
+	return int64(float64(e.valueFiles.Size()) * (busyCleaning.start - busyCleaning.end) / (1 - busyCleaning.end))
+}
+
+func (c *cleaning) prefersSpace() bool {
+	return c.engine.space.isIdle.Load() || c.engine.space.isHeadroomLow.Load() || c.isDiskFull()
+}
 
 // freeRetired reports false while open views keep retired files on a full disk, where more copies would use up the reserve.
 func (c *cleaning) freeRetired() (mayCopy bool, err error) {
 	files, keepBytes := c.engine.valueFiles, int64(0)
 	if !c.prefersSpace() {
 		// The log takes about this much before the next cycle, so keeping it does not raise the peak.
-		keepBytes = int64(float64(files.Size()) * (busyCleaning.start - busyCleaning.end) / (1 - busyCleaning.end))
+		keepBytes = c.engine.estimateBytesBetweenCycles()
 	}
 	hasPinnedFiles, err := files.FreeRetired(keepBytes)
 	return !hasPinnedFiles || !c.isDiskFull(), c.engine.fail(err)

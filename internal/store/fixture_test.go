@@ -65,7 +65,8 @@ func runWithStore(t *testing.T, test func(*storeFixture)) {
 		require.NoError(t, Bootstrap(engine, 1, []*wire.Descriptor{descriptor}))
 		f.config = Config{
 			Node: 1, Engine: engine, Log: log, Runtime: task.System{}, Network: f, Members: f, Controller: f, Logger: logger,
-			WorkerCount: 1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, IsDiskFull: func() bool { return false },
+			GetDiskHeadroom: func() uint64 { return 1 << 40 },
+			WorkerCount:     1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, IsDiskFull: func() bool { return false },
 			BootMemory: bootmemory.NewFile(errorfs.Wrap(vfs.NewMem(), &f.bootMemoryFault), "", "token"), OnFatal: f.recordFailure,
 			Clock: clustertime.New(clustertime.Config{
 				Self: 1, Source: f, MaxClockSkew: time.Second, MaxCeilingLead: time.Minute, DrawSeed: task.System{}.Uint64,

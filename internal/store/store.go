@@ -77,7 +77,9 @@ type Config struct {
 	Members       Members
 	Controller    Controller
 	IsDiskFull    func() bool
-	Logger        *slog.Logger
+	// GetDiskHeadroom returns the bytes that can be written until IsDiskFull.
+	GetDiskHeadroom func() uint64
+	Logger          *slog.Logger
 	// OnFatal is called at most once, after the store has stopped answering. It must not block.
 	OnFatal func(error)
 }

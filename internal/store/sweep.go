@@ -81,6 +81,7 @@ func (s *sweeper) scheduleCleaning() {
 }
 
 func (s *sweeper) cleanValues() {
+	s.engine.SetDiskHeadroom(s.store.config.GetDiskHeadroom())
 	retiredCount, err := s.engine.CleanValues(s.store.ctx, s.store.config.IsDiskFull)
 	s.store.counters.valueFilesCleaned.Add(uint64(retiredCount))
 	if s.store.ctx.Err() == nil {

@@ -120,6 +120,7 @@ func (c *incarnation) open() (err error) {
 		Members:           c.node.member,
 		Controller:        c.node.router,
 		IsDiskFull:        c.node.isDiskFull.Load,
+		GetDiskHeadroom:   func() uint64 { return c.node.space.Load().HeadroomBytes() },
 		Logger:            c.logger,
 		OnFatal:           c.tasks.fail,
 	})

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,6 +31,14 @@ func (d *Directory) ReadSpace() (Space, error) {
 // but no more than a quarter of the volume.
 func (s Space) ReserveBytes() uint64 {
 	return min(max(s.TotalBytes/100, baseReserveBytes), maxReserveBytes, s.TotalBytes/4)
+}
+
+// HeadroomBytes returns the space above the reserve. It is unlimited on a volume that reports no capacity.
+func (s Space) HeadroomBytes() uint64 {
+	if s.TotalBytes == 0 {
+		return math.MaxUint64
+	}
+	return s.AvailableBytes - min(s.AvailableBytes, s.ReserveBytes())
 }
 
 // IsFull reports whether puts must be refused (S6). A volume that wasFull needs an eighth more than
