@@ -29,6 +29,8 @@ type runResult struct {
 	missedLimits    []string
 	serverBusyCores []float64
 	loadUtilization float64
+	// billingBytes is the mean of what billing scanned for each operation.
+	billingBytes float64
 	// end is when the arrivals stopped.
 	end time.Time
 }
@@ -37,6 +39,7 @@ func mergeSummaries(summaries []*workload.Summary) *runResult {
 	result := &runResult{seed: summaries[0].Seed, classes: map[string]workload.ClassSummary{}, errorCounts: map[string]uint64{}}
 	for _, summary := range summaries {
 		result.throughput += summary.Throughput
+		result.billingBytes += summary.BillingBytesPerOperation / float64(len(summaries))
 		for name, class := range summary.Classes {
 			merged := result.classes[name]
 			result.classes[name] = workload.ClassSummary{
@@ -68,6 +71,9 @@ func (r *runResult) String() string {
 			fmt.Fprintf(&text, ", worst node's p99 %.2f ms", class.WorstNodeP99)
 		}
 		text.WriteByte('\n')
+	}
+	if r.billingBytes > 0 {
+		fmt.Fprintf(&text, "    billing: %.0f bytes an operation\n", r.billingBytes)
 	}
 	if len(r.errorCounts) > 0 {
 		fmt.Fprintf(&text, "    errors: %v\n", r.errorCounts)
