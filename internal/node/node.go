@@ -146,7 +146,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		MinLease:          p.config.MinLease,
 		RepairDelay:       p.config.RepairDelay,
 		Placement:         controller.Policy{SplitBytes: uint64(p.config.SplitSize), SplitRate: float64(p.config.SplitRate), MergeDelay: p.config.MergeDelay},
-		WorkerCount:       max(1, runtime.GOMAXPROCS(0)/2),
+		WorkerCount:       (runtime.GOMAXPROCS(0) + 1) / 2,
 		CacheBytes:        int64(getCacheShare(p.config.Memory)),
 		AdmissionBytes:    int64(getRequestShare(p.config.Memory)),
 		FS:                p.fileSystem,
