@@ -27,6 +27,8 @@ const (
 	ballastDivisor, maxBallastBytes = 256, 384 << 20
 	// preloadConcurrency is the number of calls in flight over all processes while the keys are loaded.
 	preloadConcurrency = 1024
+	// billingConcurrency scans in each process keep up with the highest rates, which the workload's default does not.
+	billingConcurrency = 12
 )
 
 // loadSpec describes one run. Concurrency and Rate are totals over the processes.
@@ -112,6 +114,7 @@ func (s *loadSpec) runWorkload(ctx context.Context, planRun runPlanner) (*worklo
 		config := workload.DefaultParcelConfig()
 		s.configure(&config.Config, planRun)
 		config.KeyCount, config.TenantCount, config.MeanValueBytes = s.KeyCount, s.TenantCount, s.ValueBytes
+		config.BillingConcurrency = billingConcurrency
 		if s.IsBillingOff {
 			config.BillingBytes = 0
 		}

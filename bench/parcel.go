@@ -28,6 +28,8 @@ const (
 	backlogSampleInterval = 2 * time.Second
 	// maxBacklogGrowth allows for the sawtooth of cleanup intervals and held snapshots.
 	maxBacklogGrowth = 1.2
+	// A run counts only if billing has scanned minBillingShare of its bytes.
+	minBillingShare = 0.95
 )
 
 type parcelBenchmark struct {
@@ -162,6 +164,9 @@ func (b *parcelBenchmark) runAtRate(ctx context.Context, rate float64, warmup, d
 		if err := checkBacklog(storage.backlogs, retainedWriteCount); err != nil {
 			result.missedLimits = append(result.missedLimits, err.Error())
 		}
+	}
+	if minBytes := minBillingShare * float64(workload.DefaultParcelConfig().BillingBytes); result.billingBytes < minBytes {
+		result.missedLimits = append(result.missedLimits, fmt.Sprintf("billing %.0f < %.0f bytes an operation", result.billingBytes, minBytes))
 	}
 	fmt.Printf("rate %.0f for %s: %s\n", spec.Rate, duration, result)
 	fmt.Printf("    each second's p99: %s\n", b.session.buildTimeline())
