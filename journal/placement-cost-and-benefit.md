@@ -79,4 +79,4 @@ after a restart, such a read is answered, exactly, until the leader logs the ent
 | Random in each zone | 7.4 / 5.0 | 17.6 / 8.9 | 11.1 s for 468 MiB |
 
 Random sets stayed within the limits during the failure, and fixed sets did not: two nodes take all of the leaderships and send all of the copies. Their cost in peak throughput,
-which is the reason for fixed sets, was not measured, so the layout is unchanged. Two sets for each node, and so four peers, is the next one to try.
+which is the reason for fixed sets, was not measured, so the layout is unchanged. Two sets for each node, and so four peers, is measured in [placement-interference.md](placement-interference.md#two-sets-of-peers).
