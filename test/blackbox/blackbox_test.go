@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -62,6 +63,7 @@ func TestPromises(t *testing.T) {
 
 	reportCoverage(t, r)
 	verdict := checkRecord(&r.record)
+	t.Logf("under exact snapshots: %v", verdict.indexCollection().countHeldShardChanges())
 	for _, p := range allPromises {
 		violations := verdict.violations[p]
 		t.Logf("%-18s %8d checked, %d violated", p, verdict.evidence[p], len(violations))
@@ -106,8 +108,8 @@ func reportCoverage(t *testing.T, r *recorder) {
 	}
 	t.Logf("%d operations in %s, at most %d snapshots at once\nfaults: %v\ncodes: %v\nanswers: %v",
 		len(r.record.Operations), r.readClock().Round(time.Second), peakSnapshotCount, faults, codes, answers)
-	if faults["split"] == 0 || (*durationFlag > 0 && faults["merge"] == 0) {
-		t.Errorf("%d splits and %d merges succeeded", faults["split"], faults["merge"])
+	if faults[eventSplit] == 0 || (*durationFlag > 0 && faults[eventMerge] == 0) {
+		t.Errorf("%d splits and %d merges succeeded", faults[eventSplit], faults[eventMerge])
 	}
 }
 
@@ -123,6 +125,7 @@ type clientPool struct {
 
 func newClientPool(c *cluster, r *recorder) *clientPool {
 	p := &clientPool{template: client{recorder: r, targetTenants: allTenants, stubs: c.connectStubs()}, goClients: []*goclient.Client{c.connectGoClient(), c.connectGoClient(), c.connectGoClient()}}
+	p.template.isLargeBurst = new(atomic.Bool)
 	for _, n := range c.nodes {
 		p.template.addresses = append(p.template.addresses, n.HTTPAddress)
 	}
@@ -191,12 +194,27 @@ func (p *clientPool) startTraffic(c *cluster, backups *backupSeries) {
 	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.floodTenant(ctx, floodWriters) })
 	p.startClients(2, protocolGRPC, (*client).runLeaseStep)
 	p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.runExportAllStep(ctx, c) })
+	for _, selected := range []protocol{protocolHTTP, protocolGRPC, protocolGo} {
+		p.startClients(1, selected, (*client).runAtomicStep)
+		p.startClients(1, selected, (*client).runLargeWriteStep)
+		p.startClients(1, selected, (*client).runLargeReadStep)
+		p.startClients(1, selected, func(user *client, ctx context.Context) {
+			user.runExactStep(ctx, c, chooseElement(user.random, exactTenants))
+		})
+	}
+	for _, name := range []string{coldTenant, groupTenant, largeTenant} {
+		p.startClients(1, protocolGo, func(user *client, ctx context.Context) { user.runExactStep(ctx, c, name) })
+	}
+	p.startClients(2, protocolGo, (*client).runGroupStep)
+	p.startClients(1, protocolHTTP, (*client).observeExactSnapshots)
+	p.startClients(1, protocolHTTP, (*client).observeCleaners)
 }
 
 func recordRun(t *testing.T, c *cluster, r *recorder) {
 	pool := newClientPool(c, r)
 	defer pool.stopClients()
 	administrator := pool.makeClient(protocolHTTP)
+	require.NoError(t, c.runCommand("tenant", "create", groupTenant, "--group-delimiter", groupDelimiter, "--group-depth", "1"))
 	writeInitialData(t, administrator)
 	require.NoError(t, c.runCommand("tenant", "set-limit", limitedTenant, strconv.Itoa(limitedRate)))
 	backups := &backupSeries{source: c, directory: filepath.Join(c.directory, "backups")}
@@ -209,6 +227,7 @@ func recordRun(t *testing.T, c *cluster, r *recorder) {
 	for faults.runRound(); r.readClock() < *durationFlag; {
 		faults.runRound()
 	}
+	r.waitForOperation(t, "a split between key groups", (*operation).isGroupSplit)
 	pool.stopClients()
 	c.stopNodes(syscall.SIGKILL, c.nodes...)
 	c.startNodes(c.nodes...)
@@ -229,7 +248,7 @@ func writeInitialData(t *testing.T, c *client) {
 			require.NotNil(t, c.sendUntil(ctx, put, codeOK), "cannot write %v", &put)
 		}
 	}
-	names := []string{queueTenant, limitedTenant, coldTenant}
+	names := []string{queueTenant, limitedTenant, coldTenant, groupTenant, largeTenant}
 	for index := range holdTenantCount {
 		names = append(names, formatHoldTenant(index))
 	}
@@ -241,7 +260,7 @@ func writeInitialData(t *testing.T, c *client) {
 func readFinalData(t *testing.T, c *client) {
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
-	for _, name := range append(slices.Clone(allTenants), insertTenant, queueTenant, limitedTenant, coldTenant) {
+	for _, name := range append(slices.Clone(allTenants), insertTenant, queueTenant, limitedTenant, coldTenant, groupTenant, largeTenant) {
 		// A deletion that was in progress when the clients stopped may finish at any time.
 		waitUntil(t, "a complete scan of "+name, func() error {
 			c.send(operation{Kind: kindCreateTenant, Tenant: name}, time.Second)

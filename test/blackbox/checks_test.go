@@ -48,6 +48,15 @@ const (
 	promiseRestoreTenant    promise = "restore_tenant"
 	promiseReverseScan      promise = "reverse_scan"
 	promiseKeysOnly         promise = "keys_only"
+	promiseAtomicBatch      promise = "atomic_batch"
+	promiseAtomicCondition  promise = "atomic_condition"
+	promiseAtomicRepeat     promise = "atomic_repeat"
+	promiseKeyGroup         promise = "key_group"
+	promiseExactSnapshot    promise = "exact_snapshot"
+	promiseExactChanges     promise = "exact_changes"
+	promiseExactRenewal     promise = "exact_renewal"
+	promiseExactOnly        promise = "exact_only"
+	promiseLargeValue       promise = "large_value"
 )
 
 var allPromises = []promise{
@@ -57,6 +66,8 @@ var allPromises = []promise{
 	promiseSuccessorData, promiseUniqueTenantID, promiseTenantIsolation, promiseTenantExists, promiseSnapshotRelease,
 	promiseResponseEncoding, promiseAtMostOnce, promiseOverloaded, promiseQueueScan, promiseMultiGet, promiseBatchOrder,
 	promiseChanges, promiseExport, promiseRestore, promiseExportAll, promiseRestoreTenant, promiseReverseScan, promiseKeysOnly,
+	promiseAtomicBatch, promiseAtomicCondition, promiseAtomicRepeat, promiseKeyGroup, promiseExactSnapshot, promiseExactChanges,
+	promiseExactRenewal, promiseExactOnly, promiseLargeValue,
 }
 
 // clockTolerance exceeds the sum of an injected offset within the bound (300 ms), the bound (750 ms) and a ceiling
@@ -108,6 +119,9 @@ func checkRecord(r *record) *model {
 		m.checkWrites(k)
 		m.checkFailedConditions(k)
 	}
+	for _, batch := range m.batches {
+		m.checkBatchRepeats(batch)
+	}
 	m.checkShardOrder()
 	m.checkSnapshotFreshness()
 	m.checkSnapshotRelease()
@@ -121,7 +135,10 @@ func checkRecord(r *record) *model {
 				m.checkTimestamp(o)
 			}
 		}
+		collection.checkExactSnapshotUse(o)
 		switch {
+		case o.isGroupSplit():
+			m.checkGroupSplit(o)
 		case o.Kind == kindRestore:
 			m.checkRestore(o)
 		case o.Kind == kindRestoreTenant && o.Code == "tenant_not_found":
@@ -159,7 +176,18 @@ func (m *model) checkObservations(id keyID, k *keyState, collection *collectionI
 			verifyFor(promiseConditionHeld)
 			continue
 		}
+		if o.source.Kind == kindAtomic {
+			verifyFor(promiseAtomicCondition)
+			continue
+		}
+		holds = holds && o.seen.Value == expected.Value
 		verifyFor(promiseExactRead)
+		if collection.findWatermarkAbove(o.source, o.at) != nil {
+			verifyFor(promiseExactSnapshot)
+		}
+		if expected.write != nil && expected.write.attempts[0].BatchID != "" {
+			verifyFor(promiseAtomicBatch)
+		}
 		if o.source.IsReverse {
 			verifyFor(promiseReverseScan)
 		}
@@ -168,6 +196,9 @@ func (m *model) checkObservations(id keyID, k *keyState, collection *collectionI
 		}
 		if count := k.findVersionCount(o.at); id.tenant == queueTenant && o.source.Kind == kindScan && count > 1 && k.versions[count-2].Deleted {
 			verifyFor(promiseQueueScan)
+		}
+		if collection.isAfterCleaning(o.source, expected.write) {
+			verifyFor(promiseLargeValue)
 		}
 		if o.source.IsFinal && expected.write.acknowledged != nil {
 			verifyFor(promiseDurability)

@@ -16,13 +16,16 @@ type hold struct {
 // collectionIndex holds what clients learned about garbage collection.
 type collectionIndex struct {
 	*model
-	watermarks map[string]eventIndex
-	reports    map[string][]*operation // watermark responses, by Start
-	holds      map[uint64][]hold       // by timestamp
+	watermarks   map[string]eventIndex
+	reports      map[string][]*operation // watermark responses, by Start
+	holds        map[uint64][]hold       // by timestamp
+	exactSources map[uint64][]*operation // by each of their listExactTimestamps
+	cleanings    []time.Duration         // when a node had cleaned value files, in order
 }
 
 func (m *model) indexCollection() *collectionIndex {
 	c := &collectionIndex{model: m, watermarks: map[string]eventIndex{}, reports: map[string][]*operation{}, holds: map[uint64][]hold{}}
+	c.exactSources = map[uint64][]*operation{}
 	releases := map[uint64]time.Duration{}
 	for _, o := range m.Operations {
 		if o.Kind == kindDeleteSnapshot {
@@ -30,6 +33,12 @@ func (m *model) indexCollection() *collectionIndex {
 		}
 	}
 	for _, o := range m.Operations {
+		for _, timestamp := range o.listExactTimestamps() {
+			c.exactSources[timestamp] = append(c.exactSources[timestamp], o)
+		}
+		if o.isEvent(eventCleaning) {
+			c.cleanings = append(c.cleanings, o.End)
+		}
 		if o.Code == codeOK && o.Kind == kindWatermark {
 			c.reports[o.Tenant] = append(c.reports[o.Tenant], o)
 			c.watermarks[o.Tenant] = append(c.watermarks[o.Tenant], event{o.End, o.Watermark, o})
@@ -62,25 +71,45 @@ func (c *collectionIndex) findSafePointAfter(read *operation) (*operation, bool)
 	return reports[index], c.isAboutTenantAt(reports[index], cmp.Or(read.getRequestedTimestamp(), read.Timestamp))
 }
 
+// findWatermarkAbove returns a response before o in which the watermark of o's tenant is above the timestamp, or nil.
+func (c *collectionIndex) findWatermarkAbove(o *operation, at uint64) *operation {
+	if watermark, exists := c.watermarks[o.Tenant].findHighestBefore(o.Start); exists && at < watermark.timestamp && c.isAboutTenantAt(watermark.source, at) {
+		return watermark.source
+	}
+	return nil
+}
+
+// findHold returns the creation of the first snapshot that held o's tenant at the timestamp throughout o, or nil.
+func (c *collectionIndex) findHold(o *operation, at uint64) *operation {
+	for _, h := range c.holds[at] {
+		if (h.created.Tenant == "" || h.created.Tenant == o.Tenant) && h.created.End < o.Start && o.End < h.end {
+			return h.created
+		}
+	}
+	return nil
+}
+
+// isAfterCleaning reports whether a node has cleaned value files between a write to largeTenant and the read.
+func (c *collectionIndex) isAfterCleaning(read *operation, w *write) bool {
+	index, _ := slices.BinarySearch(c.cleanings, w.attempts[0].End)
+	return read.Tenant == largeTenant && index < len(c.cleanings) && c.cleanings[index] < read.Start
+}
+
 // checkRefusal checks that a read at a timestamp got below_watermark if it had to, and only if it was allowed to.
 func (m *model) checkRefusal(o *operation, c *collectionIndex) {
 	at, isRefused := o.getRequestedTimestamp(), o.Code == "below_watermark"
 	if at == 0 || (!isRefused && !o.isAnswered()) {
 		return
 	}
-	watermark, exists := c.watermarks[o.Tenant].findHighestBefore(o.Start)
-	if exists && at < watermark.timestamp && m.isAboutTenantAt(watermark.source, at) {
-		m.verify(promiseWatermark, isRefused, "a read below the watermark was answered", o, watermark.source)
+	if report := c.findWatermarkAbove(o, at); report != nil && !c.mayHaveBeenHeld(o, at) {
+		m.verify(promiseWatermark, isRefused, "a read below the watermark was answered", o, report)
 	}
 	if report, exists := c.findSafePointAfter(o); exists && at >= report.SafePoint {
 		m.verify(promiseSafePoint, !isRefused, "a read at or above the safe point was refused", o, report)
 	}
-	for _, h := range c.holds[at] {
-		isCovered := h.created.Tenant == "" || h.created.Tenant == o.Tenant
-		// Only a read after the retention period is evidence, but any refusal is a violation.
-		if isCovered && h.created.End < o.Start && o.End < h.end && (isRefused || o.Start > h.created.End+m.Retention) {
-			m.verify(promiseSnapshotHold, !isRefused, "a read at a snapshot was refused", o, h.created)
-		}
+	// Only a read after the retention period is evidence, but any refusal is a violation.
+	if created := c.findHold(o, at); created != nil && (isRefused || o.Start > created.End+m.Retention) {
+		m.verify(promiseSnapshotHold, !isRefused, "a read at a snapshot was refused", o, created)
 	}
 }
 

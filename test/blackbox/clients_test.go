@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	api "github.com/driftproof/driftproof/api/driftproof/v1"
@@ -44,6 +45,7 @@ type client struct {
 	tenantIDs          map[string]uint64 // stale on purpose
 	creationTimestamps map[uint64]uint64 // by tenant ID
 	answered           []*operation      // a ring of recent answers, to read at their timestamps again
+	isLargeBurst       *atomic.Bool      // shared; set while large values must dominate the log
 	ringIndex          int
 }
 
@@ -57,7 +59,7 @@ func (c *client) send(o operation, timeout time.Duration) *operation {
 		c.node = c.random.IntN(len(c.addresses))
 	}
 	o.Node, o.Protocol, o.Start = c.node, protocolHTTP, c.recorder.readClock()
-	if o.isRead() || o.isWrite() {
+	if o.isDataRequest() {
 		o.Protocol = c.protocol
 	}
 	switch o.Protocol {
@@ -102,6 +104,12 @@ func (c *client) rememberAnswer(o *operation) {
 	c.ringIndex++
 }
 
+// chooseRecentAnswer returns one of the last recentCount answers. The client must have one.
+func (c *client) chooseRecentAnswer(recentCount int) *operation {
+	age := c.random.IntN(min(recentCount, len(c.answered)))
+	return c.answered[(len(c.answered)+c.ringIndex-1-age)%len(c.answered)]
+}
+
 // sendUntil repeats a request until it gets one of the codes, or returns nil when ctx ends.
 func (c *client) sendUntil(ctx context.Context, o operation, codes ...string) *operation {
 	for ctx.Err() == nil {
@@ -125,10 +133,23 @@ func (c *client) makeValue() string {
 	return fmt.Sprintf("c%d-%d", c.index, c.writeCount)
 }
 
+// chooseKey picks any key of a tenant that has its own set of keys, and otherwise one of the first keyLimit.
+func (c *client) chooseKey(tenant string, keyLimit int) string {
+	switch tenant {
+	case groupTenant:
+		return c.chooseGroup() + formatKey(c.random.IntN(groupKeyCount))
+	case queueTenant:
+		return formatQueueKey(c.random.IntN(queueKeyCount))
+	case largeTenant:
+		return formatKey(c.random.IntN(largeKeyCount))
+	}
+	return formatKey(c.random.IntN(keyLimit))
+}
+
 // chooseTarget picks a tenant and a key, with a few keys far busier than the rest.
 func (c *client) chooseTarget(kind operationKind, keyLimit int) operation {
 	o := operation{Kind: kind, Tenant: chooseElement(c.random, c.targetTenants), After: c.session}
-	o.Key = formatKey(c.random.IntN(1 + c.random.IntN(keyLimit)))
+	o.Key = c.chooseKey(o.Tenant, 1+c.random.IntN(keyLimit))
 	if c.tenantIDs[o.Tenant] == 0 || c.random.IntN(30) == 0 {
 		if found := c.send(operation{Kind: kindGetTenant, Tenant: o.Tenant}, 200*time.Millisecond); found.Code == codeOK {
 			c.tenantIDs[o.Tenant] = found.ID
@@ -162,10 +183,14 @@ func (c *client) writeKey() {
 		c.send(o, c.chooseTimeout())
 		return
 	}
+	c.sendIdempotent(o)
+}
+
+// sendIdempotent repeats a write until it is decided, and sometimes after that.
+func (c *client) sendIdempotent(o operation) {
 	o.IdempotencyKey = c.makeValue()
 	for range 4 {
-		result := c.send(o, c.chooseTimeout())
-		if isDecided := result.Code == codeOK || result.Code == "condition_failed"; isDecided && c.random.IntN(5) != 0 {
+		if c.send(o, c.chooseTimeout()).isDecided() && c.random.IntN(5) != 0 {
 			return
 		}
 	}
@@ -222,6 +247,10 @@ func (c *client) readTarget(o operation) {
 		o.Kind, o.Limit = kindHistory, 3+c.random.IntN(30)
 	}
 	c.sendPages(o, 8, c.chooseTimeout())
+}
+
+func (c *client) readAnyKey(tenant string, at uint64) {
+	c.readTarget(operation{Kind: kindGet, Tenant: tenant, Key: c.chooseKey(tenant, keyCount), At: at})
 }
 
 func (c *client) runMixedStep(context.Context) {
@@ -293,11 +322,15 @@ func (c *client) runSnapshotStep(ctx context.Context) {
 		return
 	}
 	for ctx.Err() == nil && c.recorder.readClock() < created.End+c.recorder.record.Retention*5/2 {
-		c.readTarget(operation{Kind: kindGet, Tenant: tenant, Key: formatKey(c.random.IntN(keyCount)), At: created.Timestamp})
+		c.readAnyKey(tenant, created.Timestamp)
 		time.Sleep(10 * time.Millisecond)
 	}
+	c.releaseSnapshot(ctx, created)
+}
+
+func (c *client) releaseSnapshot(ctx context.Context, created *operation) {
 	// If the tenant has been deleted, only the cluster's path is left.
-	for _, owner := range []string{o.Tenant, ""} {
+	for _, owner := range []string{created.Tenant, ""} {
 		release := operation{Kind: kindDeleteSnapshot, Tenant: owner, SnapshotID: created.ID}
 		if result := c.sendUntil(ctx, release, codeOK, "snapshot_not_found", "tenant_not_found"); result == nil || result.Code == codeOK {
 			return

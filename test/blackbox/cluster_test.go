@@ -189,7 +189,7 @@ func (c *cluster) captureCommand(arguments ...string) ([]byte, error) {
 	command.Stderr = &standardError
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("%v: %w: %s%s", arguments, err, output, &standardError)
+		return nil, fmt.Errorf("%v: %w: %.2000s%s", arguments, err, output, &standardError)
 	}
 	return output, nil
 }
@@ -213,7 +213,8 @@ func (c *cluster) connectStubs() (stubs []api.DriftproofClient) {
 	const delay = 100 * time.Millisecond
 	parameters := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: delay, Multiplier: 1, MaxDelay: delay}, MinConnectTimeout: time.Second}
 	for _, endpoint := range c.listEndpoints() {
-		connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
+		connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)))
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() { _ = connection.Close() })
 		stubs = append(stubs, api.NewDriftproofClient(connection))

@@ -5,11 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,12 +30,19 @@ func (c *client) runCopyStep(ctx context.Context, source *cluster) {
 	if !c.chooseInterval(ctx, &o) {
 		return
 	}
+	if o.Kind == kindExport {
+		o.Since *= uint64(c.random.IntN(2))
+	}
+	c.sendCopy(ctx, source, o)
+}
+
+// sendCopy records a scan of changes, or an export from source.
+func (c *client) sendCopy(ctx context.Context, source *cluster, o operation) {
 	o.Start = c.recorder.readClock()
 	if o.Kind == kindChanges {
-		o.AllowFollower = c.random.IntN(2) == 0
+		o.AllowFollower, o.IsReverse, o.IsKeysOnly = c.random.IntN(2) == 0, c.random.IntN(3) == 0, c.random.IntN(4) == 0
 		storeError(&o, c.scanChanges(ctx, &o))
 	} else {
-		o.Since *= uint64(c.random.IntN(2))
 		output, err := source.captureCommand(appendInterval(&o, "export", "--tenant", o.Tenant)...)
 		storeExport(&o, output, err)
 	}
@@ -74,16 +81,10 @@ func (c *client) runExportAllStep(ctx context.Context, source *cluster) {
 	}
 }
 
-// releaseResumeSnapshots deletes the snapshots that a failed export-all leaves for an hour, which would stop cleanup.
+// releaseResumeSnapshots deletes the snapshots that a failed export-all leaves for an hour.
 func (c *client) releaseResumeSnapshots(ctx context.Context) error {
-	var list struct {
-		Snapshots []struct {
-			ID        uint64 `json:"id,string"`
-			ExpiresAt uint64 `json:"expires_at,string"`
-		}
-	}
-	err := callEndpoint(http.MethodGet, "http://"+chooseElement(c.random, c.addresses)+"/v1/snapshots", "", &list)
-	for _, snapshot := range list.Snapshots {
+	snapshots, err := c.listSnapshots()
+	for _, snapshot := range snapshots {
 		if time.Until(time.UnixMilli(int64(snapshot.ExpiresAt>>logicalBits))) > 30*time.Minute {
 			c.sendUntil(ctx, operation{Kind: kindDeleteSnapshot, SnapshotID: snapshot.ID}, codeOK, "snapshot_not_found")
 		}
@@ -111,7 +112,8 @@ func (c *client) scanChanges(ctx context.Context, o *operation) error {
 	if err != nil {
 		return err
 	}
-	o.Copy, err = collectItems(ctx, tenant, goclient.ScanQuery{Since: goclient.Timestamp(o.Since), Limit: 10}, listReadOptions(o)...)
+	query := goclient.ScanQuery{Since: goclient.Timestamp(o.Since), Limit: 10, IsReverse: o.IsReverse, IsKeysOnly: o.IsKeysOnly}
+	o.Copy, err = collectItems(ctx, tenant, query, listReadOptions(o)...)
 	return err
 }
 
@@ -137,6 +139,9 @@ func appendInterval(o *operation, arguments ...string) []string {
 func storeExport(o *operation, output []byte, err error) {
 	if err != nil {
 		o.Code, o.Message = codeCommandFailed, err.Error()
+		if strings.Contains(o.Message, "below_watermark") {
+			o.Code = "below_watermark"
+		}
 		return
 	}
 	o.Code = codeOK
@@ -144,11 +149,12 @@ func storeExport(o *operation, output []byte, err error) {
 		var entry struct {
 			Key, Value, Timestamp string
 			Deleted               bool
+			BinaryValue           []byte `json:"value_base64"`
 		}
 		if err := json.Unmarshal(line, &entry); err != nil {
 			o.Code, o.Message = codeMalformed, err.Error()
 		}
-		o.Copy = append(o.Copy, item{entry.Key, entry.Value, parseDecimal(entry.Timestamp), entry.Deleted})
+		o.Copy = append(o.Copy, item{entry.Key, decodeValue(append(entry.BinaryValue, entry.Value...)), parseDecimal(entry.Timestamp), entry.Deleted})
 	}
 }
 

@@ -18,7 +18,13 @@ func (m *model) listChanges(tenant string, since, at uint64) (changes []item) {
 // checkCopy compares a scan of changes or an export with the known versions.
 func (m *model) checkCopy(p promise, o *operation) {
 	expected := m.listChanges(o.Tenant, o.Since, o.At)
+	if o.IsReverse {
+		slices.Reverse(expected)
+	}
 	isEqual := slices.EqualFunc(expected, o.Copy, func(a, b item) bool {
+		if o.IsKeysOnly {
+			a.Value = ""
+		}
 		if a.Deleted && b.Timestamp > o.Since && b.Timestamp <= o.At {
 			a.Timestamp = b.Timestamp // the model has only a lower bound for some tombstones
 		}

@@ -1,7 +1,9 @@
 package blackbox
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,9 +47,30 @@ func removeCopiedItem(o *operation) bool {
 	return true
 }
 
+func isHeldBelowWatermark(c *collectionIndex, o *operation, at uint64) bool {
+	return c.findHold(o, at) != nil && c.findWatermarkAbove(o, at) != nil
+}
+
+func acceptRefusedRequest(c *collectionIndex, o *operation, at uint64) bool {
+	isSuitable := o.Code == "below_watermark" && c.findWatermarkAbove(o, at) != nil
+	o.Code = codeOK
+	return isSuitable
+}
+
+// revertBatchItem makes a scan that shows two puts of an atomic batch show the previous version of the first.
+func revertBatchItem(c *collectionIndex, o *operation) bool {
+	if o.Kind != kindScan || o.Tenant != groupTenant || o.IsKeysOnly || len(o.Items) < 2 || o.Items[0].Timestamp != o.Items[1].Timestamp {
+		return false
+	}
+	id := keyID{o.Tenant, o.Items[0].Key}
+	previous, w := c.findVisible(id, o.Items[0].Timestamp-1), c.findVisible(id, o.Timestamp).write
+	o.Items[0].Value, o.Items[0].Timestamp = previous.Value, previous.Timestamp
+	return !previous.Deleted && w != nil && w.attempts[0].BatchID != ""
+}
+
 // findFirstAttempt returns the first attempt of o's idempotent write if o is a later one.
 func findFirstAttempt(c *collectionIndex, o *operation) *operation {
-	if o.IdempotencyKey != "" {
+	if o.isWrite() && o.IdempotencyKey != "" {
 		for _, w := range c.keys[keyID{o.Tenant, o.Key}].writes {
 			if first := w.attempts[0]; first.IdempotencyKey == o.IdempotencyKey && first.Start < o.Start {
 				return first
@@ -147,7 +170,7 @@ var corruptions = []corruption{
 	{"answer below the watermark", promiseWatermark, func(c *collectionIndex, o *operation) bool {
 		watermark, _ := c.watermarks[o.Tenant].findHighestBefore(o.Start)
 		o.At = watermark.timestamp - 1
-		return o.Kind == kindGet && o.isAnswered() && watermark.timestamp > 0 && isStable(o) && c.isAboutTenantAt(watermark.source, o.At)
+		return o.Kind == kindGet && o.isAnswered() && watermark.timestamp > 0 && isStable(o) && c.isAboutTenantAt(watermark.source, o.At) && !c.mayHaveBeenHeld(o, o.At)
 	}},
 	{"refusal above the safe point", promiseSafePoint, func(c *collectionIndex, o *operation) bool {
 		report, exists := c.findSafePointAfter(o)
@@ -165,9 +188,7 @@ var corruptions = []corruption{
 	}},
 	{"refusal at a snapshot", promiseSnapshotHold, func(c *collectionIndex, o *operation) bool {
 		refuseRead(o)
-		return o.Kind == kindGet && slices.ContainsFunc(c.holds[o.At], func(h hold) bool {
-			return h.created.End < o.Start && o.End < h.end && (h.created.Tenant == "" || h.created.Tenant == o.Tenant)
-		})
+		return o.Kind == kindGet && c.findHold(o, o.At) != nil
 	}},
 	{"stale snapshot", promiseSnapshotFresh, func(_ *collectionIndex, o *operation) bool {
 		o.Timestamp = 1
@@ -265,6 +286,82 @@ var corruptions = []corruption{
 		o.Items[0].Timestamp--
 		return true
 	}},
+	{"part of an atomic batch", promiseAtomicBatch, revertBatchItem},
+	{"batch despite a failed check", promiseAtomicCondition, func(_ *collectionIndex, o *operation) bool {
+		if o.Kind != kindAtomic || o.Code != codeOK || o.IdempotencyKey != "" || o.Parts[0].Kind != kindCheck {
+			return false
+		}
+		o.Parts = slices.Clone(o.Parts)
+		o.Parts[0].IfMatch, o.Parts[0].IfAbsent = 1, false
+		return true
+	}},
+	{"failed_index of a condition that holds", promiseAtomicCondition, func(_ *collectionIndex, o *operation) bool {
+		if o.Kind != kindAtomic || o.Code != "condition_failed" {
+			return false
+		}
+		o.FailedVersion = o.Parts[o.FailedIndex].IfMatch
+		return true
+	}},
+	{"repeat of a batch with a new timestamp", promiseAtomicRepeat, func(c *collectionIndex, o *operation) bool {
+		if o.Kind != kindAtomic || o.Code != codeOK {
+			return false
+		}
+		first := c.batches[o.BatchID].attempts[0]
+		o.Timestamp++
+		return first.Start < o.Start && first.Code == codeOK && o.End < first.Start+c.Retention
+	}},
+	{"split inside a key group", promiseKeyGroup, func(_ *collectionIndex, o *operation) bool {
+		o.ShardStart += formatKey(1)
+		return o.isGroupSplit()
+	}},
+	{"refusal at an exact snapshot", promiseExactSnapshot, func(c *collectionIndex, o *operation) bool {
+		refuseRead(o)
+		return o.Kind == kindGet && isHeldBelowWatermark(c, o, o.At)
+	}},
+	{"older version at an exact snapshot", promiseExactSnapshot, func(c *collectionIndex, o *operation) bool {
+		if o.Kind != kindGet || o.Code != codeOK || !isHeldBelowWatermark(c, o, o.At) {
+			return false
+		}
+		o.Items[0].Timestamp--
+		w := c.findVisible(keyID{o.Tenant, o.Key}, o.At).write
+		return w != nil && w.acknowledged != nil
+	}},
+	{"answer beside an exact snapshot", promiseWatermark, func(c *collectionIndex, o *operation) bool {
+		isSuitable := o.Kind == kindGet && o.isAnswered() && isHeldBelowWatermark(c, o, o.At)
+		o.At--
+		return isSuitable && c.findWatermarkAbove(o, o.At) != nil && !c.mayHaveBeenHeld(o, o.At)
+	}},
+	{"changes since an exact snapshot refused", promiseExactChanges, func(c *collectionIndex, o *operation) bool {
+		isSuitable := o.Kind == kindChanges && o.Code == codeOK && isHeldBelowWatermark(c, o, o.Since) && c.isPermitted(o, o.At)
+		refuseRead(o)
+		return isSuitable
+	}},
+	{"change since an exact snapshot omitted", promiseExactChanges, func(c *collectionIndex, o *operation) bool {
+		return o.Kind == kindChanges && isHeldBelowWatermark(c, o, o.Since) && removeCopiedItem(o)
+	}},
+	{"renewal refused", promiseExactRenewal, func(c *collectionIndex, o *operation) bool {
+		refuseRead(o)
+		return o.IsExact && isHeldBelowWatermark(c, o, o.At)
+	}},
+	{"ordinary snapshot below the watermark", promiseExactOnly, func(c *collectionIndex, o *operation) bool {
+		return o.Kind == kindCreateSnapshot && !o.IsExact && acceptRefusedRequest(c, o, o.At)
+	}},
+	{"new exact snapshot below the watermark", promiseExactOnly, func(c *collectionIndex, o *operation) bool {
+		return o.IsExact && acceptRefusedRequest(c, o, o.At) && !c.mayHaveBeenHeld(o, o.At)
+	}},
+	{"changes since a timestamp without a snapshot", promiseExactOnly, func(c *collectionIndex, o *operation) bool {
+		return o.Kind == kindChanges && acceptRefusedRequest(c, o, o.Since) && !c.mayHaveBeenHeld(o, o.Since)
+	}},
+	{"large value with one wrong bit", promiseLargeValue, func(c *collectionIndex, o *operation) bool {
+		if o.Tenant != largeTenant || o.Kind != kindScan || o.IsKeysOnly || len(o.Items) == 0 {
+			return false
+		}
+		stored := encodeValue(o.Items[0].Value)
+		stored[len(stored)-1] ^= 1
+		o.Items[0].Value = decodeValue(stored)
+		w := c.findVisible(keyID{o.Tenant, o.Items[0].Key}, o.Timestamp).write
+		return w != nil && c.isAfterCleaning(o, w)
+	}},
 	{"restored under another ID", promiseRestore, func(_ *collectionIndex, o *operation) bool {
 		o.ID++
 		return o.Kind == kindRestore && o.Code == codeOK
@@ -276,13 +373,13 @@ var corruptions = []corruption{
 	}},
 }
 
-// countViolations checks the operations without the reads, writes and copies of other tenants, which saves time.
-// An empty tenant keeps all.
-func countViolations(r record, tenant string, p promise) int {
+// findViolations checks the operations without the reads, writes and copies of other tenants, which saves time.
+// An empty tenant keeps the first stable one.
+func findViolations(r record, tenant string) map[promise][]string {
 	r.Operations = slices.DeleteFunc(slices.Clone(r.Operations), func(o *operation) bool {
-		return tenant != "" && o.Tenant != tenant && (o.isRead() || o.isWrite() || o.isCopy())
+		return o.Tenant != cmp.Or(tenant, stableTenants[0]) && (o.isDataRequest() || o.isCopy())
 	})
-	return len(checkRecord(&r).violations[p])
+	return checkRecord(&r).violations
 }
 
 // checkCorruptions shows that each check can fail. It starts its search for a suitable operation in the middle of the record.
@@ -291,6 +388,7 @@ func checkCorruptions(t *testing.T, original *model) {
 	for _, p := range allPromises {
 		require.True(t, slices.ContainsFunc(corruptions, func(c corruption) bool { return c.expected == p }), "no corruption breaks %s", p)
 	}
+	var baselines sync.Map // by tenant, a function that returns the violations without a corruption
 	for _, c := range corruptions {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -301,7 +399,9 @@ func checkCorruptions(t *testing.T, original *model) {
 				o := *corrupted.Operations[index]
 				if o.Items = slices.Clone(o.Items); c.corrupt(collection, &o) {
 					corrupted.Operations[index] = &o
-					require.Greater(t, countViolations(corrupted, o.Tenant, c.expected), countViolations(*original.record, o.Tenant, c.expected), "%v", &o)
+					baseline, _ := baselines.LoadOrStore(o.Tenant, sync.OnceValue(func() map[promise][]string { return findViolations(*original.record, o.Tenant) }))
+					formerCount := len(baseline.(func() map[promise][]string)()[c.expected])
+					require.Greater(t, len(findViolations(corrupted, o.Tenant)[c.expected]), formerCount, "%v", &o)
 					return
 				}
 			}

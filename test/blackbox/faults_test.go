@@ -170,18 +170,23 @@ func (i *injector) interruptMerge() {
 		return nil
 	})
 	i.sleepBetween(0, 150*time.Millisecond)
+	i.injectAnyFault("_in_merge")
+}
+
+func (i *injector) injectAnyFault(nameSuffix string) {
 	f := chooseElement(i.random, append([]fault{restartFault}, overlappingFaults...))
-	f.name += "_in_merge"
+	f.name += nameSuffix
 	i.injectFault(f, chooseElement(i.random, i.nodes), i.holdFault)
 }
 
-// runRound interrupts merges, and injects every fault once, each under new clock offsets of -300, 0 or 300 ms.
+// runRound interrupts merges and the cleaner, and injects every fault once, each under new clock offsets of -300, 0 or 300 ms.
 func (i *injector) runRound() {
 	defer i.splits.Wait()
 	i.interruptMerge()
 	if i.isLongRun {
 		i.interruptMerge()
 	}
+	i.interruptCleaning()
 	i.injectEach(overlappingFaults, exclusiveFaults, func() {})
 	i.injectEach(append([]fault{rebootFault}, leaseFaults...), slices.Concat(clockFaults, restartFaults), i.waitForRecovery)
 }

@@ -2,21 +2,10 @@ package blackbox
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	goclient "github.com/driftproof/driftproof/client"
 )
-
-// padding enlarges the values of a flood. The record omits it.
-var padding = strings.Repeat(".", 1024)
-
-func encodeValue(o *operation) []byte {
-	if o.IsPadded {
-		return []byte(o.Value + padding)
-	}
-	return []byte(o.Value)
-}
 
 func storeError(o *operation, err error) {
 	if o.Code = goclient.ErrorCode(err); !o.isAnswered() {
@@ -26,7 +15,7 @@ func storeError(o *operation, err error) {
 
 func convertItems(page goclient.Page) (items []item) {
 	for _, entry := range page.Items {
-		items = append(items, item{string(entry.Key), strings.TrimSuffix(string(entry.Value), padding), uint64(entry.Timestamp), entry.IsDeleted})
+		items = append(items, item{string(entry.Key), decodeValue(entry.Value), uint64(entry.Timestamp), entry.IsDeleted})
 	}
 	return items
 }
@@ -44,7 +33,10 @@ func (c *client) openTenant(ctx context.Context, o *operation) (*goclient.Tenant
 }
 
 func listWriteOptions(o *operation) []goclient.WriteOption {
-	options := []goclient.WriteOption{goclient.IdempotencyKey(o.IdempotencyKey)}
+	return append(listConditions(o), goclient.IdempotencyKey(o.IdempotencyKey))
+}
+
+func listConditions(o *operation) (options []goclient.WriteOption) {
 	if o.IfMatch != 0 {
 		options = append(options, goclient.IfMatch(goclient.Timestamp(o.IfMatch)))
 	}
@@ -69,7 +61,7 @@ func listReadOptions(o *operation) (options []goclient.ReadOption) {
 
 func storeGetResult(o *operation, result goclient.Result) {
 	if o.Code, o.Timestamp = "key_not_found", uint64(result.Timestamp); result.Found {
-		o.Code, o.Items = codeOK, []item{{Key: o.Key, Value: string(result.Value), Timestamp: uint64(result.Version)}}
+		o.Code, o.Items = codeOK, []item{{Key: o.Key, Value: decodeValue(result.Value), Timestamp: uint64(result.Version)}}
 	}
 }
 
@@ -86,9 +78,12 @@ func (c *client) callGoClient(o *operation, timeout time.Duration) {
 	var page goclient.Page
 	switch key := []byte(o.Key); o.Kind {
 	case kindPut:
-		page.Timestamp, err = tenant.Put(ctx, key, encodeValue(o), listWriteOptions(o)...)
+		page.Timestamp, err = tenant.Put(ctx, key, encodeValue(o.Value), listWriteOptions(o)...)
 	case kindDelete:
 		page.Timestamp, err = tenant.Delete(ctx, key, listWriteOptions(o)...)
+	case kindAtomic:
+		callWriteAtomic(ctx, tenant, o)
+		return
 	case kindGet:
 		result, err := tenant.Get(ctx, key, listReadOptions(o)...)
 		storeGetResult(o, result)
@@ -111,9 +106,11 @@ func (c *client) sendBatch(batch []*operation, timeout time.Duration) {
 	defer cancel()
 	start := c.recorder.readClock()
 	tenant, err := c.openTenant(ctx, batch[0])
-	if err == nil && batch[0].isWrite() {
+	switch {
+	case err != nil:
+	case batch[0].isWrite():
 		err = callWriteBatch(ctx, tenant, batch)
-	} else if err == nil {
+	default:
 		err = callMultiGet(ctx, tenant, batch)
 	}
 	end := c.recorder.readClock()
@@ -129,7 +126,7 @@ func (c *client) sendBatch(batch []*operation, timeout time.Duration) {
 func callWriteBatch(ctx context.Context, tenant *goclient.Tenant, batch []*operation) error {
 	var writes []goclient.Write
 	for _, o := range batch {
-		writes = append(writes, goclient.Write{Key: []byte(o.Key), Value: encodeValue(o), IsDelete: o.Kind == kindDelete, Options: listWriteOptions(o)})
+		writes = append(writes, goclient.Write{Key: []byte(o.Key), Value: encodeValue(o.Value), IsDelete: o.Kind == kindDelete, Options: listWriteOptions(o)})
 	}
 	results, err := tenant.WriteBatch(ctx, writes)
 	lastTimestamps := map[string]uint64{}

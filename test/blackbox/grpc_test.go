@@ -34,6 +34,9 @@ func callGRPC(stub api.DriftproofClient, o *operation, timeout time.Duration) {
 			o.Code = info.Reason
 			if o.isAnswered() {
 				o.Message, o.Timestamp = "", parseDecimal(info.Metadata["timestamp"])
+			} else if o.Kind == kindAtomic {
+				o.Timestamp, o.FailedVersion = parseDecimal(info.Metadata["timestamp"]), parseDecimal(info.Metadata["current_version"])
+				o.FailedIndex = int(parseDecimal(info.Metadata["failed_index"]))
 			}
 		}
 	}
@@ -44,7 +47,7 @@ func invokeMethod(ctx context.Context, stub api.DriftproofClient, o *operation) 
 	switch o.Kind {
 	case kindPut:
 		response, err := stub.Put(ctx, &api.PutRequest{
-			Tenant: o.Tenant, TenantId: o.TenantID, After: o.After, Key: key, Value: []byte(o.Value),
+			Tenant: o.Tenant, TenantId: o.TenantID, After: o.After, Key: key, Value: encodeValue(o.Value),
 			IdempotencyKey: o.IdempotencyKey, IfMatch: makeOptional(o.IfMatch), IfAbsent: o.IfAbsent,
 		})
 		o.Timestamp = response.GetTimestamp()
@@ -56,12 +59,16 @@ func invokeMethod(ctx context.Context, stub api.DriftproofClient, o *operation) 
 		})
 		o.Timestamp = response.GetTimestamp()
 		return err
+	case kindAtomic:
+		response, err := stub.WriteAtomic(ctx, buildAtomicRequest(o))
+		o.Timestamp = response.GetTimestamp()
+		return err
 	case kindGet:
 		response, err := stub.Get(ctx, &api.GetRequest{
 			Tenant: o.Tenant, TenantId: o.TenantID, After: o.After, Key: key, At: at, Consistency: consistency, AllowFollower: o.AllowFollower,
 		})
 		if err == nil {
-			o.Timestamp, o.Items = response.Timestamp, []item{{Key: o.Key, Value: string(response.Value), Timestamp: response.VersionTimestamp}}
+			o.Timestamp, o.Items = response.Timestamp, []item{{Key: o.Key, Value: decodeValue(response.Value), Timestamp: response.VersionTimestamp}}
 		}
 		return err
 	case kindScan:
@@ -71,7 +78,7 @@ func invokeMethod(ctx context.Context, stub api.DriftproofClient, o *operation) 
 		})
 		o.Timestamp, o.NextPageToken = response.GetTimestamp(), response.GetNextPageToken()
 		for _, entry := range response.GetItems() {
-			o.Items = append(o.Items, item{string(entry.Key), string(entry.Value), entry.Timestamp, entry.Deleted})
+			o.Items = append(o.Items, item{string(entry.Key), decodeValue(entry.Value), entry.Timestamp, entry.Deleted})
 		}
 		return err
 	default:
@@ -81,7 +88,7 @@ func invokeMethod(ctx context.Context, stub api.DriftproofClient, o *operation) 
 		})
 		o.Timestamp, o.NextPageToken = response.GetTimestamp(), response.GetNextPageToken()
 		for _, entry := range response.GetItems() {
-			o.Items = append(o.Items, item{"", string(entry.Value), entry.Timestamp, entry.Deleted})
+			o.Items = append(o.Items, item{"", decodeValue(entry.Value), entry.Timestamp, entry.Deleted})
 		}
 		return err
 	}

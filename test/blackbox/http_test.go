@@ -35,6 +35,8 @@ type responseBody struct {
 	DeletedAt     uint64 `json:"deleted_at,string"`
 	Watermark     uint64 `json:"watermark,string"`
 	SafePoint     uint64 `json:"safe_point,string"`
+	FailedIndex   int    `json:"failed_index"`
+	FailedVersion uint64 `json:"current_version,string"`
 	NextPageToken string `json:"next_page_token"`
 	Items         []struct {
 		Key, Value []byte
@@ -64,7 +66,9 @@ func buildRequest(ctx context.Context, address string, o *operation, timeout tim
 	}
 	switch o.Kind {
 	case kindPut:
-		method, path, body = http.MethodPut, path+"/keys/"+o.Key, o.Value
+		method, path, body = http.MethodPut, path+"/keys/"+o.Key, string(encodeValue(o.Value))
+	case kindAtomic:
+		method, path, body = http.MethodPost, path+"/write-atomic", buildAtomicBody(o)
 	case kindDelete:
 		method, path = http.MethodDelete, path+"/keys/"+o.Key
 	case kindGet:
@@ -84,9 +88,9 @@ func buildRequest(ctx context.Context, address string, o *operation, timeout tim
 	case kindDeleteTenant:
 		method, idParameter = http.MethodDelete, "id"
 	case kindCreateSnapshot:
-		method, path, body = http.MethodPost, path+"/snapshots", fmt.Sprintf(`{"ttl":%q}`, o.TTL)
+		method, path, body = http.MethodPost, path+"/snapshots", fmt.Sprintf(`{"ttl":%q,"exact":%t}`, o.TTL, o.IsExact)
 		if o.At != 0 {
-			body = fmt.Sprintf(`{"ttl":%q,"at":"%d"}`, o.TTL, o.At)
+			body = fmt.Sprintf(`{"ttl":%q,"exact":%t,"at":"%d"}`, o.TTL, o.IsExact, o.At)
 		}
 	case kindDeleteSnapshot:
 		method, path = http.MethodDelete, path+"/snapshots/"+formatDecimal(o.SnapshotID)
@@ -156,7 +160,7 @@ func decodeResponse(response *http.Response, body []byte, o *operation) error {
 		if err != nil {
 			return err
 		}
-		o.Items = []item{{Key: o.Key, Value: string(body), Timestamp: version}}
+		o.Items = []item{{Key: o.Key, Value: decodeValue(body), Timestamp: version}}
 	} else if err := json.Unmarshal(body, &decoded); err != nil {
 		return err
 	}
@@ -170,12 +174,13 @@ func decodeResponse(response *http.Response, body []byte, o *operation) error {
 		return fmt.Errorf("unexpected status or code %q", o.Code)
 	}
 	o.Timestamp = max(decoded.Timestamp, decoded.CreatedAt, decoded.DeletedAt)
+	o.FailedIndex, o.FailedVersion = decoded.FailedIndex, decoded.FailedVersion
 	o.ID = max(decoded.ID, decoded.ShardID)
 	o.Watermark, o.SafePoint, o.NextPageToken = decoded.Watermark, decoded.SafePoint, decoded.NextPageToken
 	for _, entry := range decoded.Items {
-		o.Items = append(o.Items, item{string(entry.Key), string(entry.Value), entry.Timestamp, entry.Deleted})
+		o.Items = append(o.Items, item{string(entry.Key), decodeValue(entry.Value), entry.Timestamp, entry.Deleted})
 	}
-	if o.isAnswered() && (o.isRead() || o.isWrite()) {
+	if o.isAnswered() && o.isDataRequest() {
 		header, err := strconv.ParseUint(response.Header.Get("Driftproof-Timestamp"), 10, 64)
 		if err != nil || (o.Timestamp != 0 && o.Timestamp != header) {
 			return fmt.Errorf("header Driftproof-Timestamp is %d, and the body has %d", header, o.Timestamp)
@@ -185,22 +190,31 @@ func decodeResponse(response *http.Response, body []byte, o *operation) error {
 	return nil
 }
 
-// callEndpoint makes an unrecorded request and decodes the response into result.
-func callEndpoint(method, target, body string, result any) error {
+// fetchBody makes an unrecorded request and returns the body of a successful response.
+func fetchBody(method, target, body string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, target, strings.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%s %s: status %d: %s", method, target, response.StatusCode, message)
+		return nil, fmt.Errorf("%s %s: status %d: %s", method, target, response.StatusCode, content)
 	}
-	return json.NewDecoder(response.Body).Decode(result)
+	return content, err
+}
+
+// callEndpoint makes an unrecorded request and decodes the response into result.
+func callEndpoint(method, target, body string, result any) error {
+	content, err := fetchBody(method, target, body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(content, result)
 }

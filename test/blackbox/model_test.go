@@ -57,12 +57,17 @@ func (k *keyState) findVersionCount(at uint64) int {
 	return sort.Search(len(k.versions), func(i int) bool { return k.versions[i].Timestamp > at })
 }
 
+func (k *keyState) hasVersion(timestamp uint64) bool {
+	return k.findVersionCount(timestamp) > k.findVersionCount(timestamp-1)
+}
+
 // model is what a record implies about the store, and the verdict on it.
 type model struct {
 	*record
 	tenants    map[string][]*incarnation // by createdAt
 	keys       map[keyID]*keyState
 	sortedKeys map[string][]string
+	batches    map[string]*atomicBatch // by BatchID
 	evidence   map[promise]int
 	violations map[promise][]string
 }
@@ -177,6 +182,9 @@ func (m *model) collectObservations() {
 		for _, entry := range o.Items {
 			m.ensureKey(o.Tenant, cmp.Or(entry.Key, o.Key))
 		}
+		for _, part := range o.Parts {
+			m.ensureKey(o.Tenant, part.Key)
+		}
 	}
 	for _, keys := range m.sortedKeys {
 		slices.Sort(keys)
@@ -219,7 +227,8 @@ func (m *model) observeScanPage(o *operation, observe func(string, item)) {
 	}
 }
 
-// collectVersions finds the timestamp of each write, from its acknowledgement or from a read that returned it.
+// collectVersions finds the timestamp of each write, from its acknowledgement or from a read that returned it
+// or another write of its atomic batch.
 func (m *model) collectVersions() {
 	byValue, known := map[string]*write{}, map[*keyState]map[uint64]version{}
 	addVersion := func(k *keyState, v version, source *operation) {
@@ -251,15 +260,28 @@ func (m *model) collectVersions() {
 			continue
 		}
 		for _, entry := range o.Items {
-			key, w := cmp.Or(entry.Key, o.Key), byValue[entry.Value]
-			if !entry.Deleted {
-				isWritten := w != nil && w.attempts[0].Tenant == o.Tenant && w.attempts[0].Key == key && w.attempts[0].Start < o.End
-				m.verify(promiseExactRead, isWritten, "no client had written this value to this key", o)
-				if !isWritten {
-					continue
-				}
+			if entry.Deleted {
+				continue
 			}
-			addVersion(m.keys[keyID{o.Tenant, key}], version{item: entry, write: w}, o)
+			w := byValue[entry.Value]
+			isWritten := w != nil && w.attempts[0].Tenant == o.Tenant && w.attempts[0].Key == cmp.Or(entry.Key, o.Key) && w.attempts[0].Start < o.End
+			m.verify(promiseExactRead, isWritten, "no client had written this value to this key", o)
+			if !isWritten {
+				continue
+			}
+			for _, applied := range m.listAtomicWrites(w) {
+				sent := applied.attempts[0]
+				stored := item{Value: sent.Value, Timestamp: entry.Timestamp, Deleted: sent.Kind == kindDelete}
+				addVersion(m.keys[keyID{o.Tenant, sent.Key}], version{item: stored, write: applied}, o)
+			}
+		}
+	}
+	// Tombstones come last, because an atomic batch may have identified their writes.
+	for _, o := range m.Operations {
+		for _, entry := range o.Items {
+			if entry.Deleted {
+				addVersion(m.keys[keyID{o.Tenant, cmp.Or(entry.Key, o.Key)}], version{item: entry}, o)
+			}
 		}
 	}
 	for _, k := range m.keys {
@@ -276,7 +298,7 @@ func (m *model) observeConditions() {
 	for _, k := range m.keys {
 		for _, w := range k.writes {
 			o := cmp.Or(w.acknowledged, w.attempts[0])
-			if !o.IfAbsent && o.IfMatch == 0 {
+			if !o.hasCondition() {
 				continue
 			}
 			for _, timestamp := range w.timestamps {
@@ -358,13 +380,17 @@ func (m *model) inferTombstones(id keyID, k *keyState, histories []*operation) {
 func buildModel(r *record) *model {
 	m := &model{
 		record: r, tenants: map[string][]*incarnation{}, keys: map[keyID]*keyState{}, sortedKeys: map[string][]string{},
-		evidence: map[promise]int{}, violations: map[promise][]string{},
+		batches: map[string]*atomicBatch{}, evidence: map[promise]int{}, violations: map[promise][]string{},
 	}
 	m.collectTenants()
 	m.collectWrites()
+	m.collectBatches()
 	m.collectObservations()
 	m.collectVersions()
 	m.observeConditions()
+	for _, batch := range m.batches {
+		m.observeBatch(batch)
+	}
 	histories := map[keyID][]*operation{}
 	for _, o := range m.Operations {
 		if id := (keyID{o.Tenant, o.Key}); o.Kind == kindHistory {

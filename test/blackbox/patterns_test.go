@@ -36,7 +36,7 @@ func (c *client) runBatchStep(context.Context) {
 	var batch []*operation
 	for range 2 + c.random.IntN(6) {
 		o := target
-		o.Key = formatKey(c.random.IntN(hotKeyCount))
+		o.Key = c.chooseKey(o.Tenant, hotKeyCount)
 		if o.Kind == kindPut && c.random.IntN(5) == 0 {
 			o.Kind = kindDelete
 		} else if o.Kind == kindPut {
@@ -101,9 +101,7 @@ func (c *client) runReinsertStep(context.Context) {
 	c.sendPages(scan, 2, c.chooseTimeout())
 	c.send(operation{Kind: kindGet, Tenant: queueTenant, Key: key}, c.chooseTimeout())
 	if len(c.answered) > 0 {
-		const recentCount = 40
-		age := c.random.IntN(min(recentCount, len(c.answered)))
-		scan.At, scan.AllowFollower = c.answered[(len(c.answered)+c.ringIndex-1-age)%len(c.answered)].Timestamp, c.random.IntN(2) == 0
+		scan.At, scan.AllowFollower = c.chooseRecentAnswer(40).Timestamp, c.random.IntN(2) == 0
 		c.sendPages(scan, 2, c.chooseTimeout())
 	}
 	time.Sleep(150 * time.Millisecond)
@@ -126,18 +124,22 @@ func (c *client) runColdStep(ctx context.Context) {
 	c.targetTenants = []string{coldTenant}
 	c.runMixedStep(ctx)
 	if c.random.IntN(12) == 0 {
-		o := operation{Kind: kindFault, Key: "split_request", Tenant: coldTenant, Start: c.recorder.readClock(), Code: codeOK}
-		tenant, err := c.openTenant(ctx, &o)
-		if err == nil {
-			o.ID, err = tenant.SplitShard(ctx, []byte(formatKey(c.random.IntN(8))))
-		}
-		o.End = c.recorder.readClock()
-		if err != nil {
-			o.Key, o.Message = "split_failed", err.Error()
-		}
-		c.recorder.appendOperation(&o)
+		c.requestSplit(ctx, coldTenant, formatKey(c.random.IntN(8)))
 	}
 	time.Sleep(80 * time.Millisecond)
+}
+
+func (c *client) requestSplit(ctx context.Context, name, key string) {
+	o := operation{Kind: kindFault, Key: "split_request", Tenant: name, Start: c.recorder.readClock(), Code: codeOK}
+	tenant, err := c.openTenant(ctx, &o)
+	if err == nil {
+		o.ID, err = tenant.SplitShard(ctx, []byte(key))
+	}
+	o.End = c.recorder.readClock()
+	if err != nil {
+		o.Key, o.Message = "split_failed", err.Error()
+	}
+	c.recorder.appendOperation(&o)
 }
 
 // floodTenant has all writers insert into a new tenant, then scans and deletes it. No key is written twice, so the scan
@@ -158,9 +160,9 @@ func (c *client) floodTenant(ctx context.Context, writers []*client) {
 				var batch []*operation
 				for index := range batchLength {
 					// If a conditional write is evaluated twice, it fails although its value is visible.
-					value := writer.makeValue()
+					value := writer.makePaddedValue(1024)
 					batch = append(batch, &operation{
-						Kind: kindPut, Tenant: tenant.Tenant, TenantID: tenant.ID, Key: value, Value: value, IsPadded: true, IfAbsent: index%2 == 0,
+						Kind: kindPut, Tenant: tenant.Tenant, TenantID: tenant.ID, Key: value, Value: value, IfAbsent: index%2 == 0,
 					})
 				}
 				writer.sendBatch(batch, chooseElement(writer.random, []time.Duration{150 * time.Millisecond, time.Second, 3 * time.Second}))
@@ -175,13 +177,12 @@ func (c *client) floodTenant(ctx context.Context, writers []*client) {
 	sleepWithContext(ctx, 10*time.Second)
 }
 
-// observeShards records a split for each shard that appears in the list of shards and a merge for each that
-// disappears, until ctx ends.
+// observeShards records a split for each shard that appears in the list of shards, a merge for each that
+// disappears, and a move for each that gets a replica on another node, until ctx ends.
 func (c *client) observeShards(ctx context.Context) {
-	isKnown, isLive := map[uint64]bool{}, map[uint64]bool{}
-	recordChange := func(name string, id uint64) {
-		now := c.recorder.readClock()
-		c.recorder.appendOperation(&operation{Kind: kindFault, Key: name, ID: id, Start: now, End: now, Code: codeOK})
+	isKnown, live := map[uint64]bool{}, map[uint64]goclient.Shard{}
+	recordChange := func(name string, shard goclient.Shard) {
+		c.recorder.appendEvent(operation{Key: name, ID: shard.ID, TenantID: shard.StartTenantID, ShardStart: string(shard.StartKey)})
 	}
 	for ; ctx.Err() == nil; sleepWithContext(ctx, 250*time.Millisecond) {
 		shards, err := c.goClient.ListShards(ctx)
@@ -191,16 +192,22 @@ func (c *client) observeShards(ctx context.Context) {
 		isFirstList := len(isKnown) == 0
 		for _, shard := range shards {
 			if !isKnown[shard.ID] {
-				isKnown[shard.ID], isLive[shard.ID] = true, true
+				isKnown[shard.ID], live[shard.ID] = true, shard
 				if !isFirstList {
-					recordChange("split", shard.ID)
+					recordChange(eventSplit, shard)
 				}
 			}
 		}
-		for id := range isLive {
-			if !slices.ContainsFunc(shards, func(shard goclient.Shard) bool { return shard.ID == id }) {
-				delete(isLive, id)
-				recordChange("merge", id)
+		for id, former := range live {
+			index := slices.IndexFunc(shards, func(shard goclient.Shard) bool { return shard.ID == id })
+			if index < 0 {
+				delete(live, id)
+				recordChange(eventMerge, former)
+				continue
+			}
+			live[id] = shards[index]
+			if slices.ContainsFunc(live[id].ReplicaNodeIDs, func(nodeID uint64) bool { return !slices.Contains(former.ReplicaNodeIDs, nodeID) }) {
+				recordChange(eventMove, former)
 			}
 		}
 	}

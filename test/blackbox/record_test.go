@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 )
 
@@ -15,6 +17,8 @@ type operationKind string
 const (
 	kindPut            operationKind = "put"
 	kindDelete         operationKind = "delete"
+	kindAtomic         operationKind = "write_atomic"
+	kindCheck          operationKind = "check" // only in an atomic batch
 	kindGet            operationKind = "get"
 	kindScan           operationKind = "scan"
 	kindHistory        operationKind = "history"
@@ -34,6 +38,15 @@ const (
 	kindFault          operationKind = "fault"
 )
 
+// Names of the changes that the cluster makes by itself. They are recorded like faults.
+const (
+	eventSplit         = "split"
+	eventMerge         = "merge"
+	eventMove          = "move"
+	eventCleaning      = "cleaning"
+	eventExactSnapshot = "exact_snapshot"
+)
+
 // protocol is the way that a client sends reads and writes. All other requests use HTTP.
 type protocol string
 
@@ -51,6 +64,7 @@ const (
 	codeMalformed  = "malformed"
 
 	codeCommandFailed = "command_failed" // the CLI's exit status was not 0
+	codeBatchFailed   = "batch_failed"   // the condition of another item of the atomic batch failed
 )
 
 // logicalBits is the width of a timestamp's counter.
@@ -76,7 +90,8 @@ type operation struct {
 	Key            string        `json:",omitzero"` // for a scan, its start; for a fault, its name
 	EndKey         string        `json:",omitzero"`
 	Value          string        `json:",omitzero"` // unique to one write and its retries
-	IsPadded       bool          `json:",omitzero"` // the stored value ends with padding
+	Parts          []operation   `json:",omitzero"` // the items of an atomic batch
+	BatchID        string        `json:",omitzero"` // unique to one atomic batch, its writes and its retries
 	IdempotencyKey string        `json:",omitzero"`
 	IfMatch        uint64        `json:",omitzero"`
 	IfAbsent       bool          `json:",omitzero"`
@@ -95,6 +110,7 @@ type operation struct {
 	PrecededAt     uint64        `json:",omitzero"` // in a batch, the highest timestamp of the earlier writes to the key
 	SnapshotID     uint64        `json:",omitzero"`
 	TTL            time.Duration `json:",omitzero"`
+	IsExact        bool          `json:",omitzero"`
 	LocateRound    int           `json:",omitzero"`
 	IsFinal        bool          `json:",omitzero"` // sent after the last fault
 
@@ -106,6 +122,9 @@ type operation struct {
 	FullScan      *operation `json:",omitzero"` // of a keys-only page: its range with values, at its timestamp
 	NextPageToken string     `json:",omitzero"`
 	ID            uint64     `json:",omitzero"` // of a tenant, snapshot, shard or backup
+	FailedIndex   int        `json:",omitzero"`
+	FailedVersion uint64     `json:",omitzero"` // current_version
+	ShardStart    string     `json:",omitzero"` // the first key of a shard, in the tenant TenantID
 	Watermark     uint64     `json:",omitzero"`
 	SafePoint     uint64     `json:",omitzero"`
 }
@@ -115,6 +134,15 @@ func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindD
 func (o *operation) isRead() bool {
 	return o.Kind == kindGet || o.Kind == kindScan || o.Kind == kindHistory
 }
+
+func (o *operation) isDataRequest() bool { return o.isRead() || o.isWrite() || o.Kind == kindAtomic }
+
+func (o *operation) isEvent(name string) bool { return o.Kind == kindFault && o.Key == name }
+
+func (o *operation) hasCondition() bool { return o.IfAbsent || o.IfMatch != 0 }
+
+// isDecided reports whether a write has a result that its repeats must return too.
+func (o *operation) isDecided() bool { return o.Code == codeOK || o.Code == "condition_failed" }
 
 func (o *operation) isCopy() bool {
 	return slices.Contains([]operationKind{kindChanges, kindExport, kindExportAll, kindRestore, kindRestoreTenant}, o.Kind)
@@ -156,7 +184,26 @@ func (r *recorder) readClock() time.Duration { return time.Since(r.record.Origin
 func (r *recorder) appendOperation(o *operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.record.Operations = append(r.record.Operations, o)
+	r.record.Operations = append(append(r.record.Operations, o), o.listWrites()...)
+}
+
+func (r *recorder) appendEvent(o operation) {
+	now := r.readClock()
+	o.Kind, o.Code, o.Start, o.End = kindFault, codeOK, now, now
+	r.appendOperation(&o)
+}
+
+func (r *recorder) waitForOperation(t *testing.T, description string, matches func(*operation) bool) {
+	searchedCount := 0
+	waitUntil(t, description, func() error {
+		r.mutex.Lock()
+		added := r.record.Operations[searchedCount:]
+		r.mutex.Unlock()
+		if searchedCount += len(added); !slices.ContainsFunc(added, matches) {
+			return fmt.Errorf("none of %d operations matches", searchedCount)
+		}
+		return nil
+	})
 }
 
 // writeFile stores the operations as JSON Lines.
