@@ -36,6 +36,18 @@ func TestTwoNodeClusterServesAfterReboots(t *testing.T) {
 	}
 }
 
+func TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 2})
+	voter := f.findLeader("key")
+	for _, node := range f.Nodes {
+		node.Kill()
+	}
+	require.NoError(t, voter.Restart())
+	_, err := f.handle.Put(f.withTimeout(harness.WaitTimeout), []byte("key"), nil)
+	require.NoError(t, err)
+}
+
 func TestOneNodeClusterGrowsAcrossRebootsAndItsOldDiskDoesNotServe(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{NodeCount: 1})

@@ -59,6 +59,10 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{clockSampleFile, " && s.isSoleVoter", ""}},
 	},
 	{
+		name: "time-sole-voter", guard: test{"test/knownfailures", "TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer"}, expected: `clock_skew`,
+		edits: []edit{{"internal/store/heartbeats.go", "SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)"}},
+	},
+	{
 		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `(?i)future_timestamp|ahead of the clock`,
 		edits: []edit{{clusterClockFile, "c.cover(t, maxGranted, now)", ""}},
 	},
