@@ -71,3 +71,11 @@ With one of three nodes declared lost, a node that is cut off verifies its clock
 ahead, took the correction for a step that all clocks share, and held the wrong time. Its wall clock was right by then, so its peer granted the ceiling.
 The first fix held only a time at which the node had granted ceilings. One of 600 seeds then still stamped 2.6 s in the past, under an earlier ceiling.
 One node of two now decides alone only if it is a shard's only voter. `TestLostNodeSeeds` generates this kind; 6 of its first 100 seeds failed before the fix.
+
+## A link that is slow in one direction
+
+The black-box test saw writes 2.2 s ahead after a send delay of 2.5 s, and a script 2.6 s. A request allows for the whole round trip, and over the fast direction it was granted at once.
+The documented bound included that round trip, but `verify`'s did not.
+
+The first attempt limited each grant to 1.5 s beyond the grantor's clock. A grant that travels for 2 s was then useless, which an existing test rejects.
+A new leader now waits until its floor is within 1.5 s. Sessions that carried such a timestamp would have waited on every other shard anyway.

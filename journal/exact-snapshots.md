@@ -40,4 +40,6 @@ Only the chosen ones were built.
 
 - The catalog first kept one version of the safe point's record for each held timestamp: about 1 GB for 9,000 holds. [The review](storage-review.md) removed that.
 - The usual random seeds end about when a watermark first passes a snapshot, so `TestHoldSeeds` runs four times as long. Its first 1,500 seeds had 2,434 merges and no wrong answer, wrong refusal or leaked version.
-  Three failed other checks, and are not explained: a timestamp an hour ahead after steps of all three clocks, a current read by a deposed leader, and a rejoined node whose ID was retired.
+  Three failed other checks. A current read by a deposed leader was a fault of the monitor, which took a relay for the server. For a timestamp an hour ahead,
+  see [one node of two](cluster-time.md#one-node-of-two). The third has not recurred. By reading, a delayed registration from a node's former disk can displace an ID
+  that holds no replica yet, which loses nothing. It was a rejoined node whose ID was retired.

@@ -80,7 +80,11 @@ func (l *Leader) RaiseToFloor() bool {
 	if l.Phase != PhaseApplying || m.state.AppliedTerm != l.Term {
 		return false
 	}
-	l.Phase, l.HighWater = PhaseFlooring, max(hlc.Timestamp(m.state.Stamp), m.binding.getVoteFloor())+1
+	floor := max(hlc.Timestamp(m.state.Stamp), m.binding.getVoteFloor())
+	if conditions := m.host.Conditions(); conditions.Peers.IsFloorPremature(floor, conditions.Now) {
+		return false
+	}
+	l.Phase, l.HighWater = PhaseFlooring, floor+1
 	return true
 }
 

@@ -39,6 +39,13 @@ func ComputeMaxCeilingLead(maxClockSkew time.Duration) time.Duration {
 	return 2*maxClockSkew + ceilingWindow/2 + maxRoundTrip + grantSlack
 }
 
+// IsFloorPremature reports whether a new leader must wait for its clock to approach floor (T4). A request allows for a slow
+// round trip, but may be granted at once. A floor beyond that allowance is from a clock error, which the cluster's time covers.
+func (s *Snapshot) IsFloorPremature(floor hlc.Timestamp, now hlc.Reading) bool {
+	lead := floor.Sub(now.Timestamp())
+	return lead > s.maxClockSkew+ceilingWindow*3/2 && lead <= ComputeMaxCeilingLead(s.maxClockSkew)
+}
+
 // getCeilingWindow is about as long as a failover under lease, so that a successor's floor is hardly ahead of the fastest clock.
 func getCeilingWindow(lease time.Duration) time.Duration { return cmp.Or(lease, Period) * 5 / 4 }
 

@@ -36,3 +36,14 @@ func TestRestartDuringABriefErrorOfAllClocksKeepsFullService(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowLinkMovesNoTimestampBeyondTheBound(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, leader := createTenantWithKey(c)
+		c.visitCrossingLinks(listOthers(c, leader)[:1], func(out, _ *Link) { out.Delay = 2500 * time.Millisecond })
+		c.Sleep(8 * time.Second)
+		c.HealNetwork()
+		leader.Kill()
+		require.Less(c, client.MustPut(tenant, "key").Timestamp.Sub(c.Now().Timestamp()), maxClockSkew+time.Second)
+	})
+}

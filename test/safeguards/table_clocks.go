@@ -75,6 +75,10 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{clusterClockFile, " / 100 * catchUpPercent", ""}},
 	},
 	{
+		name: "T4-premature-floor", guard: inSimulation("TestSlowLinkMovesNoTimestampBeyondTheBound"), expected: `is not less than "1.75s"`,
+		edits: []edit{{"internal/lease/heartbeat.go", "lead > s.maxClockSkew+ceilingWindow*3/2", "false"}},
+	},
+	{
 		name: "fix-added-round-trips", guard: test{"internal/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `is not less than`,
 		edits: []edit{{"internal/lease/heartbeat.go", "max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)"}},
 	},
