@@ -133,6 +133,9 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDurati
 	}
 	if load.RequestRate > 2*s.load.rate {
 		s.busySince, s.rateBeforeBurst, s.burstUntil = time.Time{}, s.getLastingRate(now), now.Add(burstDuration)
+		s.riseCount = 0
+	} else if load.RequestRate > s.load.rate {
+		s.riseCount++
 	}
 	s.load.rate, s.load.sizeSplitKey, s.load.loadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
 	if load.SizeBytes != nil {

@@ -26,6 +26,8 @@ type shardEntry struct {
 	// A rate that has jumped from rateBeforeBurst may be a burst until burstUntil, unless it makes a node busy.
 	rateBeforeBurst float64
 	burstUntil      time.Time
+	// riseCount counts the reports of a higher rate since that jump. The average of a lasting load keeps rising.
+	riseCount int
 	// isOverloaded is set while one of the shard's nodes refuses requests.
 	isOverloaded bool
 	movedLoad    movedLoad

@@ -16,6 +16,8 @@ const (
 	busyUtilization = 2.0 / 3
 	// A node whose median write takes writeLatencyLimit is fully utilized, whatever resource it lacks.
 	writeLatencyLimit = 20 * time.Millisecond
+	// A burst that straddles two measurements raises a rate once after its jump.
+	minLastingRises = 2
 	// minRateTolerance is above the error of comparing reports from different moments.
 	minRateTolerance = 0.08
 	// A load that has lasted some time is expected to last as long again. A copy is therefore worth starting once the
@@ -56,7 +58,7 @@ func (c *cluster) observeUtilization(shard *shardEntry, now time.Time) {
 	if total < busyUtilization*float64(len(shard.route.Shard.Replicas)) {
 		shard.busySince = time.Time{}
 	}
-	if highest >= busyUtilization {
+	if shard.isOverloaded || (highest >= busyUtilization && shard.riseCount >= minLastingRises) {
 		shard.burstUntil = time.Time{}
 	}
 }

@@ -157,3 +157,20 @@ func TestLoadMustOutlastOneThatEndedSoonAfterItsMove(t *testing.T) {
 	runLoad(0, 0, int(DefaultMoveCooldown/time.Second))
 	require.Positive(t, runLoad(1000, 0, 10))
 }
+
+func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+	reports[0].Metrics = &wire.NodeMetrics{CpuUtilization: 1}
+	reportRates := func(rates ...float64) float64 {
+		for _, rate := range rates {
+			now = now.Add(time.Second)
+			sendReports(t, c, now, reports...)
+			c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: rate}, now, DefaultTransferCooldown)
+			c.preparePass(now, time.Second)
+		}
+		return c.buildShardView(c.shards[1], now).load.rate
+	}
+	require.Zero(t, reportRates(0, 0, 0, 200, 320, 190, 110))
+	require.EqualValues(t, 800, reportRates(470, 680, 800))
+}
