@@ -14,6 +14,9 @@ const (
 	defaultLogKeepBytes = 16 << 20
 	// logRetainFactor times keepBytes is the log size up to which slow followers block truncation.
 	logRetainFactor = 64
+	// A replica whose entries are gone needs a copy of its shard, so the log that is worth keeping grows with the data.
+	// It is 1/keepDivisor of that, up to half of what slow followers can hold. See journal/fleet-peak.md.
+	keepDivisor = 32
 	// maxBlockedCount truncations in a row that were blocked cause a flush of the engine.
 	maxBlockedCount = int64(10 * time.Second / maintenanceInterval)
 )
@@ -24,6 +27,8 @@ type logTruncator struct {
 	engine    *mvcc.Engine
 	registry  *registry
 	keepBytes int64
+	// dataBytes is the engine's size at the last call of scheduleTruncation.
+	dataBytes atomic.Int64
 	// dueIndexes holds the flushed index of each shard while a truncation is due, and is otherwise nil.
 	dueIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
 	// blockedCount is the number of consecutive truncations that were blocked.
@@ -44,6 +49,7 @@ func (t *logTruncator) scheduleTruncation() error {
 			t.blockedCount.Store(0)
 		}
 	}
+	t.dataBytes.Store(int64(t.engine.Metrics().DiskSpaceUsage()) + t.engine.GetValueFiles().Size())
 	t.dueIndexes.Store(new(t.durableIndexes))
 	return nil
 }
@@ -55,13 +61,17 @@ func (t *logTruncator) truncateIfDue() error {
 		return nil
 	}
 	waitsForFollowers := t.log.Size() < logRetainFactor*t.keepBytes
+	keepBytes := logRetainFactor * t.keepBytes / 2 // The followers that are less far behind can still catch up.
+	if waitsForFollowers {
+		keepBytes = min(max(t.dataBytes.Load()/keepDivisor, t.keepBytes), keepBytes)
+	}
 	isBlocked, err := t.log.Truncate(func(group raftlog.GroupID) uint64 {
 		limit := (*durableIndexes)[group.Shard]
 		if replica := t.registry.get(group.Shard); replica != nil && waitsForFollowers {
 			limit = min(limit, replica.Member.RetainIndex())
 		}
 		return limit
-	}, t.keepBytes)
+	}, keepBytes)
 	if err == nil && isBlocked {
 		t.blockedCount.Add(1)
 	} else {

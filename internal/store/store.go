@@ -61,7 +61,7 @@ type Config struct {
 	MinLease time.Duration
 	// GCInterval is the time between two watermark entries of one shard.
 	GCInterval time.Duration
-	// LogKeepBytes is how much flushed log stays for followers that are briefly down. 0 is the default.
+	// LogKeepBytes is the least flushed log that stays for followers that are briefly down. 0 is the default.
 	LogKeepBytes int64
 	// AdmissionBytes bounds the requests in progress. 0 is the default.
 	AdmissionBytes int64
