@@ -20,6 +20,19 @@ type movedLoad struct {
 type transientLoads struct {
 	duration  time.Duration
 	expiresAt time.Time
+	// isPaused is set while the cluster's rate is under 1/endedLoadRatio of peakRate.
+	peakRate float64
+	isPaused bool
+}
+
+// observeClusterRate forgets the loads that ended with all others, as a bulk load does, once the cluster's next load has outlasted them.
+func (t *transientLoads) observeClusterRate(meanRate float64, now time.Time) {
+	wasPaused := t.isPaused
+	t.peakRate = max(t.peakRate, meanRate)
+	t.isPaused = endedLoadRatio*meanRate < t.peakRate
+	if wasPaused && !t.isPaused {
+		t.expiresAt = now.Add(t.getDuration(now))
+	}
 }
 
 func (t *transientLoads) getDuration(now time.Time) time.Duration {

@@ -174,3 +174,14 @@ func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
 	require.Zero(t, reportRates(0, 0, 0, 200, 320, 190, 110))
 	require.EqualValues(t, 800, reportRates(470, 680, 800))
 }
+
+func TestEndOfABulkLoadDelaysMovesOnlyOnce(t *testing.T) {
+	for lowestRate, expected := range map[float64]time.Duration{0: 0, 1000: time.Minute} {
+		loads := transientLoads{duration: time.Minute, expiresAt: startTime.Add(DefaultMoveCooldown)}
+		for _, rate := range []float64{1000, lowestRate, 1000} {
+			loads.observeClusterRate(rate, startTime)
+		}
+		require.Equal(t, time.Minute, loads.getDuration(startTime.Add(time.Second)))
+		require.Equal(t, expected, loads.getDuration(startTime.Add(time.Minute)))
+	}
+}

@@ -56,6 +56,7 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 		}
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
+	c.transientLoads.observeClusterRate(c.meanRate, now)
 	c.hasChanged, c.plannedNodes, c.plannedAt = false, nodes, now
 	for _, shard := range c.shards {
 		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
