@@ -50,8 +50,8 @@ type AgentConfig struct {
 	MaxClockSkew time.Duration
 	// IsDiskFull reports whether the node refuses puts for lack of space.
 	IsDiskFull func() bool
-	// ReadCPUTime returns for how long the node's cores have been busy, on average.
-	ReadCPUTime func() time.Duration
+	// ReadCPUTime returns the CPU time of the process and of all work on its cores, divided by their number.
+	ReadCPUTime func() (processTime, busyTime time.Duration)
 	// VersionGate returns the cluster version that the node has stored.
 	VersionGate clusterversion.Gate
 	// OnClusterVersion is called with each wire.ReportResponse.ClusterVersion.
@@ -325,7 +325,7 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 		a.config.OnTokenLog(*response.TokenEntryCount)
 	}
 	a.meter.setThresholds(splitThresholds{
-		sizeBytes: response.GetSplitBytes(), rate: response.GetSplitRate(), keyDelay: getSplitKeyDelay(estimateUtilization(a.sampler.metrics)),
+		sizeBytes: response.GetSplitBytes(), rate: response.GetSplitRate(), keyDelay: getSplitKeyDelay(estimateUtilization(a.sampler.metrics).machine),
 	})
 	a.directoryVersion = response.GetDirectoryVersion()
 	if a.config.OnClusterVersion != nil {

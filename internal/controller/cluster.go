@@ -86,7 +86,7 @@ type nodeEntry struct {
 	// silentFor and healthyFor grow by planning intervals, so a pause of this process adds nothing.
 	silentFor, healthyFor time.Duration
 	// utilization is the average of estimateUtilization over utilizationPeriod, or 0 for a node that is not live.
-	utilization float64
+	utilization utilization
 	// isFilling is set from the time that the node is empty, dead or leaving until it has its share of the replicas.
 	isFilling bool
 }

@@ -16,9 +16,9 @@ const (
 
 // metricsSampler turns a store's counters into rates. It is used only by the agent's task.
 type metricsSampler struct {
-	stats     store.Stats
-	cpuTime   time.Duration
-	sampledAt time.Time
+	stats             store.Stats
+	cpuTime, busyTime time.Duration
+	sampledAt         time.Time
 	// syncedAt is the last sample that found no replica or a new sync.
 	syncedAt time.Time
 	metrics  *wire.NodeMetrics
@@ -42,7 +42,8 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(), HasSkewedPeer: stats.HasSkewedPeer,
 	}
 	if config.ReadCPUTime != nil {
-		cpuTime := config.ReadCPUTime()
+		cpuTime, busyTime := config.ReadCPUTime()
+		metrics.MachineUtilization, m.busyTime = float32(busyTime-m.busyTime)/float32(elapsed), busyTime
 		metrics.CpuUtilization, m.cpuTime = float32(cpuTime-m.cpuTime)/float32(elapsed), cpuTime
 	}
 	if status := stats.Health; status.IsDegraded() {

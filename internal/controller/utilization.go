@@ -14,6 +14,9 @@ import (
 const (
 	// busyUtilization is the most that three nodes can have if two of them are to carry the load.
 	busyUtilization = 2.0 / 3
+	// Other work on the cores makes a shard busy only if its nodes have over hotRateRatio times the mean rate.
+	// All machines of a cluster can have as much, and moves between them would only add the work of the copies.
+	hotRateRatio = 4.0 / 3
 	// A node whose median write takes writeLatencyLimit is fully utilized, whatever resource it lacks.
 	writeLatencyLimit = 20 * time.Millisecond
 	// A burst that straddles two measurements raises a rate once after its jump.
@@ -30,32 +33,50 @@ const (
 	steadySplitKeyDelay = 20 * time.Second
 )
 
-// estimateUtilization returns a value from 0 to 1. metrics may be nil.
+// utilization has 0 <= process <= machine <= 1. machine also counts the other work on the node's cores.
+type utilization struct{ process, machine float64 }
+
+func (u *utilization) addSample(sample utilization, weight float64) {
+	u.process += (sample.process - u.process) * weight
+	u.machine += (sample.machine - u.machine) * weight
+}
+
+// estimateUtilization accepts nil metrics.
 //
 // Background work and small batches use whatever CPU time requests leave. So on a node with writes,
 // CPU time counts only as far as their p99 confirms it: up to busyUtilization at half of writeLatencyLimit.
-func estimateUtilization(metrics *wire.NodeMetrics) float64 {
+func estimateUtilization(metrics *wire.NodeMetrics) utilization {
 	var writes bucketRates
 	writes.add(metrics.GetWriteRates())
-	utilization, limit := metrics.GetCpuUtilization(), float32(writeLatencyLimit.Milliseconds())
-	if p99 := writes.estimateQuantile(0.99); p99 > 0 {
-		utilization = min(utilization, 2*busyUtilization*p99/limit)
+	limit, median, p99 := float32(writeLatencyLimit.Milliseconds()), writes.estimateQuantile(0.5), writes.estimateQuantile(0.99)
+	confirmShare := func(cpuShare float32) float64 {
+		if p99 > 0 {
+			cpuShare = min(cpuShare, 2*busyUtilization*p99/limit)
+		}
+		return float64(min(1, max(cpuShare, median/limit)))
 	}
-	return float64(min(1, max(utilization, writes.estimateQuantile(0.5)/limit)))
+	process := confirmShare(metrics.GetCpuUtilization())
+	return utilization{process: process, machine: max(process, confirmShare(metrics.GetMachineUtilization()))}
 }
 
 // observeUtilization judges whether shard is busy by the mean over its replicas, which a change of leaders, as from a degraded node, leaves the same.
 func (c *cluster) observeUtilization(shard *shardEntry, now time.Time) {
-	var total, highest float64
+	var total, machineTotal, totalRate, highest float64
 	shard.isOverloaded = false
 	for _, replica := range shard.route.Shard.Replicas {
 		if node := c.nodesByID[replica.Node()]; node != nil {
-			total, highest = total+node.utilization, max(highest, node.utilization)
+			total, highest = total+node.utilization.process, max(highest, node.utilization.machine)
+			machineTotal += node.utilization.machine
+			totalRate += float64(node.report.GetMetrics().GetOperationRate())
 			shard.isOverloaded = shard.isOverloaded || node.report.GetMetrics().GetOverloadedRate() > 0
 		}
 	}
+	replicaCount := float64(len(shard.route.Shard.Replicas))
+	if totalRate > hotRateRatio*c.meanRate*replicaCount {
+		total = machineTotal
+	}
 	shard.busySince = cmp.Or(shard.busySince, now)
-	if total < busyUtilization*float64(len(shard.route.Shard.Replicas)) {
+	if total < busyUtilization*replicaCount {
 		shard.busySince = time.Time{}
 	}
 	if shard.isOverloaded || (highest >= busyUtilization && shard.riseCount >= minLastingRises) {

@@ -185,3 +185,20 @@ func TestEndOfABulkLoadDelaysMovesOnlyOnce(t *testing.T) {
 		require.Equal(t, expected, loads.getDuration(startTime.Add(time.Minute)))
 	}
 }
+
+func TestOtherWorkOnTheCoresMakesOnlyHotNodesBusy(t *testing.T) {
+	for operationRate, expected := range map[float32]bool{1200: false, 1400: true} {
+		plan := makePlan(t, 1, 1, 1, 1)
+		c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+		for _, report := range reports {
+			report.Metrics = &wire.NodeMetrics{CpuUtilization: 0.3, MachineUtilization: 0.8, OperationRate: operationRate}
+		}
+		for range 30 {
+			now = now.Add(time.Second)
+			sendReports(t, c, now, reports...)
+			c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 3000}, now, DefaultTransferCooldown)
+			c.preparePass(now, time.Second)
+		}
+		require.Equal(t, expected, c.buildShardView(c.shards[1], now).busyFor > 0)
+	}
+}

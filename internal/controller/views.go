@@ -38,10 +38,10 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 	for _, entry := range c.nodes {
 		if entry.isLive(now) {
 			entry.healthyFor += elapsed
-			entry.utilization += (estimateUtilization(entry.report.Metrics) - entry.utilization) * min(1, float64(elapsed)/float64(utilizationPeriod))
+			entry.utilization.addSample(estimateUtilization(entry.report.Metrics), min(1, float64(elapsed)/float64(utilizationPeriod)))
 			liveCount++
 		} else {
-			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, 0
+			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, utilization{}
 		}
 		c.updateInactivity(entry)
 	}
@@ -111,7 +111,7 @@ func (c *cluster) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
 		view.isDegraded = n.report.Metrics.GetDegradation() != nil
 		view.availableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
-		view.utilization = math.Round(n.utilization*utilizationSteps) / utilizationSteps
+		view.utilization = math.Round(n.utilization.process*utilizationSteps) / utilizationSteps
 		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay
 	case n.isRetired:
 		view.state = nodeRetired

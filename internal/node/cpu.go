@@ -15,9 +15,10 @@ type cpuMeter struct {
 	processTime, idleTime, busyTime time.Duration
 }
 
-// readBusyTime returns the total for one core. It is not safe for concurrent use.
-func (m *cpuMeter) readBusyTime() time.Duration {
-	return m.addSample(time.Now(), readProcessTimePerCore(), readIdleTimePerCore())
+// readTimes returns the totals for one core. It is not safe for concurrent use.
+func (m *cpuMeter) readTimes() (processTime, busyTime time.Duration) {
+	processTime = readProcessTimePerCore()
+	return processTime, m.addSample(time.Now(), processTime, readIdleTimePerCore())
 }
 
 // addSample takes totals for one core; idleTime is 0 if unknown. processTime decides under a CPU quota, which leaves cores idle.

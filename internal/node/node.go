@@ -152,7 +152,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		FS:                p.fileSystem,
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
-		ReadCPUTime:       new(cpuMeter).readBusyTime,
+		ReadCPUTime:       new(cpuMeter).readTimes,
 		ReadSegmentCounts: p.readSegmentCounts,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,

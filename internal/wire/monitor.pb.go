@@ -400,8 +400,9 @@ type NodeMetrics struct {
 	TimeCorrectionMs int64 `protobuf:"varint,20,opt,name=time_correction_ms,json=timeCorrectionMs,proto3" json:"time_correction_ms,omitempty"`
 	// Unset unless the node is much slower than its peers.
 	Degradation *Degradation `protobuf:"bytes,21,opt,name=degradation,proto3" json:"degradation,omitempty"`
-	// The share of the time for which the node's cores are busy.
-	CpuUtilization float32 `protobuf:"fixed32,60,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	// The share of its cores that the process uses, and the share that any work uses.
+	CpuUtilization     float32 `protobuf:"fixed32,60,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	MachineUtilization float32 `protobuf:"fixed32,91,opt,name=machine_utilization,json=machineUtilization,proto3" json:"machine_utilization,omitempty"`
 	// The clock of a live node that shares a shard with this one differs by more than max_clock_skew_ms.
 	HasSkewedPeer bool `protobuf:"varint,90,opt,name=has_skewed_peer,json=hasSkewedPeer,proto3" json:"has_skewed_peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -546,6 +547,13 @@ func (x *NodeMetrics) GetDegradation() *Degradation {
 func (x *NodeMetrics) GetCpuUtilization() float32 {
 	if x != nil {
 		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *NodeMetrics) GetMachineUtilization() float32 {
+	if x != nil {
+		return x.MachineUtilization
 	}
 	return 0
 }
@@ -1152,7 +1160,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\x82\x06\n" +
+	"\x06change\"\xb3\x06\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -1172,7 +1180,8 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"logStalled\x12,\n" +
 	"\x12time_correction_ms\x18\x14 \x01(\x03R\x10timeCorrectionMs\x12E\n" +
 	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12'\n" +
-	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12&\n" +
+	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12/\n" +
+	"\x13machine_utilization\x18[ \x01(\x02R\x12machineUtilization\x12&\n" +
 	"\x0fhas_skewed_peer\x18Z \x01(\bR\rhasSkewedPeer\"b\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +

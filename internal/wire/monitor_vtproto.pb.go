@@ -175,6 +175,7 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.TimeCorrectionMs = m.TimeCorrectionMs
 	r.Degradation = m.Degradation.CloneVT()
 	r.CpuUtilization = m.CpuUtilization
+	r.MachineUtilization = m.MachineUtilization
 	r.HasSkewedPeer = m.HasSkewedPeer
 	if rhs := m.ReadRates; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
@@ -714,6 +715,14 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MachineUtilization != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.MachineUtilization))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xdd
 	}
 	if m.HasSkewedPeer {
 		i--
@@ -1576,6 +1585,9 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	}
 	if m.HasSkewedPeer {
 		n += 3
+	}
+	if m.MachineUtilization != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2809,6 +2821,17 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSkewedPeer = bool(v != 0)
+		case 91:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineUtilization", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MachineUtilization = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5117,6 +5140,17 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSkewedPeer = bool(v != 0)
+		case 91:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineUtilization", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.MachineUtilization = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

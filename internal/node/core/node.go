@@ -91,7 +91,7 @@ type Config struct {
 	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
 	OnStoreOpen func(Components)
 	// ReadCPUTime is controller.AgentConfig.ReadCPUTime.
-	ReadCPUTime func() time.Duration
+	ReadCPUTime func() (processTime, busyTime time.Duration)
 	// OnTokenLog is controller.AgentConfig.OnTokenLog.
 	OnTokenLog func(entryCount uint64)
 	Logger     *slog.Logger
