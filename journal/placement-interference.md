@@ -2,7 +2,7 @@
 
 This continues [placement-cost-and-benefit.md](placement-cost-and-benefit.md), which left five targets missed. Unless a row says otherwise, a figure is one run of
 `bench/run.sh shapes` with 12 one-core nodes, which share one disk of a 32-core virtual machine. *Contended* marks runs in which the host withheld 15 to 25% of the CPU time.
-Six runs at 33 to 70% were discarded. No comparison has the three alternating runs that would settle a small difference, and the changes were not timed one by one.
+Six runs at 33 to 70% were discarded. Only the queue has the three alternating runs that would settle a small difference, and the changes were not timed one by one.
 
 ## Copies
 
@@ -32,6 +32,7 @@ Next came garbage collections of 23 ms, and the cleaner on the nodes that lost r
 
 The guess was tombstones. The trace showed scans waiting in `Pace`, once for each of their 50 values: the reads of value files had missed the exemption of short scans.
 Beside an export, the scan p99 was 57.8 ms at a write p99 of 14.0. It is now 8.6 at 8.3, in a run too short for cleanup, and 35.1 at 28.3 with cleanup, contended.
+In three alternating runs with cleanup, on 6 nodes whose cores other work shared, it went from 41.8, 46.1 and 65.2 ms to 27.1, 14.9 and 26.7, at a write p99 of 15 to 22.
 A current scan waits for the pending writes, so their latency is its floor.
 
 Only a leader's scans recorded runs of deleted keys, so a new leader passed all tombstones of the retention period. Sending the runs with a handoff would not cover a failover, and
@@ -52,16 +53,17 @@ An idle node made 900 context switches a second, and over half of its CPU time w
 | And no link counts as busy, as the catalog's write each second makes it. Not kept | 3.9 | Not run |
 
 `GOMAXPROCS` of 1 in place of 4 saved a further fifth. Switching it at run time was not built: a cold start would begin on one core.
-What remains is ten heartbeats a second to and from each peer, and twelve syncs. Reaching 2% needs longer leases on idle links, and so a slower failover.
+What remains is ten heartbeats a second to and from each peer, and twelve syncs. Reaching 2% probably needs longer leases on idle links, and so a slower failover.
 
 ## Moving and bursty load
 
 | Problem | Rule | Before | After |
 | --- | --- | --- | --- |
 | A burst moved a leadership, and the evening of counts moved one back | A rate that doubles counts after 10 s, or once a node of the shard is busy | 75 transfers in 4 minutes, 30 of them back, on 6 overloaded nodes | None in 24 s; `TestBurstsMoveNoLeadership` fails without the rule |
+| On shared cores every node counts as busy, so that rule did nothing there | On a busy node the rate must also rise in two further reports, unless requests are refused | 122 transfers in 4 minutes, 51 of them back; 18 shards became 35 | No transfer and no split. Relief of a hot range may start a second later, which was not measured |
 | A range at 40,000 a second jumps every 15 s, soon after its copies end | A load must outlast those that ended within a minute of causing a move, unless requests are refused | Copies of 135% of the written bytes, write p99 1,001 ms, 14,155 failed requests | 64%, 108 ms, 14,390 |
 
-The second row is `--warmup 30s --duration 60s`, both at once and contended. The earlier 15% came from a run of 28 s. Three one-core nodes cannot carry that
+The last row predates the second, and is `--warmup 30s --duration 60s`, both at once and contended. The earlier 15% came from a run of 28 s. Three one-core nodes cannot carry that
 range, so its tenant must be spread once, which is 450 MiB; 2% of the writes would pay for that in 40 minutes.
 
 The shard count under a range that jumps every 30 s levels off, because merges match the splits:
