@@ -22,9 +22,10 @@ test:
 	set -e; for module in $(MODULES); do (cd $$module && go test $(TEST_FLAGS) ./...); done
 
 # GOFLAGS also reaches the node binary that the end-to-end tests build.
+# The skipped tests compare one goroutine with a model, for many minutes under the detector.
 RACE_PACKAGES := ./...
 test-race:
-	GOFLAGS=-race go test -p 4 -count=1 -timeout 30m $(RACE_PACKAGES)
+	GOFLAGS=-race go test -p 4 -count=1 -timeout 30m -skip 'TestScansAcrossDeletedRunsMatchModel|TestPermittedReadsAgreeWithModel' $(RACE_PACKAGES)
 
 # go test fuzzes one target at a time.
 FUZZ_TIME := 30s

@@ -13,6 +13,9 @@ import (
 
 // runScenario runs script under several schedules, or under those that -seed and -seeds select.
 func runScenario(t *testing.T, config Config, script func(*Cluster)) {
+	if hasRaceDetector() {
+		t.Skip("the random seeds check for races with Pebble")
+	}
 	t.Parallel()
 	for _, seed := range listSeeds(*firstSeed, getSeedCount(3, 1)) {
 		config.Seed, config.Trace = seed, getTraceOutput()

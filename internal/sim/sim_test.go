@@ -44,11 +44,13 @@ func getTraceOutput() io.Writer {
 	return nil
 }
 
-// isQuickRun is true under -short, and under the race detector, which slows a run down tenfold and can see only races with Pebble.
-func isQuickRun() bool {
+// hasRaceDetector reports a build that is tenfold slower. The simulator runs one task at a time, so it can see only races with Pebble.
+func hasRaceDetector() bool {
 	build, _ := debug.ReadBuildInfo()
-	return testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
+
+func isQuickRun() bool { return testing.Short() || hasRaceDetector() }
 
 func getSeedCount(defaultCount, quickCount uint64) uint64 {
 	if isQuickRun() {
