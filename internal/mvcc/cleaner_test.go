@@ -63,7 +63,7 @@ func (f *fixture) overwriteSpares() {
 func TestCleanerSurvivesPowerLossAtEveryFileOperation(t *testing.T) {
 	t.Parallel()
 	// A disk may also store a directory's changes before it is asked to.
-	for _, syncsDirectoryEarly := range []bool{false, true} {
+	for _, syncsDirectoryEarly := range []bool{true, false} {
 		f, random := newFixture(t, eagerOptions), rand.New(rand.NewPCG(1, 2))
 		var mutex sync.Mutex
 		var images []*vfs.MemFS
