@@ -54,3 +54,31 @@ write 900 to 1,700 MiB/s for 12 to 14 GiB, and **300 to 400 MiB/s from then on**
 
 That rate needs 670 MB/s for the three copies alone, and 1,200 at 1.8 bytes a byte. One such disk for all six nodes therefore permits 2,500 to 4,000 a second per core, and loading the keys uses up the burst.
 Below that rate, traces show syncs of 8 to 11 ms while the cleaner deletes files. Recycling its packed files as segments would avoid some deletions, and was not built.
+
+## Result
+
+Three alternating runs of 60 s on a 32-core virtual machine, `763c283` against `11d02b0` with the same generator fixes. **The host was busy from the second new run on:**
+the cores waited for it 35, 4 and 2,552 s in the old version's rounds, and 5, 734 and 599 s in the new one's. No rate met the limits in three of three.
+
+| `parcel`, a second per core | Build | µs | Write p99 | Read p99 | Billed bytes | Met |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9,500 on 18 nodes (`--rate 171000`) | Old | 97, 94, 81 | 16.1, 13.4, 1,737 | 6.8, 5.6, 1,704 | 544, 608, 560 | 0 |
+| | New | 71, 71, 73 | 16.9, 17.9, 25.3 | 7.4, 8.1, 10.0 | 700 | 2 |
+| 12,500 on 6 nodes (`--rate 225000`) | Old | 67, 66, 52 | 22.5, 28.9, 105 | 8.5, 8.5, 51 | 700, 699, 530 | 0 |
+| | New | 60, 59, 60 | 16.1, 60.9, 22.0 | 7.4, 9.2, 9.0 | 697, 670, 542 | 1 |
+| 3,000 at 6.5 KiB (`--rate 54000 --warmup 35s`) | Old | 192, 201, 256 | 303, 2,228, 4,915 | 29, 1,032, 3,441 | 684 to 703 | 0 |
+| | New | 152, 138, 151 | 201, 225, 123 | 6.5, 12.7, 5.5 | 701 | 0 |
+
+With a generator that does not stall, the old version nearly reaches 12,500 too, so at 1 KiB the store's own gain is 11 to 26% of the CPU.
+At 6.5 KiB the old version refused 0, 246,000 and 902,000 requests, and the new one 0, 1,492 and 0. It wrote 1.91, 1.72 and 1.86 bytes a byte.
+Its space was 1.97, 1.96 and 1.90 of the live and retained data, or 1.74, 1.74 and 1.68 of the live and unswept.
+One run of 15 s at 20,000 a core on 6 nodes took 40.6 µs, with a write / read p99 of 49 / 18 ms and only 394 billed bytes.
+
+| Command | Measured in the same rounds |
+| --- | --- |
+| `kv --rounds 1`, third run | 534,200 a second at 18.3 µs with 3,072 clients, against etcd's 28,600; both within the limit |
+| Its first two runs, ended after 200 s in their search | 358,200, and 579,800 then 346,400, none shown to be within the limit. etcd's fastest were 33,500 and 33,700 |
+| `kv` of `3daed79`, 768 clients, once | 197,100 at 50.2 µs |
+| `latency --rounds 1` | Put 0.88, 0.92, 1.04 ms against etcd's 1.17, 1.22, 1.30. Get 0.18, 0.19, 0.21 against 0.66, 0.69, 0.74 |
+| `overload --duration 15s --load-processes 3 --max-calls 30000`, once | 84% of a peak of 234,300; 944 MiB; 3 handoffs; **recovery in 7.2 s**, where it was 0.6. Three runs on a busy machine had 77, 68 and 96%, and 7.8 to 8 s. The cause is not known |
+| `flood --rate 10000 --duration 8s --warmup 4s --keys 50000`, once | The others' p99 is 19.7 / 10.4 ms beside a flood of 87,900, and 12.0 / 5.8 beside a bulk load of 10,300; no failed request |
