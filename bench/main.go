@@ -1,5 +1,5 @@
 // Command bench measures clusters of real processes on one Linux machine. Start it through run.sh.
-// docs/performance.md describes the methods.
+// docs/benchmarks.md describes the methods.
 package main
 
 import (

@@ -155,7 +155,7 @@ It then stayed between 1.1 and 1.7 times the mean at 400 and 500 a second.
 ### Scaling again
 
 The rig differed from that of the first series: 40,000 keys a node, a GC interval of 2 s, and a four-core load machine for every 15 to 17 nodes, which is too little for 1,333 a second.
-Rates ran in descending order, after 45 to 70 s at the first. [The results](../docs/performance.md#separate-machines) miss the goal. Histories were verified only on 15 and 600 nodes.
+Rates ran in descending order, after 45 to 70 s at the first. [The results](results-of-11d02b0.md#separate-machines) miss the goal. Histories were verified only on 15 and 600 nodes.
 The figures for 201 lack one of 13 processes, whose file was not retrieved.
 
 - **The rig has a cost that grows with its size.** On 201 nodes at 300 a second, the p99 of all operations averaged 54 ms in even seconds and 15 ms in odd ones. On 80 idle machines with no Driftproof process,
