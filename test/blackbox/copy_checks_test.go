@@ -17,6 +17,9 @@ func (m *model) listChanges(tenant string, since, at uint64) (changes []item) {
 
 // checkCopy compares a scan of changes or an export with the known versions.
 func (m *model) checkCopy(p promise, o *operation) {
+	if o.IsUnscanned {
+		return
+	}
 	expected := m.listChanges(o.Tenant, o.Since, o.At)
 	if o.IsReverse {
 		slices.Reverse(expected)

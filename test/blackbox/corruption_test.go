@@ -40,7 +40,7 @@ func removeUndeletedItem(c *collectionIndex, o *operation) bool {
 }
 
 func removeCopiedItem(o *operation) bool {
-	if o.Code != codeOK || len(o.Copy) == 0 {
+	if o.Code != codeOK || len(o.Copy) == 0 || o.IsUnscanned {
 		return false
 	}
 	o.Copy = o.Copy[1:]

@@ -74,7 +74,8 @@ func (c *client) requestUnheldTimestamp(ctx context.Context, tenant string, held
 	case 1:
 		c.send(operation{Kind: kindCreateSnapshot, Tenant: tenant, At: adjacent, TTL: time.Second, IsExact: true}, time.Second)
 	case 2:
-		c.sendCopy(ctx, nil, operation{Kind: kindChanges, Tenant: tenant, Since: min(held, adjacent), At: max(held, adjacent)})
+		isScanned := c.scanTenant(tenant, adjacent) && c.scanTenant(tenant, held)
+		c.sendCopy(ctx, nil, operation{Kind: kindChanges, Tenant: tenant, Since: min(held, adjacent), At: max(held, adjacent), IsUnscanned: !isScanned})
 	case 3, 4:
 		c.readAnyKey(stableTenants[0], held)
 	default:

@@ -112,6 +112,7 @@ type operation struct {
 	TTL            time.Duration `json:",omitzero"`
 	IsExact        bool          `json:",omitzero"`
 	LocateRound    int           `json:",omitzero"`
+	IsUnscanned    bool          `json:",omitzero"` // a copy without complete scans at its timestamps, whose content is therefore open
 	IsFinal        bool          `json:",omitzero"` // sent after the last fault
 
 	Code          string
