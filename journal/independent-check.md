@@ -272,13 +272,105 @@ The test itself is unchanged, and the two rows together are as strict as before.
 | The epoch check of a drain | `TestPausedControllerReportsNoCompleteDrain` gets an outdated mode |
 | The time between a report and its confirmation | `TestSuspendDuringReportExpiresTheConfirmation` fails. It passes if nothing is ever confirmed |
 
+## The sixth check
+
+Another model that wrote none of the product compared the checks with the requirements and the manual. Atomic batches, exact snapshots and the cleaner
+of value files had none, so `9fa9b7a` added nine, each with a corruption that it must report. Scans of changes now also run in reverse and without values.
+It read the product's source to find a load that starts the cleaner, to trace a finding and to break the product. The last check was of `2040203`.
+
+### Findings
+
+1. **Writes were stamped up to 2.2 s ahead**, above the test's limit of 2 s: 38 in seed 1 at `37a42f7`, after a send delay of 2.5 s and then a reboot.
+   Their order was right. `530138a` fixed the product, and the limit stayed. No other run showed it, before or after the fix, not even seed 806 with only the three
+   faults that preceded it. The evidence for the fix is therefore its simulation test.
+2. **A rebuild can change an acknowledged write's timestamp.** A script cut off one replica, killed the other two and ran `cluster rebuild`, nine times on six nodes
+   under load. Nothing at or below `complete_until` was lost, timestamps kept rising, and an earlier snapshot was refused. In six runs, one to four writes had another
+   timestamp afterwards. In the three that were examined it was an earlier one, as from an attempt that only the survivor had logged. The runbook now says so.
+3. **The new test had a fault of its own**, which failed seeds 921, 922 and 940. It compared the changes from T to T+1 without a scan at T+1. The model puts a delete with an
+   unknown outcome at its lowest possible timestamp, which was T+1. Each record has such a delete, and the first absence 25 to 313 ms later. `2c901e5` adds the scans,
+   and checks only the refusal if they fail.
+
+### Recorded runs
+
+The 25 runs of `2040203` hold 34,019,066 operations, and all 45 checks had evidence in each. Up to seven ran at once on shared cores; its seed 1 had two cores.
+Seeds 806 and 807 had a subset of the faults. Shard changes count only between the creation of an exact snapshot and a read at it below the watermark.
+
+| Commit | Seed | Nodes | Seconds | Operations | Splits, merges, moves | Cleanings | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `5cdd9c4` | 1 | 3 | 135 | 493,567 | 28, 5, 63 | 20 | None |
+| `5cdd9c4` | 801 | 5 | 124 | 412,810 | 27, 8, 69 | 29 | None |
+| `5cdd9c4` | 802 | 9 | 149 | 507,619 | 31, 14, 171 | 42 | None |
+| `5cdd9c4` | 803 | 3 | 301 | 1,358,368 | 44, 11, 152 | 84 | None |
+| `5cdd9c4` | 804 | 5 | 319 | 1,401,695 | 49, 22, 258 | 66 | None |
+| `5cdd9c4` | 805 | 9 | 198 | 554,664 | 41, 23, 187 | 35 | None |
+| `5cdd9c4` | 806 | 3 | 255 | 1,715,049 | 44, 15, 0 | 125 | None |
+| `c5813c9` | 806 | 3 | 265 | 1,214,371 | 37, 13, 0 | 111 | None |
+| `c5813c9` | 807 | 3 | 252 | 1,229,534 | 39, 16, 128 | 108 | None |
+| `c5813c9` | 808 | 5 | 262 | 1,319,450 | 48, 18, 168 | 98 | None |
+| `1b25c7f` | 821 | 3 | 299 | 1,838,541 | 41, 7, 196 | 96 | None |
+| `1b25c7f` | 822 | 9 | 293 | 1,800,115 | 62, 32, 346 | 140 | None |
+| `2040203` | 1 | 3 | 133 | 447,913 | 21, 5, 71 | 26 | None |
+| `2040203` | 901 | 3 | 315 | 1,522,225 | 35, 4, 212 | 71 | None |
+| `2040203` | 902 | 5 | 319 | 1,517,264 | 49, 21, 189 | 78 | None |
+| `2040203` | 903 | 9 | 297 | 1,322,486 | 62, 33, 256 | 86 | None |
+| `2040203` | 910 | 3 | 325 | 1,467,755 | 39, 7, 184 | 84 | None |
+| `2040203` | 911 | 3 | 302 | 1,408,133 | 35, 8, 168 | 77 | None |
+| `2040203` | 912 | 3 | 342 | 1,631,766 | 49, 14, 199 | 94 | None |
+| `2040203` | 913 | 3 | 122 | 663,984 | 32, 4, 90 | 42 | None |
+| `2040203` | 914 | 3 | 126 | 814,475 | 28, 6, 81 | 42 | None |
+| `2040203` | 920 | 5 | 302 | 1,410,597 | 47, 18, 180 | 91 | None |
+| `2040203` | 921 | 5 | 314 | 1,469,736 | 45, 16, 197 | 128 | 1 `changes` |
+| `2040203` | 922 | 5 | 300 | 1,374,334 | 38, 9, 297 | 95 | 1 `changes` |
+| `2040203` | 923 | 5 | 115 | 627,414 | 26, 6, 80 | 50 | None |
+| `2040203` | 924 | 5 | 119 | 590,980 | 33, 6, 120 | 41 | None |
+| `2040203` | 930 | 9 | 345 | 1,540,000 | 78, 47, 325 | 123 | None |
+| `2040203` | 931 | 9 | 326 | 1,440,752 | 75, 40, 394 | 77 | None |
+| `2040203` | 932 | 9 | 348 | 1,579,248 | 77, 46, 467 | 133 | None |
+| `2040203` | 933 | 9 | 122 | 620,425 | 35, 12, 159 | 28 | None |
+| `2040203` | 940 | 3 | 329 | 2,472,062 | 42, 4, 219 | 154 | 2 `changes` |
+| `2040203` | 941 | 3 | 266 | 1,869,851 | 43, 5, 221 | 76 | None |
+| `2040203` | 942 | 3 | 295 | 1,637,345 | 35, 6, 175 | 91 | None |
+| `2040203` | 950 | 9 | 284 | 2,194,878 | 65, 22, 346 | 144 | None |
+| `2040203` | 951 | 9 | 264 | 2,216,144 | 63, 23, 339 | 106 | None |
+| `2040203` | 952 | 9 | 269 | 1,333,319 | 54, 27, 282 | 43 | None |
+| `2040203` | 953 | 9 | 103 | 845,980 | 36, 7, 114 | 42 | None |
+| `2040203`, corrected test | 921 | 5 | 306 | 1,594,858 | 51, 19, 198 | 131 | None |
+| `2040203`, corrected test | 940 | 3 | 343 | 1,891,677 | 43, 8, 208 | 106 | None |
+
+A steady stream of large values gave one cleaning in a whole run. Value files need several log segments in a row that such values dominate, so each round now has a burst.
+
+### The new checks fail on a broken product
+
+Each row is one short round with six kinds of faults. `key_group` is shown to fail only by its corruption.
+
+| Broken | Violations, among others |
+| --- | --- |
+| `G3-held-version` | 1,007 `exact_snapshot`, 286 `large_value`, 24 `exact_changes` |
+| `G3-held-tombstone` | 269 `exact_read`, 1 `keys_only` |
+| `S1-split-carries-holds` | 417 `exact_snapshot` |
+| `S5-snapshot-carries-holds` | 58 `exact_snapshot` |
+| `S2-merge-adds-holds` | **None** |
+| `G4-both-timestamps-held` and `G1-renewal-is-exact` | 34 `exact_only` |
+| `cleaner-copies-live-values` | No wrong answer. A node exited, which fails the run |
+| Checks are ignored, a repeat names item 0, and renewals are refused | 177 `atomic_condition`, 19 `atomic_repeat`, 23 `exact_renewal` |
+| A batch omits some puts, and reverse changes omit deletes | 83 `atomic_batch`, 23 `changes` |
+
+### Changed tests
+
+| Change | As strict as before? |
+| --- | --- |
+| `c170d2c`: the monitor skips a relay's response | Yes. The relay's own call is checked at the leader |
+| `c170d2c`: a split has 30 s instead of 3,000 writes | No. Those took 26 to 28 s, and the split by load now needs 3,204. Both `A2` removals are still caught |
+| `1adf413`: the clock's test sets the sole voter itself | No. Without the store's call of `SetSoleVoter`, the simulation and the node's tests passed, but a restarted sole voter refused writes. `5cdd9c4` adds that test |
+
 ## Not checked
 
-- Any commit after `74fec58`.
+- Any commit after `2040203`.
 - With real processes: a system suspend, and a drain while the controller is paused. The status and shard list of a deposed controller, which can be outdated.
 - Loss of unsynced writes in a power failure, block-level rollbacks, damaged files and full disks.
-- A frozen monotonic clock, and more than 5 nodes, so nothing that starts at 100 nodes.
+- A frozen monotonic clock, and more than 9 nodes, so nothing that starts at 100 nodes.
 - File copies made while the node writes, and the three rollbacks that `docs/guarantees.md` counts as block-level snapshots.
 - The Go client's deletion of a snapshot after an unknown outcome. Whether any of the third check's 32 was created at all was not observed.
+- `cluster upgrade`, the size limit of a key group, and the refusal of reads after an exact snapshot has ended.
 - Credentials and TLS; requests above the size limits; the other input encodings of `import`; a request that expires in the throttle's queue.
 - Snapshot expiry, the return of disk space, the cost of ceiling renewal, the accuracy of rate limits, a flood's effect on other tenants, and all latencies.
