@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 const (
@@ -17,15 +18,21 @@ const (
 	firstBlockPort = 2025
 	blockSize      = MaxReservedNodes*PortsPerNode + 2
 	blockCount     = (16384 - firstBlockPort) / blockSize
+
+	// Parallel tests on many cores can hold all blocks at once.
+	reservationTimeout  = 2 * time.Minute
+	reservationInterval = 200 * time.Millisecond
 )
 
-// ReservePorts finds a free Config.BasePort. Until reservation is closed, no other caller on this
+// ReservePorts waits for a free Config.BasePort. Until reservation is closed, no other caller on this
 // machine gets the same ports: the reservation is a listener on the last port of the block.
 func ReservePorts() (basePort int, reservation io.Closer, err error) {
-	for _, block := range rand.Perm(blockCount) {
-		basePort = firstBlockPort + block*blockSize
-		if reservation, err = reserveBlock(basePort); err == nil {
-			return basePort, reservation, nil
+	for deadline := time.Now().Add(reservationTimeout); time.Now().Before(deadline); time.Sleep(reservationInterval) {
+		for _, block := range rand.Perm(blockCount) {
+			basePort = firstBlockPort + block*blockSize
+			if reservation, err = reserveBlock(basePort); err == nil {
+				return basePort, reservation, nil
+			}
 		}
 	}
 	return 0, nil, fmt.Errorf("no block of %d ports from %d on is free: %w", blockSize, firstBlockPort, err)
