@@ -87,7 +87,7 @@ read at a fixed rate, so they would hold their snapshots longer. Fresh clusters 
 With 10,000 keys the median backlog was 2,230, 2,260, 2,320. With 40,000 it was 2,920, 4,270, 3,620, in a sawtooth that kept falling back to about 2,500.
 The key count alone thus covers the rise. The keys of these three long runs were not counted.
 
-## What grew
+## What grew in the first runs
 
 | Figure | Growth | Cause |
 | --- | --- | --- |
@@ -102,6 +102,53 @@ The catalog stayed between 1,900 and 2,400 records, in four samples of each clus
 
 One structure has no bound: a node keeps a tombstone on disk and a slot in memory for each shard that was merged away on it. After 1,354 merges
 it was too small to show in the profiles.
+
+## Runs that count the live keys
+
+Each interval now counts all keys by keys-only scans, and `parcel` repeats a failed delete. Both runs used `--rate 1200`, ran once, passed every check, and got a count in all 120 intervals.
+One run keeps three cores about 75% busy, so only the one with every fault had its own. The other shared 15 cores with tests, at `GOMAXPROCS=3` and load averages of up to about 70, so its latency says little.
+
+Every fault, at d4e1961, with seed 15515984564099995363. It had 111 minutes, because the failure below took the rest.
+
+| Minutes | Live keys | Shards | Disk MiB | Memory MiB | Goroutines | Garbage backlog | Success | Write p50 ms | Read p50 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 14 | 10,104 | 31 | 33 | 103 (150) | 255 | 2,252 | 72% | 7.4 | 1.5 |
+| 14 to 28 | 10,388 | 31 | 34 | 105 (141) | 257 | 2,179 | 70% | 5.1 | 0.9 |
+| 28 to 42 | 10,735 | 37 | 35 | 105 (149) | 254 | 2,404 | 76% | 3.2 | 0.7 |
+| 42 to 56 | 11,002 | 43 | 36 | 109 (147) | 252 | 2,356 | 73% | 3.5 | 0.8 |
+| 56 to 69 | 11,263 | 51 | 37 | 107 (146) | 251 | 2,319 | 73% | 2.7 | 0.6 |
+| 69 to 83 | 11,401 | 61 | 38 | 113 (168) | 255 | 2,322 | 73% | 2.3 | 0.6 |
+| 83 to 97 | 11,615 | 63 | 36 | 112 (153) | 254 | 2,347 | 73% | 3.4 | 0.6 |
+| 97 to 111 | 11,928 | 60 | 36 | 108 (149) | 255 | 2,220 | 74% | 3.6 | 0.9 |
+
+It recorded 9.4 million calls, and 71.6% of 8.0 million operations succeeded. There were 368 kills, 248 kills of all nodes, 125 reboots, 99 wipes, 162 rollbacks, 796 splits and 716 merges, among other faults.
+The slowest repair took 52 s. Success is below the earlier 78%. The schedule has since gained reboots and slow nodes, but no run has separated their effect from that of the build.
+
+No restart, at 627ea2c, with seed 17445453862625342193:
+
+| Minutes | Live keys | Shards | Disk MiB | Memory MiB | Goroutines | Garbage backlog | Success | Write p50 ms | Read p50 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 15 | 10,232 | 39 | 54 | 238 (258) | 240 | 2,470 | 88% | 4.2 | 0.9 |
+| 15 to 30 | 10,345 | 64 | 54 | 250 (260) | 242 | 2,508 | 88% | 6.7 | 1.4 |
+| 30 to 45 | 10,727 | 65 | 55 | 250 (260) | 240 | 2,520 | 88% | 7.1 | 1.3 |
+| 45 to 60 | 11,148 | 60 | 55 | 251 (261) | 240 | 2,561 | 89% | 5.3 | 1.1 |
+| 60 to 75 | 11,542 | 67 | 56 | 251 (261) | 242 | 2,512 | 88% | 4.6 | 1.0 |
+| 75 to 90 | 11,473 | 60 | 56 | 251 (261) | 239 | 2,518 | 88% | 2.3 | 0.6 |
+| 90 to 105 | 11,545 | 64 | 57 | 252 (261) | 241 | 2,541 | 90% | 3.5 | 0.8 |
+| 105 to 120 | 11,483 | 63 | 57 | 252 (262) | 240 | 2,600 | 89% | 3.9 | 0.8 |
+
+It recorded 10.8 million calls, and 87.3% of 8.6 million operations succeeded. Memory and backlog are level. The disk rose by 3 MiB a node, of which the added keys explain well under 1 MiB.
+Pebble's manifest, at the rate measured above, would add 1.6 MiB. The files were not examined.
+
+The keys still rise by 12 to 18%. A tenant's parcel count is a random walk with a floor of two, so the sum drifts upward. After 58 minutes with every fault, the scans counted 11,125 keys.
+The history then had 11,109 keys that no delete had been sent for, and 15 whose delete was pending. So the generator accounts for the growth.
+
+### A wipe right after a reboot
+
+The first run with every fault, at 627ea2c with the same seed, failed after 14 minutes: a wipe was not repaired within 10. The schedule was meant to keep reboots and disk losses apart,
+but a reboot ended once the process answered HTTP. Another node was wiped 75 ms before the rebooted one had opened its store. Five shards then had one unconfirmed replica and one lost one,
+and waited for an operator, as documented. On a copy of the directories, the status named the node, `cluster declare-lost` repaired all five, and `cluster check` passed.
+A reboot now lasts until all replicas agree, and fails the run if that takes 10 minutes.
 
 ## The interval report
 
