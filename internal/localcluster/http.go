@@ -27,9 +27,10 @@ type Status struct {
 
 // NodeStatus is one node in a Status.
 type NodeStatus struct {
-	ID      string `json:"id"`
-	Address string `json:"address"`
-	IsLive  bool   `json:"live"`
+	ID          string `json:"id"`
+	Address     string `json:"address"`
+	IsLive      bool   `json:"live"`
+	LeaderCount int    `json:"leader_count"`
 }
 
 // GetStatus returns the cluster's status as this node reports it.

@@ -30,6 +30,21 @@ func TestDiskStallOnThousandsOfShardsDoesNotFloodConsensus(t *testing.T) {
 		}
 		return harness.SendAll(t, cluster.Nodes[0], puts)
 	}
+	// A node that started slowly may have handed over leaderships, and balancing returns each by an election.
+	harness.WaitUntil(t, "the elections of the start have ended", func() bool {
+		electionCount := harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...)
+		time.Sleep(2 * stallDuration)
+		status, err := cluster.Nodes[0].GetStatus(t.Context())
+		if err != nil {
+			return false
+		}
+		for _, node := range status.Nodes {
+			if node.LeaderCount < shardCount/len(cluster.Nodes)-1 {
+				return false
+			}
+		}
+		return harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...) == electionCount
+	})
 	before := putToAll()
 
 	entriesBefore, electionsBefore := harness.SumMetric(t, harness.EntriesProposedMetric, cluster.Nodes...), harness.SumMetric(t, harness.ElectionsMetric, cluster.Nodes...)
