@@ -28,8 +28,8 @@ const (
 	requestTimeout = 5 * time.Second
 	// workloadRetention makes cleanup run during a test.
 	workloadRetention = 2 * time.Second
-	// minRunCount runs of 2 s last several retention periods.
-	minRunCount = 4
+	// minRunCount runs of 2 s last several times as long as the first watermark takes: the retention, and the delay of G2.
+	minRunCount = 10
 )
 
 // replaceBinaries stops all of nodes, and then starts them with binary.
