@@ -1,11 +1,14 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/durable"
 )
 
 // recovery reads the segments in order (S6).
@@ -79,12 +82,12 @@ func (l *Log) load(logger *slog.Logger) error {
 			}
 		}
 	}
-	return syncDirectory(l.fs, l.directory)
+	return durable.SyncDirectory(l.fs, l.directory)
 }
 
 // openDirectory locks the directory, opens the manifest, and returns the numbers of the segment files in order.
 func (l *Log) openDirectory() (numbers []uint64, err error) {
-	if err := createDirectory(l.fs, l.directory); err != nil {
+	if err := errors.Join(durable.CreateDirectory(l.fs, l.directory), durable.SyncDirectory(l.fs, l.fs.PathDir(l.directory))); err != nil {
 		return nil, err
 	}
 	lock, err := l.fs.Lock(l.fs.PathJoin(l.directory, "LOCK"))

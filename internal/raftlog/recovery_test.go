@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/durable"
 )
 
 // buildCrashedLog returns a log that was not closed, with segments 1 and 2 full and four frames in segment 3.
@@ -138,7 +140,7 @@ func TestDroppedTailDoesNotReappear(t *testing.T) {
 		after := bytes.Clone(getFileData(t, fs, name))
 		copy(after[lostBlock*blockBytes:][:blockBytes], before[lostBlock*blockBytes:])
 		replaceFile(t, fs, name, after)
-		require.NoError(t, syncDirectory(fs, testDirectory))
+		require.NoError(t, durable.SyncDirectory(fs, testDirectory))
 		fs = simulatePowerLoss(fs)
 		log = openLog(t, fs)
 		requireContents(t, entries, log.OpenGroup(firstGroup))

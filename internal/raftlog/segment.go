@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/durable"
 	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
@@ -151,7 +152,7 @@ func (l *Log) switchSegment(first *frame) error {
 		if err := l.resizeSegment(next, fileBytes); err != nil {
 			return err
 		}
-		if err := syncDirectory(l.fs, l.directory); err != nil {
+		if err := durable.SyncDirectory(l.fs, l.directory); err != nil {
 			return err
 		}
 	}
@@ -183,7 +184,7 @@ func (l *Log) dropSegments(count int) error {
 			return err
 		}
 	}
-	return syncDirectory(l.fs, l.directory)
+	return durable.SyncDirectory(l.fs, l.directory)
 }
 
 func (l *Log) recycleSegment(dropped *segment) error {

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/durable"
 	"github.com/driftproof/driftproof/internal/valuefile"
 )
 
@@ -69,5 +70,5 @@ func (l *Log) recycleValueFiles() error {
 	if len(l.spares) == 0 {
 		return nil
 	}
-	return syncDirectory(l.fs, l.directory)
+	return durable.SyncDirectory(l.fs, l.directory)
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/durable"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -52,7 +53,7 @@ type Directory struct {
 // wallTime is the time since the Unix epoch.
 func Open(fileSystem vfs.FS, path string, runtime task.Runtime, wallTime time.Duration) (*Directory, error) {
 	path = filepath.Clean(path)
-	if err := createDirectory(fileSystem, path); err != nil {
+	if err := durable.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, lockName))
@@ -96,7 +97,7 @@ func (d *Directory) recover(wallTime time.Duration) error {
 		return err
 	}
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.
-	if err := syncDirectory(d.fileSystem, d.path); err != nil {
+	if err := durable.SyncDirectory(d.fileSystem, d.path); err != nil {
 		return err
 	}
 	if err := d.finishQuarantine(); err != nil {

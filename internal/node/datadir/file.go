@@ -10,6 +10,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/driftproof/driftproof/internal/durable"
 )
 
 // A record file is: magic, format version, payload, and a CRC-32C of all that precedes it.
@@ -41,7 +43,7 @@ func writeRecord(fileSystem vfs.FS, path string, payload []byte) error {
 	if err := fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(path))
+	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
 // readRecord returns the payload of the file at path. The error matches fs.ErrNotExist if there is no file.
@@ -68,38 +70,6 @@ func readRecord(fileSystem vfs.FS, path string) ([]byte, error) {
 	return body[headerBytes:], nil
 }
 
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
-		return fmt.Errorf("sync directory %s: %w", path, err)
-	}
-	return nil
-}
-
-// createDirectory creates path and its missing ancestors, and makes the existing ones durable too.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	exists, err := checkExists(fileSystem, path)
-	parent := fileSystem.PathDir(path)
-	if err != nil || parent == path {
-		return err
-	}
-	if err := createDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	if exists {
-		// Whoever created path may not have synced it. An unreadable or read-only parent cannot be synced.
-		_ = syncDirectory(fileSystem, parent)
-		return nil
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
-
 // moveDirectory durably renames source to target. It can be repeated after a crash.
 func moveDirectory(fileSystem vfs.FS, source, target string) error {
 	if exists, err := checkExists(fileSystem, source); !exists || err != nil {
@@ -117,7 +87,7 @@ func moveDirectory(fileSystem vfs.FS, source, target string) error {
 	if err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(target))
+	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(target))
 }
 
 func checkExists(fileSystem vfs.FS, path string) (bool, error) {

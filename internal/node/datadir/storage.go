@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/durable"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (d *Directory) CreateStorage(populate func(enginePath string) error) error 
 		if err := d.fileSystem.RemoveAll(staging); err != nil {
 			return err
 		}
-		if err := createDirectory(d.fileSystem, staging); err != nil {
+		if err := durable.CreateDirectory(d.fileSystem, staging); err != nil {
 			return err
 		}
 		if err := writeRecord(d.fileSystem, d.fileSystem.PathJoin(staging, ownerName), []byte(d.Identity().DiskToken)); err != nil {
@@ -127,7 +128,7 @@ func (d *Directory) DeleteQuarantined(nodeID uint64) error {
 			return err
 		}
 	}
-	if err := syncDirectory(d.fileSystem, d.path); err != nil {
+	if err := durable.SyncDirectory(d.fileSystem, d.path); err != nil {
 		return err
 	}
 	return d.update(func(identity *wire.Identity) {
