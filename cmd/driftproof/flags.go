@@ -14,12 +14,13 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	endpointsVariable = "DRIFTPROOF_ENDPOINTS"
 	defaultEndpoint   = "127.0.0.1:7400"
-	defaultTimeout    = 5 * time.Second
+	defaultTimeout    = wire.DefaultTimeout
 )
 
 // endpointsFlag is --endpoints, with the credentials for them.

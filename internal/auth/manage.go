@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,7 +19,7 @@ const (
 
 // handleRequest executes OPERATION_TOKEN or OPERATION_TOKEN_SYNC. It blocks until the request's timeout at most.
 func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, request *wire.Request) *wire.Response {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.GetTimeout(), router.DefaultTimeout))
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.GetTimeout(), wire.DefaultTimeout))
 	defer cancel()
 	if request.Operation == wire.Operation_OPERATION_TOKEN_SYNC {
 		return a.replicator.handleSync(ctx, request.Value)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -40,7 +39,7 @@ func (f *revocationFixture) createToken() string {
 }
 
 func (f *revocationFixture) revokeToken() (unconfirmedIDs []uint64) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), router.DefaultTimeout)
+	ctx, cancel := context.WithTimeout(f.t.Context(), wire.DefaultTimeout)
 	defer cancel()
 	response, err := f.nodes[0].authenticator.Load().RevokeAndConfirm(ctx, nodePrincipal, 1)
 	require.NoError(f.t, errors.Join(err, ctx.Err()))

@@ -7,13 +7,12 @@ import (
 
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/membudget"
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// maxFrameWait bounds the wait for a large request's memory, which delays the requests behind it too.
-	maxFrameWait = router.DefaultTimeout / 2
+	maxFrameWait = wire.DefaultTimeout / 2
 	// keepaliveInterval is how often a stream that is not being read shows the client's watchdog that the node is alive.
 	keepaliveInterval = pingTicks * tickInterval
 	// One stream may hold the budget's small bytes divided by streamShareDivisor.

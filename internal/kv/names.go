@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -100,7 +99,7 @@ func (t *Tenant) revalidateName(response *wire.Response) {
 	name := strings.Clone(t.name) // The original may alias the request's buffer.
 	db.runtime.Go(func() {
 		defer db.isRevalidating.Store(false)
-		ctx, cancel := db.runtime.WithTimeout(context.Background(), router.DefaultTimeout)
+		ctx, cancel := db.runtime.WithTimeout(context.Background(), wire.DefaultTimeout)
 		defer cancel()
 		_, _ = db.NewSession(0).GetTenant(ctx, name) // After a failure, the next refusal starts another refresh.
 		_ = db.runtime.Sleep(ctx, maxResolutionWait)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -40,7 +39,7 @@ func (db *DB) startRelease(creation *wire.ControlRequest, ttl time.Duration) {
 }
 
 func (db *DB) releaseSnapshot(ctx context.Context, creation *wire.ControlRequest) error {
-	ctx, cancel := db.runtime.WithTimeout(ctx, router.DefaultTimeout)
+	ctx, cancel := db.runtime.WithTimeout(ctx, wire.DefaultTimeout)
 	defer cancel()
 	response, err := db.router.Control(ctx, creation)
 	if err != nil {

@@ -79,7 +79,7 @@ type delivery struct {
 }
 
 func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class retryClass) delivery {
-	now, timeout := r.runtime.Now(), DefaultTimeout
+	now, timeout := r.runtime.Now(), wire.DefaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = deadline.Sub(now)
 	}

@@ -9,15 +9,11 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-// DefaultTimeout bounds a request whose context has no deadline.
-const DefaultTimeout = 5 * time.Second
 
 // ErrNotSent marks a Caller error after which the node has certainly not received the request.
 var ErrNotSent = errors.New("request was not sent")
@@ -171,12 +167,12 @@ func (r *Router) Refresh(ctx context.Context) error {
 	}
 }
 
-// WithDefaultTimeout applies DefaultTimeout unless ctx has a deadline, so that several requests can share it.
+// WithDefaultTimeout applies wire.DefaultTimeout unless ctx has a deadline, so that several requests can share it.
 func (r *Router) WithDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return ctx, func() {}
 	}
-	return r.runtime.WithTimeout(ctx, DefaultTimeout)
+	return r.runtime.WithTimeout(ctx, wire.DefaultTimeout)
 }
 
 // Learn merges directory into the cache, by generation, term and start_count, and keeps references

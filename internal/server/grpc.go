@@ -12,6 +12,7 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // maxResponseMargin is the most by which an operation ends before its client's deadline.
@@ -39,7 +40,7 @@ func addAdmission(description grpc.ServiceDesc, config *Config) *grpc.ServiceDes
 func getCallTimeout(ctx context.Context) time.Duration {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		return defaultTimeout
+		return wire.DefaultTimeout
 	}
 	remaining := time.Until(deadline)
 	return min(remaining-min(remaining/10, maxResponseMargin), maxTimeout)

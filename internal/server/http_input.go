@@ -185,7 +185,7 @@ func (in *input) getLimit() int {
 func (in *input) getTimeout() time.Duration {
 	text := in.query.Get("timeout")
 	if text == "" {
-		return defaultTimeout
+		return wire.DefaultTimeout
 	}
 	timeout, err := time.ParseDuration(text)
 	if err != nil || timeout <= 0 || timeout > maxTimeout {

@@ -36,7 +36,7 @@ func appendNodeRoutes(routes []route, config *Config) []route {
 		)
 	}
 	page := dashboard.NewHandler(func(ctx context.Context) (*wire.ClusterStatus, error) {
-		return runSession(ctx, config, defaultTimeout, 0, func(ctx context.Context, session *kv.Session) (*wire.ClusterStatus, error) {
+		return runSession(ctx, config, wire.DefaultTimeout, 0, func(ctx context.Context, session *kv.Session) (*wire.ClusterStatus, error) {
 			return session.GetStatusWithHistory(ctx)
 		})
 	})

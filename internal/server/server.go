@@ -19,14 +19,10 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/membudget"
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const (
-	defaultTimeout = router.DefaultTimeout
-	maxTimeout     = time.Hour
-)
+const maxTimeout = time.Hour
 
 // Config connects the APIs to a node. Its functions are called concurrently.
 type Config struct {
@@ -61,7 +57,7 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 		// An immediate cancellation would release the memory while copies of the request are still queued for other nodes.
 		delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
-		defer context.AfterFunc(ctx, func() { time.AfterFunc(defaultTimeout, cancel) })()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(wire.DefaultTimeout, cancel) })()
 		ctx = delayed
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

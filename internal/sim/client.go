@@ -35,7 +35,7 @@ type Client struct {
 
 // NewClient returns a client with empty caches.
 func (c *Cluster) NewClient() *Client {
-	client := &Client{Timeout: router.DefaultTimeout, cluster: c}
+	client := &Client{Timeout: wire.DefaultTimeout, cluster: c}
 	client.router = router.New(router.Config{Caller: clientCaller{client}, Runtime: &c.driver, Seeds: c.addresses})
 	client.db = kv.New(client.router, &c.driver)
 	client.ResetSession(0)

@@ -123,7 +123,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 // The condition keeps an outdated read from restoring a checkpoint that was withdrawn.
 func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Checkpoint, error) {
 	s, runs := c.store, c.store.peers.Snapshot().Runs
-	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, defaultTimeout)
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, wire.DefaultTimeout)
 	defer cancel()
 	request := &wire.CheckpointRequest{
 		NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetWitness().GetSequence(),

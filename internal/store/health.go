@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // minLossTraffic is the fewest requests and messages that are worth reading the segment counts for, which takes 0.4 ms.
@@ -87,5 +88,5 @@ func (s *Store) measureLoss(peerCount int, now time.Duration) time.Duration {
 // ReportFailedCall notes that a call to node, on behalf of a client, got no answer. If two peers of a
 // live node report that, it hands over its leaderships. Without a relay, a client waits for its whole timeout.
 func (s *Store) ReportFailedCall(node keyspace.NodeID) (isAlive bool) {
-	return s.peers.ObserveFailedCall(node, defaultTimeout, s.config.Clock.Read())
+	return s.peers.ObserveFailedCall(node, wire.DefaultTimeout, s.config.Clock.Read())
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const defaultTimeout = 5 * time.Second
-
 // Submit starts shard operations. It never blocks. It calls respond once for
 // each request, on any task, and respond must not block either.
 func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
@@ -29,7 +27,7 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	var queued []*shard.Call
 	for index, request := range requests {
 		call := &calls[index]
-		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), defaultTimeout), Respond: finish}
+		*call = shard.Call{Request: request, Deadline: now + cmp.Or(request.GetTimeout(), wire.DefaultTimeout), Respond: finish}
 		switch refusal, err := s.admit(request, now), validateRequest(request); {
 		case err != nil:
 			call.Finish(wire.ErrorResponse(err))

@@ -6,6 +6,9 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
+// DefaultTimeout bounds a request whose caller has set no timeout or deadline.
+const DefaultTimeout = 5 * time.Second
+
 // IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
 // administrative requests are exempt, because cleanup and rebalancing must continue under overload.
 func (r *Request) IsSheddable() bool {

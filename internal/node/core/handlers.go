@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func newEncodingHandler[Result wire.Marshaler](handle func(*incarnation, *wire.R
 }
 
 func (c *incarnation) withRequestTimeout(request *wire.Request) (context.Context, context.CancelFunc) {
-	return c.node.config.Runtime.WithTimeout(c.tasks.ctx, cmp.Or(request.GetTimeout(), router.DefaultTimeout))
+	return c.node.config.Runtime.WithTimeout(c.tasks.ctx, cmp.Or(request.GetTimeout(), wire.DefaultTimeout))
 }
 
 func (c *incarnation) handleControl(request *wire.Request) *wire.Response {
