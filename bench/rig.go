@@ -115,7 +115,7 @@ func (r *rig) open() (ports io.Closer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.basePort, ports, err = localcluster.ReservePorts()
+	r.basePort, ports, err = localcluster.ReservePorts(ctx)
 	return ports, err
 }
 

@@ -27,7 +27,7 @@ var getEndpoints = sync.OnceValue(func() []string {
 	checkError(err)
 	directory, err := os.MkdirTemp("", "driftproof-client-")
 	checkError(err)
-	basePort, reservation, err := localcluster.ReservePorts()
+	basePort, reservation, err := localcluster.ReservePorts(context.Background())
 	checkError(err)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()

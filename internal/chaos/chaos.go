@@ -94,7 +94,7 @@ func runInDirectory(ctx context.Context, config *Config, result *Result) error {
 // runCluster makes every check that needs the nodes, and kills them before it returns.
 // running ends at the first failure of a node.
 func (c *cluster) runCluster(ctx, running context.Context, result *Result) error {
-	basePort, reservation, err := localcluster.ReservePorts()
+	basePort, reservation, err := localcluster.ReservePorts(ctx)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func Run(ctx context.Context, binary string, progress io.Writer) (result *Result
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	basePort, reservation, err := localcluster.ReservePorts()
+	basePort, reservation, err := localcluster.ReservePorts(ctx)
 	if err != nil {
 		return nil, err
 	}

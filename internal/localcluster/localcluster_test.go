@@ -25,7 +25,7 @@ func TestNodeCommand(t *testing.T) {
 }
 
 func TestReservedPortsAreExclusive(t *testing.T) {
-	basePort, reservation, err := ReservePorts()
+	basePort, reservation, err := ReservePorts(t.Context())
 	require.NoError(t, err)
 	defer reservation.Close()
 	_, err = reserveBlock(basePort)

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -20,22 +21,24 @@ const (
 	blockCount     = (16384 - firstBlockPort) / blockSize
 
 	// Parallel tests on many cores can hold all blocks at once.
-	reservationTimeout  = 2 * time.Minute
-	reservationInterval = 200 * time.Millisecond
+	reservationTimeout = 2 * time.Minute
 )
 
 // ReservePorts waits for a free Config.BasePort. Until reservation is closed, no other caller on this
 // machine gets the same ports: the reservation is a listener on the last port of the block.
-func ReservePorts() (basePort int, reservation io.Closer, err error) {
-	for deadline := time.Now().Add(reservationTimeout); time.Now().Before(deadline); time.Sleep(reservationInterval) {
+func ReservePorts(ctx context.Context) (basePort int, reservation io.Closer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	defer cancel()
+	err = PollUntilNil(ctx, func(context.Context) (err error) {
 		for _, block := range rand.Perm(blockCount) {
 			basePort = firstBlockPort + block*blockSize
 			if reservation, err = reserveBlock(basePort); err == nil {
-				return basePort, reservation, nil
+				return nil
 			}
 		}
-	}
-	return 0, nil, fmt.Errorf("no block of %d ports from %d on is free: %w", blockSize, firstBlockPort, err)
+		return fmt.Errorf("no block of %d ports from %d on is free: %w", blockSize, firstBlockPort, err)
+	})
+	return basePort, reservation, err
 }
 
 func reserveBlock(basePort int) (io.Closer, error) {

@@ -75,7 +75,7 @@ func BuildBinary(t testing.TB) string {
 // ReservePorts returns a base port for up to localcluster.MaxReservedNodes nodes, held until the test ends.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
-	basePort, reservation, err := localcluster.ReservePorts()
+	basePort, reservation, err := localcluster.ReservePorts(t.Context())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	return basePort
