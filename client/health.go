@@ -6,10 +6,23 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// HealthState classifies the whole cluster. It is empty if the nodes are too old to report it.
+type HealthState string
+
+const (
+	// HealthStateHealthy means that there is neither a fault nor a warning.
+	HealthStateHealthy HealthState = "healthy"
+	// HealthStateDegraded means that every shard serves, despite a fault or a warning.
+	HealthStateDegraded HealthState = "degraded"
+	// HealthStateUnavailable means that a shard or the catalog does not serve.
+	HealthStateUnavailable HealthState = "unavailable"
+)
+
 // Health summarizes the live nodes' last reports, which are about a second old.
 type Health struct {
-	// State is "healthy", "degraded" or "unavailable". Summary counts the shards and nodes with a fault, and Warnings has the other causes.
-	State, Summary string
+	State HealthState
+	// Summary counts the shards and nodes with a fault, and Warnings has the other causes of State.
+	Summary string
 	// Reads covers gets, and Writes puts and deletes.
 	Reads, Writes Traffic
 	// OverloadedRate is the operations a second that are refused with ErrOverloaded.
@@ -55,7 +68,7 @@ func convertMilliseconds[T int64 | float32](milliseconds T) time.Duration {
 func convertHealth(health *wire.ClusterHealth) Health {
 	traffic := health.GetTraffic()
 	return Health{
-		State: health.GetState(), Summary: health.GetSummary(),
+		State: HealthState(health.GetState().FormatName()), Summary: health.GetSummary(),
 		Reads:          Traffic{float64(traffic.GetReadRate()), convertMilliseconds(traffic.GetReadP50Ms()), convertMilliseconds(traffic.GetReadP99Ms())},
 		Writes:         Traffic{float64(traffic.GetWriteRate()), convertMilliseconds(traffic.GetWriteP50Ms()), convertMilliseconds(traffic.GetWriteP99Ms())},
 		OverloadedRate: float64(traffic.GetOverloadedRate()), Retention: convertMilliseconds(health.GetRetentionMs()),

@@ -64,7 +64,7 @@ func newStatusDocument(status client.Status) apijson.Status {
 func formatStatus(status client.Status) table {
 	rows := table{
 		{"Cluster:", formatText(status.ClusterID)},
-		{"Health:", formatText(strings.TrimSuffix(status.Health.State+": "+status.Health.Summary, ": "))},
+		{"Health:", formatText(strings.TrimSuffix(string(status.Health.State)+": "+status.Health.Summary, ": "))},
 		{"Version:", formatClusterVersion(status)},
 		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
 	}

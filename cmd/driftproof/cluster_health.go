@@ -45,7 +45,7 @@ func listShardIDs(shards []client.Shard) []string {
 }
 
 func addHealth(status apijson.Status, health client.Health) statusDocument {
-	status.Health, status.HealthSummary, status.Warnings = health.State, health.Summary, append([]string{}, health.Warnings...)
+	status.Health, status.HealthSummary, status.Warnings = string(health.State), health.Summary, append([]string{}, health.Warnings...)
 	return statusDocument{
 		Status: status, Retention: health.Retention.String(), Watermark: health.Watermark, WatermarkCause: health.WatermarkCause,
 		GarbageWriteCount: health.GarbageWriteCount, Reads: newTrafficDocument(health.Reads), Writes: newTrafficDocument(health.Writes),

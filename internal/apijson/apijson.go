@@ -294,7 +294,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		SafePoint:                 hlc.Timestamp(status.GetSafePoint()),
 		RecoveryWaits:             convertAll(status.GetRecoveryWaits(), newRecoveryWait),
 		IsCatalogUnavailable:      status.GetCatalogUnavailable(),
-		Health:                    status.GetHealth().GetState(),
+		Health:                    status.GetHealth().GetState().FormatName(),
 		HealthSummary:             status.GetHealth().GetSummary(),
 		Warnings:                  append([]string{}, status.GetHealth().GetWarnings()...),
 	}

@@ -125,11 +125,11 @@ func AssessHealth(status *wire.ClusterStatus) {
 	}
 	switch health.Summary = strings.Join(findings, ", "); {
 	case unavailableCount > 0 || status.CatalogUnavailable:
-		health.State = "unavailable"
+		health.State = wire.HealthState_HEALTH_STATE_UNAVAILABLE
 	case len(findings)+len(health.Warnings) > 0:
-		health.State = "degraded"
+		health.State = wire.HealthState_HEALTH_STATE_DEGRADED
 	default:
-		health.State = "healthy"
+		health.State = wire.HealthState_HEALTH_STATE_HEALTHY
 	}
 }
 

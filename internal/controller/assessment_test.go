@@ -58,10 +58,10 @@ func TestHealthFollowsRefusalsLatencyAndClocks(t *testing.T) {
 		status.Health = current.ClusterHealth
 		AssessHealth(status)
 		if expected == "" {
-			require.Equal(t, "healthy", status.Health.State)
+			require.Equal(t, "healthy", status.Health.State.FormatName())
 			continue
 		}
-		require.Equal(t, "degraded", status.Health.State, expected)
+		require.Equal(t, "degraded", status.Health.State.FormatName(), expected)
 		require.Len(t, current.Warnings, 1)
 		require.Contains(t, current.Warnings[0], expected)
 	}
@@ -73,8 +73,8 @@ func TestPlannedChangesAreHealthy(t *testing.T) {
 		Nodes: []*wire.NodeStatus{{Live: true, ClockHealthy: true, Mode: wire.NodeMode_NODE_MODE_DRAINED}},
 	}
 	AssessHealth(status)
-	require.Equal(t, "healthy", status.Health.State)
+	require.Equal(t, "healthy", status.Health.State.FormatName())
 	status.UnavailableShardCount++
 	AssessHealth(status)
-	require.Equal(t, []string{"unavailable", "1 shard unavailable"}, []string{status.Health.State, status.Health.Summary})
+	require.Equal(t, []string{"unavailable", "1 shard unavailable"}, []string{status.Health.State.FormatName(), status.Health.Summary})
 }

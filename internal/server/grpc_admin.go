@@ -112,7 +112,7 @@ func (s *grpcService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*p
 		}
 		response.CatalogUnavailable = status.GetCatalogUnavailable()
 		health := status.GetHealth()
-		response.Health, response.HealthSummary, response.Warnings = health.GetState(), health.GetSummary(), health.GetWarnings()
+		response.Health, response.HealthSummary, response.Warnings = health.GetState().FormatName(), health.GetSummary(), health.GetWarnings()
 		for _, wait := range status.GetRecoveryWaits() {
 			response.RecoveryWaits = append(response.RecoveryWaits, &pb.RecoveryWait{
 				NodeId: wait.NodeId, Address: wait.Address, ShardIds: wait.ShardIds, Remedy: wait.Remedy, Command: wait.Command,

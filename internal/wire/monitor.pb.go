@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HealthState int32
+
+const (
+	HealthState_HEALTH_STATE_UNSPECIFIED HealthState = 0
+	HealthState_HEALTH_STATE_HEALTHY     HealthState = 1
+	HealthState_HEALTH_STATE_DEGRADED    HealthState = 2
+	HealthState_HEALTH_STATE_UNAVAILABLE HealthState = 3
+)
+
+// Enum value maps for HealthState.
+var (
+	HealthState_name = map[int32]string{
+		0: "HEALTH_STATE_UNSPECIFIED",
+		1: "HEALTH_STATE_HEALTHY",
+		2: "HEALTH_STATE_DEGRADED",
+		3: "HEALTH_STATE_UNAVAILABLE",
+	}
+	HealthState_value = map[string]int32{
+		"HEALTH_STATE_UNSPECIFIED": 0,
+		"HEALTH_STATE_HEALTHY":     1,
+		"HEALTH_STATE_DEGRADED":    2,
+		"HEALTH_STATE_UNAVAILABLE": 3,
+	}
+)
+
+func (x HealthState) Enum() *HealthState {
+	p := new(HealthState)
+	*p = x
+	return p
+}
+
+func (x HealthState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HealthState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_monitor_proto_enumTypes[0].Descriptor()
+}
+
+func (HealthState) Type() protoreflect.EnumType {
+	return &file_internal_wire_monitor_proto_enumTypes[0]
+}
+
+func (x HealthState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HealthState.Descriptor instead.
+func (HealthState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_monitor_proto_rawDescGZIP(), []int{0}
+}
+
 // TenantRate is in operations a second.
 type TenantRate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -977,9 +1029,8 @@ type ClusterHealth struct {
 	HotShards []*ShardSummary `protobuf:"bytes,8,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
 	Warnings  []string        `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The shards that count as unavailable only because the report after a planned split or transfer is still due.
-	HandoverShardCount uint64 `protobuf:"varint,10,opt,name=handover_shard_count,json=handoverShardCount,proto3" json:"handover_shard_count,omitempty"`
-	// "healthy", "degraded" or "unavailable".
-	State string `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
+	HandoverShardCount uint64      `protobuf:"varint,10,opt,name=handover_shard_count,json=handoverShardCount,proto3" json:"handover_shard_count,omitempty"`
+	State              HealthState `protobuf:"varint,40,opt,name=state,proto3,enum=driftproof.internal.v1.HealthState" json:"state,omitempty"`
 	// Counts the shards and nodes that have a fault, such as "1 shard unavailable, 3 nodes down". Empty if there is none.
 	Summary string `protobuf:"bytes,41,opt,name=summary,proto3" json:"summary,omitempty"`
 	// Each of the next three has a few elements, highest first.
@@ -1092,11 +1143,11 @@ func (x *ClusterHealth) GetHandoverShardCount() uint64 {
 	return 0
 }
 
-func (x *ClusterHealth) GetState() string {
+func (x *ClusterHealth) GetState() HealthState {
 	if x != nil {
 		return x.State
 	}
-	return ""
+	return HealthState_HEALTH_STATE_UNSPECIFIED
 }
 
 func (x *ClusterHealth) GetSummary() string {
@@ -1220,7 +1271,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\fwrite_p50_ms\x18\a \x01(\x02R\n" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\b \x01(\x02R\n" +
-	"writeP99Ms\"\xc4\x06\n" +
+	"writeP99Ms\"\xe9\x06\n" +
 	"\rClusterHealth\x129\n" +
 	"\atraffic\x18\x01 \x01(\v2\x1f.driftproof.internal.v1.TrafficR\atraffic\x129\n" +
 	"\ahistory\x18\x02 \x03(\v2\x1f.driftproof.internal.v1.TrafficR\ahistory\x12!\n" +
@@ -1233,14 +1284,19 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"hot_shards\x18\b \x03(\v2$.driftproof.internal.v1.ShardSummaryR\thotShards\x12\x1a\n" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x120\n" +
 	"\x14handover_shard_count\x18\n" +
-	" \x01(\x04R\x12handoverShardCount\x12\x14\n" +
-	"\x05state\x18( \x01(\tR\x05state\x12\x18\n" +
+	" \x01(\x04R\x12handoverShardCount\x129\n" +
+	"\x05state\x18( \x01(\x0e2#.driftproof.internal.v1.HealthStateR\x05state\x12\x18\n" +
 	"\asummary\x18) \x01(\tR\asummary\x12K\n" +
 	"\x0elargest_shards\x18* \x03(\v2$.driftproof.internal.v1.ShardSummaryR\rlargestShards\x12C\n" +
 	"\vhot_tenants\x18+ \x03(\v2\".driftproof.internal.v1.TenantLoadR\n" +
 	"hotTenants\x12K\n" +
 	"\x0flargest_tenants\x18, \x03(\v2\".driftproof.internal.v1.TenantLoadR\x0elargestTenants\x12,\n" +
-	"\x12time_correction_ms\x18- \x01(\x03R\x10timeCorrectionMsB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x12time_correction_ms\x18- \x01(\x03R\x10timeCorrectionMs*~\n" +
+	"\vHealthState\x12\x1c\n" +
+	"\x18HEALTH_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14HEALTH_STATE_HEALTHY\x10\x01\x12\x19\n" +
+	"\x15HEALTH_STATE_DEGRADED\x10\x02\x12\x1c\n" +
+	"\x18HEALTH_STATE_UNAVAILABLE\x10\x03B0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_monitor_proto_rawDescOnce sync.Once
@@ -1254,42 +1310,45 @@ func file_internal_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_internal_wire_monitor_proto_rawDescData
 }
 
+var file_internal_wire_monitor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_monitor_proto_goTypes = []any{
-	(*TenantRate)(nil),            // 0: driftproof.internal.v1.TenantRate
-	(*GetTenantRateRequest)(nil),  // 1: driftproof.internal.v1.GetTenantRateRequest
-	(*TenantLoad)(nil),            // 2: driftproof.internal.v1.TenantLoad
-	(*Settings)(nil),              // 3: driftproof.internal.v1.Settings
-	(*GetSettingsRequest)(nil),    // 4: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil), // 5: driftproof.internal.v1.ChangeSettingsRequest
-	(*NodeMetrics)(nil),           // 6: driftproof.internal.v1.NodeMetrics
-	(*Degradation)(nil),           // 7: driftproof.internal.v1.Degradation
-	(*DiskSpace)(nil),             // 8: driftproof.internal.v1.DiskSpace
-	(*NodeHealth)(nil),            // 9: driftproof.internal.v1.NodeHealth
-	(*ShardSummary)(nil),          // 10: driftproof.internal.v1.ShardSummary
-	(*Traffic)(nil),               // 11: driftproof.internal.v1.Traffic
-	(*ClusterHealth)(nil),         // 12: driftproof.internal.v1.ClusterHealth
+	(HealthState)(0),              // 0: driftproof.internal.v1.HealthState
+	(*TenantRate)(nil),            // 1: driftproof.internal.v1.TenantRate
+	(*GetTenantRateRequest)(nil),  // 2: driftproof.internal.v1.GetTenantRateRequest
+	(*TenantLoad)(nil),            // 3: driftproof.internal.v1.TenantLoad
+	(*Settings)(nil),              // 4: driftproof.internal.v1.Settings
+	(*GetSettingsRequest)(nil),    // 5: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil), // 6: driftproof.internal.v1.ChangeSettingsRequest
+	(*NodeMetrics)(nil),           // 7: driftproof.internal.v1.NodeMetrics
+	(*Degradation)(nil),           // 8: driftproof.internal.v1.Degradation
+	(*DiskSpace)(nil),             // 9: driftproof.internal.v1.DiskSpace
+	(*NodeHealth)(nil),            // 10: driftproof.internal.v1.NodeHealth
+	(*ShardSummary)(nil),          // 11: driftproof.internal.v1.ShardSummary
+	(*Traffic)(nil),               // 12: driftproof.internal.v1.Traffic
+	(*ClusterHealth)(nil),         // 13: driftproof.internal.v1.ClusterHealth
 }
 var file_internal_wire_monitor_proto_depIdxs = []int32{
-	0,  // 0: driftproof.internal.v1.Settings.limits:type_name -> driftproof.internal.v1.TenantRate
-	0,  // 1: driftproof.internal.v1.ChangeSettingsRequest.limit:type_name -> driftproof.internal.v1.TenantRate
-	2,  // 2: driftproof.internal.v1.NodeMetrics.tenants:type_name -> driftproof.internal.v1.TenantLoad
-	8,  // 3: driftproof.internal.v1.NodeMetrics.disk:type_name -> driftproof.internal.v1.DiskSpace
-	7,  // 4: driftproof.internal.v1.NodeMetrics.degradation:type_name -> driftproof.internal.v1.Degradation
-	8,  // 5: driftproof.internal.v1.NodeHealth.disk:type_name -> driftproof.internal.v1.DiskSpace
-	7,  // 6: driftproof.internal.v1.NodeHealth.degradation:type_name -> driftproof.internal.v1.Degradation
-	11, // 7: driftproof.internal.v1.ClusterHealth.traffic:type_name -> driftproof.internal.v1.Traffic
-	11, // 8: driftproof.internal.v1.ClusterHealth.history:type_name -> driftproof.internal.v1.Traffic
-	10, // 9: driftproof.internal.v1.ClusterHealth.unavailable_shards:type_name -> driftproof.internal.v1.ShardSummary
-	10, // 10: driftproof.internal.v1.ClusterHealth.hot_shards:type_name -> driftproof.internal.v1.ShardSummary
-	10, // 11: driftproof.internal.v1.ClusterHealth.largest_shards:type_name -> driftproof.internal.v1.ShardSummary
-	2,  // 12: driftproof.internal.v1.ClusterHealth.hot_tenants:type_name -> driftproof.internal.v1.TenantLoad
-	2,  // 13: driftproof.internal.v1.ClusterHealth.largest_tenants:type_name -> driftproof.internal.v1.TenantLoad
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 0: driftproof.internal.v1.Settings.limits:type_name -> driftproof.internal.v1.TenantRate
+	1,  // 1: driftproof.internal.v1.ChangeSettingsRequest.limit:type_name -> driftproof.internal.v1.TenantRate
+	3,  // 2: driftproof.internal.v1.NodeMetrics.tenants:type_name -> driftproof.internal.v1.TenantLoad
+	9,  // 3: driftproof.internal.v1.NodeMetrics.disk:type_name -> driftproof.internal.v1.DiskSpace
+	8,  // 4: driftproof.internal.v1.NodeMetrics.degradation:type_name -> driftproof.internal.v1.Degradation
+	9,  // 5: driftproof.internal.v1.NodeHealth.disk:type_name -> driftproof.internal.v1.DiskSpace
+	8,  // 6: driftproof.internal.v1.NodeHealth.degradation:type_name -> driftproof.internal.v1.Degradation
+	12, // 7: driftproof.internal.v1.ClusterHealth.traffic:type_name -> driftproof.internal.v1.Traffic
+	12, // 8: driftproof.internal.v1.ClusterHealth.history:type_name -> driftproof.internal.v1.Traffic
+	11, // 9: driftproof.internal.v1.ClusterHealth.unavailable_shards:type_name -> driftproof.internal.v1.ShardSummary
+	11, // 10: driftproof.internal.v1.ClusterHealth.hot_shards:type_name -> driftproof.internal.v1.ShardSummary
+	0,  // 11: driftproof.internal.v1.ClusterHealth.state:type_name -> driftproof.internal.v1.HealthState
+	11, // 12: driftproof.internal.v1.ClusterHealth.largest_shards:type_name -> driftproof.internal.v1.ShardSummary
+	3,  // 13: driftproof.internal.v1.ClusterHealth.hot_tenants:type_name -> driftproof.internal.v1.TenantLoad
+	3,  // 14: driftproof.internal.v1.ClusterHealth.largest_tenants:type_name -> driftproof.internal.v1.TenantLoad
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_monitor_proto_init() }
@@ -1306,13 +1365,14 @@ func file_internal_wire_monitor_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_monitor_proto_rawDesc), len(file_internal_wire_monitor_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_monitor_proto_goTypes,
 		DependencyIndexes: file_internal_wire_monitor_proto_depIdxs,
+		EnumInfos:         file_internal_wire_monitor_proto_enumTypes,
 		MessageInfos:      file_internal_wire_monitor_proto_msgTypes,
 	}.Build()
 	File_internal_wire_monitor_proto = out.File

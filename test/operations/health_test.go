@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -34,7 +35,7 @@ func TestRefusalsAndSlowWritesDegradeTheHealth(t *testing.T) {
 					_, _ = tenant.Put(t.Context(), []byte("k"), nil) // A refusal is expected.
 				}
 				status, _ := db.Status(t.Context())
-				return status.Health.State == "degraded" && strings.Contains(strings.Join(status.Health.Warnings, "\n"), expected)
+				return status.Health.State == client.HealthStateDegraded && strings.Contains(strings.Join(status.Health.Warnings, "\n"), expected)
 			})
 			waitForStatusText(t, cluster, " healthy\n")
 		})

@@ -10,7 +10,11 @@ const POLL_INTERVAL_MS = 2000, REQUEST_TIMEOUT_MS = 8000;
 const MAX_SHARD_ROW_COUNT = 10;
 // Each kind of problem names at most this many nodes.
 const MAX_NODE_PROBLEM_COUNT = 10;
-const VERDICTS = { healthy: ["good", "Healthy"], degraded: ["warning", "Degraded"], unavailable: ["bad", "Shards unavailable"] };
+const VERDICTS = {
+  HEALTH_STATE_HEALTHY: ["good", "Healthy"],
+  HEALTH_STATE_DEGRADED: ["warning", "Degraded"],
+  HEALTH_STATE_UNAVAILABLE: ["bad", "Shards unavailable"],
+};
 const main = document.querySelector("main");
 
 // Each of problems is [style, text].
