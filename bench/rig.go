@@ -76,7 +76,7 @@ func (r *rig) newCommand(name, summary string, run func(context.Context) error) 
 	flags.StringVar(&r.binary, "binary", "", "driftproof executable (default: the one that run.sh built)")
 	flags.StringVar(&r.parentDirectory, "directory", os.TempDir(), "directory on the disk under test, for temporary data")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		ports, err := r.open()
+		ports, err := r.open(command.Context())
 		if err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func (r *rig) newCommand(name, summary string, run func(context.Context) error) 
 }
 
 // open validates the flags, assigns cores and reserves ports.
-func (r *rig) open() (ports io.Closer, err error) {
+func (r *rig) open(ctx context.Context) (ports io.Closer, err error) {
 	if r.nodeCount < replicaCount || r.nodeCount > localcluster.MaxReservedNodes {
 		return nil, fmt.Errorf("--nodes is %d, outside the range %d to %d", r.nodeCount, replicaCount, localcluster.MaxReservedNodes)
 	}
