@@ -44,7 +44,21 @@ The decoder gets one line for each read, so the line of an error is known withou
 
 ## Speed
 
-All runs shared a 32-core machine with a load average of about 50; docs/export-and-backup.md has the table. The slowest case was importing
+Three nodes and the command shared one overloaded 32-core AMD EPYC machine, at a load average of about 50 for the first table and 90 for the second.
+Each figure is the time of the command; ranges cover three runs.
+
+| Data | `import` | `export` | Full `backup` | Incremental, no change | `restore` | Peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9,000 tenants of 10 keys | 0.16 s (one tenant) | 0.07 s (one tenant) | 1.0 to 1.1 s | 1.1 s | 1.5 s | 104 MiB |
+| One tenant, 1,000,000 values of 1,000 bytes | 23 s | 7.7 to 11.4 s | 2.6 to 3.7 s | 0.2 s | 12 s | 185 MiB |
+| One tenant, 256 values of 4 MiB | 9.8 s | 5.2 to 6.3 s | 2.3 to 2.9 s | 0.07 s | 6.6 s | 242 MiB |
+
+| Data | `export-all` | `restore --tenant` of one | Peak memory |
+| --- | --- | --- | --- |
+| 9,000 tenants of 10 keys | 5.1 to 7.1 s; 2.7 s in one run with `--parallel 64` | 0.2 to 0.3 s | 66 MiB |
+| 16 tenants of 25,000 values of 1,000 bytes | 0.8 to 1.0 s | 1.3 to 1.5 s | 198 MiB |
+
+The slowest case was importing
 1,000,000 records into a new tenant, which starts in one shard: 23 s. A profile showed 2.0 of 17 CPU seconds in `context.WithTimeout` and
 1.3 s in mutexes, because 2,048 senders shared one parent context. Three alternating runs of 150,000 records:
 

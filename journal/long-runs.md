@@ -1,6 +1,15 @@
 # Long runs of the checks
 
-[Testing](../docs/testing.md#largest-runs) gives one figure for each check. This file keeps the others.
+## After `11d02b0`
+
+None found a violated promise.
+
+| Check | Size | Commit |
+| --- | --- | --- |
+| Simulation | 3,000 mixed seeds, 500 of splits and merges, 600 of exact snapshots, 600 of lost nodes and 300 of rebuilds | `2040203` |
+| Chaos | [111 minutes with every fault, and two hours without restarts](duration.md#runs-that-count-the-live-keys) | `d4e1961`, `627ea2c` |
+| Black box | 34 million operations in 25 runs on 3 to 9 nodes. Three runs failed by [a fault of the test](independent-check.md) | `2040203` |
+| `parcel` and `verify` on 600 machines, with [power losses and other faults](fleet-peak.md) | 217 million records, about 80% of the operations | `1b25c7f` |
 
 ## Up to `11d02b0`
 
