@@ -1501,7 +1501,7 @@ type GetRequest struct {
 	At          *uint64     `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	Consistency Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=driftproof.v1.Consistency" json:"consistency,omitempty"`
 	// With at or a page token, any replica may answer, preferably one in the called node's zone. The answer
-	// is exact, but a lagging follower may give it where the leader would return below_watermark.
+	// is the same as the leader's, below_watermark included.
 	AllowFollower bool `protobuf:"varint,7,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
