@@ -6,8 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/driftproof/driftproof/internal/health"
 )
 
 // TCP repeats a lost packet after about retransmissionDelay, and after its minimum timeout if that one is lost too.
@@ -85,13 +83,5 @@ func (e *exchange) limitReceiveRate(byteCount int) {
 	}
 }
 
-// WrapSegmentCounts returns read with the retransmissions of the injected loss added. It must not be called concurrently.
-func (i *Injector) WrapSegmentCounts(read func() health.SegmentCounts) func() health.SegmentCounts {
-	var lastSentCount, injectedCount float64
-	return func() health.SegmentCounts {
-		counts := read()
-		injectedCount += (counts.Sent - lastSentCount) * float64(i.lossPercent.Load()) / 100
-		lastSentCount, counts.Retransmitted = counts.Sent, counts.Retransmitted+injectedCount
-		return counts
-	}
-}
+// GetLossShare returns the share of segments that count as retransmitted because of the injected loss.
+func (i *Injector) GetLossShare() float64 { return float64(i.lossPercent.Load()) / 100 }

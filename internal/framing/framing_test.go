@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -185,5 +186,26 @@ func TestClosingEitherEndInterruptsARead(t *testing.T) {
 		f.stop()
 		_, err = remaining.ReadFrame(nil)
 		require.ErrorIs(t, err, io.EOF)
+	})
+}
+
+func TestSegmentCountsCoverOneStreamOnce(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux counts segments")
+	}
+	runWithBothCredentials(t, framingtest.AcceptAll(framingtest.Echo), func(t *testing.T, f fixture) {
+		const frameCount = 100
+		busy, idle := f.openStream(t), f.openStream(t)
+		for range frameCount {
+			busy.SendFrame([]byte("frame"))
+			_, err := busy.ReadFrame(nil)
+			require.NoError(t, err)
+		}
+		sentCount, _ := busy.TakeSegmentCounts()
+		require.GreaterOrEqual(t, sentCount, uint32(frameCount))
+		for _, stream := range []*framingtest.Stream{busy, idle} {
+			sentCount, _ = stream.TakeSegmentCounts()
+			require.Less(t, sentCount, uint32(frameCount))
+		}
 	})
 }

@@ -46,6 +46,8 @@ type Stream struct {
 	socket     *bufferedSocket
 	reader     *bufio.Reader
 	writer     writer
+	// takenSegments belongs to TakeSegmentCounts.
+	takenSegments segmentTotals
 }
 
 func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket) *Stream {

@@ -40,3 +40,12 @@ func setOption(socket syscall.RawConn, level, option, value int) (err error) {
 	controlError := socket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, value) })
 	return errors.Join(controlError, err)
 }
+
+func readSegmentTotals(socket syscall.RawConn) (totals segmentTotals, isKnown bool) {
+	_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			totals, isKnown = segmentTotals{sent: info.Data_segs_out, retransmitted: info.Total_retrans, duplicated: info.Dsack_dups}, true
+		}
+	})
+	return totals, isKnown
+}

@@ -14,3 +14,5 @@ func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
 
 // setLowWater does nothing: on BSD, SO_RCVLOWAT also withholds data from a non-blocking read.
 func setLowWater(syscall.RawConn, int) error { return nil }
+
+func readSegmentTotals(syscall.RawConn) (segmentTotals, bool) { return segmentTotals{}, false }

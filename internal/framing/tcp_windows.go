@@ -10,3 +10,5 @@ import (
 func newTCPSocket(connection net.Conn, _ syscall.RawConn) Socket { return blockingSocket{connection} }
 
 func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
+
+func readSegmentTotals(syscall.RawConn) (segmentTotals, bool) { return segmentTotals{}, false }

@@ -84,15 +84,23 @@ func TestHoldEndsOnceThePeersAreAsSlow(t *testing.T) {
 	require.False(t, monitor.Update(makeSample(millisecond, millisecond, 50*millisecond), time.Hour+time.Second).IsDegraded())
 }
 
-func TestLossDegradesABusyNodeButNotAnIdleOne(t *testing.T) {
-	for segmentsPerSample, expected := range map[float64]Cause{500: CauseNetwork, 4: ""} {
+func TestLossDegradesOnlyABusyNodeWithSeveralLossyLinks(t *testing.T) {
+	lossy, intact, idle := SegmentCounts{Sent: 250, Retransmitted: 12.5}, SegmentCounts{Sent: 250}, SegmentCounts{Sent: 2, Retransmitted: 0.1}
+	for _, scenario := range []struct {
+		links    []SegmentCounts
+		expected Cause
+	}{
+		{[]SegmentCounts{lossy, lossy}, CauseNetwork},
+		{[]SegmentCounts{idle, lossy, idle, lossy, idle}, CauseNetwork},
+		{[]SegmentCounts{idle, idle}, ""},
+		{[]SegmentCounts{intact, lossy}, ""},
+		{[]SegmentCounts{lossy}, ""},
+	} {
 		var meter LossMeter
-		var counts SegmentCounts
 		sample := makeSample(millisecond, 3*millisecond, 3*millisecond)
 		for now := time.Hour; now < time.Hour+2*time.Second; now += 100 * millisecond {
-			counts.Sent, counts.Retransmitted = counts.Sent+segmentsPerSample, counts.Retransmitted+segmentsPerSample/20
-			sample.Loss = meter.Observe(counts, now)
+			sample.Loss = meter.Observe(scenario.links, now)
 		}
-		require.Equal(t, expected, new(Monitor).Update(sample, time.Hour).Cause)
+		require.Equal(t, scenario.expected, new(Monitor).Update(sample, time.Hour).Cause, "links %v", scenario.links)
 	}
 }

@@ -8,19 +8,18 @@ import (
 
 	"github.com/driftproof/driftproof/internal/faults"
 	"github.com/driftproof/driftproof/internal/framing"
-	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/pacing"
 )
 
 // environment is the operating system's clock, disk and network, with the injected faults if --fault-injection is set.
 type environment struct {
-	clock             *hlc.SystemClock
-	fileSystem        vfs.FS
-	dialer            framing.Dialer
-	dialOptions       []grpc.DialOption
-	serverOptions     []grpc.ServerOption
-	readSegmentCounts func() health.SegmentCounts
+	clock           *hlc.SystemClock
+	fileSystem      vfs.FS
+	dialer          framing.Dialer
+	dialOptions     []grpc.DialOption
+	serverOptions   []grpc.ServerOption
+	getInjectedLoss func() float64
 	// wrapAccepted and setFaults are nil without fault injection.
 	wrapAccepted func(context.Context, framing.Socket) (framing.Socket, error)
 	setFaults    func(faults.Settings) error
@@ -28,12 +27,12 @@ type environment struct {
 
 // newEnvironment takes the address by which the node's peers identify it in their faults.
 func newEnvironment(address string, injectsFaults bool) environment {
-	e := environment{clock: hlc.NewSystemClock(), fileSystem: pacing.NewFS(), readSegmentCounts: readSegmentCounts}
+	e := environment{clock: hlc.NewSystemClock(), fileSystem: pacing.NewFS(), getInjectedLoss: func() float64 { return 0 }}
 	if injectsFaults {
 		injector := faults.NewInjector(e.clock)
 		e.fileSystem, e.setFaults = injector.WrapFS(e.fileSystem), injector.Apply
 		e.dialOptions, e.serverOptions = injector.DialOptions(address), injector.ServerOptions()
-		e.readSegmentCounts = injector.WrapSegmentCounts(readSegmentCounts)
+		e.getInjectedLoss = injector.GetLossShare
 		e.dialer, e.wrapAccepted = injector.NewDialer(address), injector.WrapAccepted
 	}
 	return e

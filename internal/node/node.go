@@ -20,6 +20,8 @@ import (
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/exitnotice"
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/health"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/node/core"
@@ -153,7 +155,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
 		ReadCPUTime:       new(cpuMeter).readTimes,
-		ReadSegmentCounts: p.readSegmentCounts,
+		TakeSegmentCounts: p.takeSegmentCounts,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
 		Clock:             p.clock,
@@ -197,6 +199,17 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 	p.transport.Store(opened)
 	p.peerService.Attach(opened)
 	return opened
+}
+
+func (p *process) takeSegmentCounts() (links map[keyspace.NodeID]health.SegmentCounts) {
+	if latest := p.transport.Load(); latest != nil {
+		links = latest.TakeSegmentCounts()
+	}
+	for peer, link := range links {
+		link.Retransmitted += link.Sent * p.getInjectedLoss()
+		links[peer] = link
+	}
+	return links
 }
 
 func (p *process) readSample() sample {

@@ -12,7 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// minLossTraffic is the fewest requests and messages that are worth reading the segment counts for, which takes 0.4 ms.
+// minLossTraffic is the fewest requests and messages that are worth reading the segment counts for, which takes a system call for each stream.
 const minLossTraffic = 32
 
 // nodeHealth measures the node's own delays, and holds the resulting status.
@@ -76,11 +76,17 @@ func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 func (s *Store) measureLoss(peerCount int, now time.Duration) time.Duration {
 	h, trafficCount := &s.health, s.counters.requests.Load()+s.counters.messagesSent.Load()
 	switch {
-	case s.config.ReadSegmentCounts == nil || peerCount == 0:
+	case s.config.TakeSegmentCounts == nil || peerCount == 0:
 		h.loss = health.LossMeter{} // The retransmissions during a partition say nothing about the link after it.
 	case trafficCount-h.trafficCount >= minLossTraffic || now-h.segmentsReadAt >= idleTickInterval:
 		h.trafficCount, h.segmentsReadAt = trafficCount, now
-		return h.loss.Observe(s.config.ReadSegmentCounts(), now)
+		var links []health.SegmentCounts
+		for peer, link := range s.config.TakeSegmentCounts() {
+			if s.peers.Snapshot().GetPeer(peer).IsAlive() {
+				links = append(links, link)
+			}
+		}
+		return h.loss.Observe(links, now)
 	}
 	return h.loss.GetDelay(now)
 }

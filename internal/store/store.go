@@ -70,8 +70,8 @@ type Config struct {
 	BootMemory *bootmemory.File
 	// ExitToken is the secret that an observer sends after this process has exited, or nil.
 	ExitToken []byte
-	// ReadSegmentCounts is nil on a network without TCP.
-	ReadSegmentCounts func() health.SegmentCounts
+	// TakeSegmentCounts is nil on a network without TCP.
+	TakeSegmentCounts func() map[keyspace.NodeID]health.SegmentCounts
 	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
 	IsIdentityNew bool
 	Members       Members

@@ -60,6 +60,12 @@ func newSender(transport *Transport, key senderKey) *sender {
 	return &sender{transport: transport, key: key, logger: logger, notify: make(chan struct{}, 1), cancelAttempt: func(error) {}}
 }
 
+func (s *sender) getStream() *framing.Stream {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stream
+}
+
 func (s *sender) setStream(stream *framing.Stream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -11,6 +11,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -199,6 +202,22 @@ func (t *Transport) resolveAddress(to keyspace.NodeID) (string, error) {
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
 	return Stats{MessagesSent: t.messagesSent.Load(), FramesSent: t.framesSent.Load(), FramesDropped: t.framesDropped.Load()}
+}
+
+// TakeSegmentCounts returns what the open streams to each peer have sent since its previous call. It must not be called concurrently.
+func (t *Transport) TakeSegmentCounts() map[keyspace.NodeID]health.SegmentCounts {
+	t.mutex.RLock()
+	senders := slices.Collect(maps.Values(t.senders))
+	t.mutex.RUnlock()
+	links := make(map[keyspace.NodeID]health.SegmentCounts, len(senders))
+	for _, s := range senders {
+		if stream := s.getStream(); stream != nil {
+			sentCount, retransmittedCount := stream.TakeSegmentCounts()
+			link := links[s.key.to]
+			links[s.key.to] = health.SegmentCounts{Sent: link.Sent + float64(sentCount), Retransmitted: link.Retransmitted + float64(retransmittedCount)}
+		}
+	}
+	return links
 }
 
 // Close drops queued frames, fails pending calls and refuses further incoming traffic. Handler calls

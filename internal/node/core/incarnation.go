@@ -113,7 +113,7 @@ func (c *incarnation) open() (err error) {
 		GCInterval:        config.GCInterval,
 		MinLease:          config.MinLease,
 		ExitToken:         config.ExitToken,
-		ReadSegmentCounts: config.ReadSegmentCounts,
+		TakeSegmentCounts: config.TakeSegmentCounts,
 		LogKeepBytes:      config.LogKeepBytes,
 		BootMemory:        c.bootMemory,
 		IsIdentityNew:     directory.IsIdentityNew(),

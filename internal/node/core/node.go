@@ -76,7 +76,7 @@ type Config struct {
 	// These go to store.Config.
 	Batcher           store.Batcher
 	ExitToken         []byte
-	ReadSegmentCounts func() health.SegmentCounts
+	TakeSegmentCounts func() map[keyspace.NodeID]health.SegmentCounts
 	// BootDirectory is a directory of BootFS that outlives the process, but not the boot.
 	BootFS        vfs.FS
 	BootDirectory string
