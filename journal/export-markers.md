@@ -14,11 +14,21 @@ Existing exports and hand-written files must import as before, and programs read
 | Whitespace at the start or end of a line (reasoned) | Trimming removes one marker of the two, and `grep '^{'` misses a record |
 | Whitespace before `,"timestamp"` (chosen) | No JSON parser sees it. The import of 11d02b0 reads a new export |
 
-The cost is that a person does not see the markers, and that a file which has been rewritten is no longer checked. There is no record count,
-so a missing line in the middle is not detected. An empty export has no record to mark, and any byte in it would be a line that is no record.
+The cost is that a person does not see the markers, and that a file which has been rewritten is no longer checked.
+An empty export has no record to mark, and any byte in it would be a line that is no record.
 
 The first decoder took each record's text and then parsed it again: 152 to 157 MB/s, against 242 to 256 MB/s without markers.
 Keeping the last bytes that the decoder has read gives 209 to 223 MB/s (`go test ./internal/bulk -bench Decode`, three runs each, on a busy machine).
+
+## Counting the records
+
+Format 2 had no count, so an export without one of its middle lines imported with exit status 0. Format 3 writes the count into the end marker.
+
+| Option (reasoned) | Result |
+| --- | --- |
+| A sequence number in every line | It names the missing line, and stops before the later ones are written. Every line grows, and one new key changes all later lines of a `diff` |
+| A checksum | It also detects a damaged line. But it refuses a value that a user has corrected in an editor, and must ignore line endings and encodings |
+| The count, as binary whitespace (chosen) | 20 bytes for a million records. A missing line and an added one cancel out |
 
 ## Items of a scan
 

@@ -126,7 +126,7 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	}
 	// The decoder reads only when it needs to, so the record ends within its last read.
 	consumed := d.lines.recent[:len(d.lines.recent)-len(d.decoder.UnreadBuffer())]
-	return write, cmp.Or(d.markers.checkRecord(consumed, write.Line), decoded.convert(&write))
+	return write, cmp.Or(d.markers.checkRecord(decodeMarkers(consumed), write.Line), decoded.convert(&write))
 }
 
 func (r *record) convert(write *Write) error {

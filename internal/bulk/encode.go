@@ -13,21 +13,21 @@ import (
 // exportEncoder encodes one export. It retains the newest item, which may be the one that needs the end marker.
 // The result of each method is valid until the next call.
 type exportEncoder struct {
-	// retained is nil before the first item. markers are those that it is known to need.
-	retained *client.Item
-	markers  string
-	buffer   []byte
+	// retained is nil before the first item. itemCount includes it.
+	retained  *client.Item
+	itemCount int64
+	buffer    []byte
 }
 
 // encodePage keeps the last of items.
 func (e *exportEncoder) encodePage(items []client.Item) []byte {
 	e.buffer = e.buffer[:0]
 	for index := range items {
-		markers := startMarker
 		if e.retained != nil {
-			e.buffer, markers = appendRecord(e.buffer, *e.retained, e.markers), ""
+			e.buffer = appendRecord(e.buffer, *e.retained, encodeMarkers(e.itemCount, false))
 		}
-		e.retained, e.markers = &items[index], markers
+		e.retained = &items[index]
+		e.itemCount++
 	}
 	return e.buffer
 }
@@ -37,10 +37,7 @@ func (e *exportEncoder) encodeLast(isComplete bool) []byte {
 	if e.retained == nil {
 		return nil
 	}
-	if isComplete {
-		e.markers += endMarker
-	}
-	return appendRecord(e.buffer[:0], *e.retained, e.markers)
+	return appendRecord(e.buffer[:0], *e.retained, encodeMarkers(e.itemCount, isComplete))
 }
 
 // appendRecord appends item as one line of JSON. Equal arguments give equal bytes.

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +56,36 @@ func TestOnlyCompleteExportsDecode(t *testing.T) {
 			_, err = decodeBetween(lines[index:])
 			require.ErrorContains(t, err, "first record is missing")
 		}
+		for index := 1; index < len(lines)-1; index++ {
+			_, err = decodeBetween(slices.Concat(lines[:index], lines[index+1:]))
+			require.ErrorContains(t, err, fmt.Sprintf("has %d records, but was written with %d", len(lines)-1, len(lines)))
+			_, err = decodeBetween(slices.Concat(lines[:index+1], lines[index:]))
+			require.ErrorContains(t, err, fmt.Sprintf("has %d records, but was written with %d", len(lines)+1, len(lines)))
+		}
 	})
+}
+
+func TestMissingRecordIsRefusedUnlessMarkersAreRemoved(t *testing.T) {
+	for recordCount := 3; recordCount <= 70; recordCount++ {
+		var encoder exportEncoder
+		export := string(encoder.encodePage(slices.Repeat([]client.Item{{Key: []byte("a"), Value: []byte("\t"), Timestamp: 1}}, recordCount)))
+		lines := slices.Collect(strings.Lines(export + string(encoder.encodeLast(true))))
+		edited := strings.Join(slices.Delete(lines, 1, 2), "")
+		_, err := decodeAll(strings.NewReader(edited))
+		require.ErrorContains(t, err, fmt.Sprintf("has %d records, but was written with %d", recordCount-1, recordCount))
+		require.ErrorContains(t, err, "jq -c .")
+		records, err := decodeAll(strings.NewReader(strings.ReplaceAll(edited, "\t", "")))
+		require.NoError(t, err)
+		require.Len(t, records, recordCount-1)
+	}
+}
+
+func TestExportOfFormat2NeedsNoRecordCount(t *testing.T) {
+	const first, last = `{"key":"a","value":"1"` + "\t  " + `,"timestamp":"1"}`, `{"key":"b","value":"2"` + "\t\t" + `,"timestamp":"2"}`
+	_, err := decodeAll(strings.NewReader(first + "\n" + last))
+	require.NoError(t, err)
+	_, err = decodeAll(strings.NewReader(first))
+	require.ErrorContains(t, err, "its last record is missing")
 }
 
 func TestMarkersSpanInputBuffers(t *testing.T) {
@@ -75,5 +105,5 @@ func TestOtherWhitespaceIsNoMarker(t *testing.T) {
 
 func TestLaterFormatVersionIsRefused(t *testing.T) {
 	_, err := decodeAll(strings.NewReader(`{"key":"a","value":"1"` + startMarker + ` ,"timestamp":"1"}`))
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, fmt.Sprintf("format version %d", FormatVersion+1))
 }

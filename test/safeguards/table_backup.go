@@ -23,4 +23,8 @@ var backupSafeguards = []safeguard{
 		name: "export-end-marker", guard: test{"internal/bulk", "TestMarkersSpanInputBuffers"}, expected: missingFailure,
 		edits: []edit{{"internal/bulk/decode.go", "d.markers.checkEnded()", "nil"}},
 	},
+	{
+		name: "export-record-count", guard: test{"internal/bulk", "TestMissingRecordIsRefusedUnlessMarkersAreRemoved"}, expected: missingFailure,
+		edits: []edit{{"internal/bulk/markers.go", "found.recordCount != c.recordCount", "false"}},
+	},
 }

@@ -45,6 +45,7 @@ func TestImportRefusesTruncatedExport(t *testing.T) {
 	for lineCount := 1; lineCount < 4; lineCount++ {
 		require.Contains(t, f.requireFailure(strings.Join(lines[:lineCount], ""), "import", "-t", "target", "-"), "truncated")
 	}
+	require.Contains(t, f.requireFailure(lines[0]+lines[2]+lines[3], "import", "-t", "target", "-"), "has 3 records, but was written with 4")
 	f.requireSuccess(export+export, "import", "-t", "target", "-")
 	require.Equal(t, f.readTenant(source), f.readTenant(target))
 }
