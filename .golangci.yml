@@ -24,7 +24,7 @@ linters:
         foundation:
           list-mode: lax
           files: ["!$test", "**/internal/hlc/*.go", "**/internal/health/*.go", "**/internal/exitnotice/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
-            "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go", "**/internal/valuefile/*.go", "**/internal/durable/*.go"]
+            "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go", "**/internal/valuefile/*.go", "**/internal/durable/*.go", "**/internal/jsonlines/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
@@ -181,6 +181,7 @@ linters:
             - github.com/driftproof/driftproof/internal/certs
             - github.com/driftproof/driftproof/internal/faults
             - github.com/driftproof/driftproof/internal/history
+            - github.com/driftproof/driftproof/internal/jsonlines
             - github.com/driftproof/driftproof/internal/clusterversion
             - github.com/driftproof/driftproof/internal/hlc
             - github.com/driftproof/driftproof/internal/keyspace

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/jsonlines"
 )
 
 // decodeAll returns "line key=value" or "line key deleted" for each record.
@@ -60,7 +61,7 @@ func TestDecodeAcceptsSavedForms(t *testing.T) {
 }
 
 func TestDecodeNamesTheLineAndTheCause(t *testing.T) {
-	first := `{"key":"a","value":"` + strings.Repeat("x", 2*inputBufferBytes) + "\"}\n\n"
+	first := `{"key":"a","value":"` + strings.Repeat("x", 2*jsonlines.BufferBytes) + "\"}\n\n"
 	for _, test := range [][2]string{
 		{`{"key":"a","value":"1`, "truncated"},
 		{`[`, "truncated"},
@@ -80,7 +81,7 @@ func TestDecodeNamesTheLineAndTheCause(t *testing.T) {
 		{`"text"`, "not a JSON object"},
 		{`key,value`, "malformed JSON"},
 		{`{"key":"a","value":"` + strings.Repeat("x", client.MaxValueBytes+1) + `"}`, "the limit is 4194304"},
-		{`{"key":"` + strings.Repeat("x", maxRecordBytes), "longer than the limit"},
+		{`{"key":"` + strings.Repeat("x", jsonlines.MaxRecordBytes), "longer than the limit"},
 	} {
 		records, err := decodeAll(strings.NewReader(first + test[0]))
 		require.Len(t, records, 1, test[1])

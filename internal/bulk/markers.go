@@ -14,12 +14,10 @@ import (
 
 const (
 	// FormatVersion is the version of the exports that this build writes. Version 1 has no markers, and version 2 no record count.
-	FormatVersion   = 3
-	endMarker       = "\t\t"
-	timestampPrefix = `,"timestamp":"`
-	// maxMarkedSuffixBytes exceeds the length of a record from the end of its value on.
-	maxMarkedSuffixBytes = 128
-	editedExportHint     = "If the file was edited on purpose, import the output of 'jq -c . FILE', which is not checked"
+	FormatVersion    = 3
+	endMarker        = "\t\t"
+	timestampPrefix  = `,"timestamp":"`
+	editedExportHint = "If the file was edited on purpose, import the output of 'jq -c . FILE', which is not checked"
 )
 
 var (

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/jsonlines"
 )
 
 // drawExport returns the lines of an export of random pages, and checks that its markers are only whitespace.
@@ -89,7 +90,7 @@ func TestExportOfFormat2NeedsNoRecordCount(t *testing.T) {
 }
 
 func TestMarkersSpanInputBuffers(t *testing.T) {
-	for valueBytes := inputBufferBytes - 64; valueBytes < inputBufferBytes; valueBytes++ {
+	for valueBytes := jsonlines.BufferBytes - 64; valueBytes < jsonlines.BufferBytes; valueBytes++ {
 		item := client.Item{Key: []byte("a"), Value: bytes.Repeat([]byte("v"), valueBytes), Timestamp: 1 << 60}
 		_, err := decodeAll(bytes.NewReader(appendRecord(nil, item, startMarker)))
 		require.ErrorContains(t, err, "its last record is missing", valueBytes)

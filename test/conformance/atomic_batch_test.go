@@ -163,11 +163,15 @@ func (f atomicFixture) testCLI(t *testing.T) {
 		`{"key":"p/5/a","value":"text"} {"key":"cC81L2I=","value":"AAE=","encoding":"base64"}`, command).requireSuccess(t))
 	for input, expected := range map[string]string{
 		`{"key":"p/5/b","check":true,"if_absent":true}`: `condition_failed: items[1], key "p/5/b": expected the key to be absent, but it has version ` + written,
-		`{"key":"p/5/b","value":"","if_match":null}`:    `items[1]: field "if_match"`,
+		`{"key":"p/5/b","value":"","if_match":null}`:    `line 1, items[1]: field if_match is not a JSON string`,
 		`{"key":"p/5/b","value":"","delete":true}`:      "expected exactly one of",
 		`{"key":"p/5/b","value":"","encoding":"hex"}`:   `encoding is "hex"`,
-		`{"key":"p/5/b","val`:                           "unexpected EOF",
-		`[]`:                                            "expected a JSON object",
+		`{"key":"p/5/b","val`:                           "may be truncated",
+		`[[]]`:                                          "not a JSON object",
+		"\n" + `{"key":"p/5/b","deleted":true}`:         `line 2, items[1]: field "deleted" is unknown`,
+		`{"key":"p/5/b","delete":"true"}`:               "field delete is not a JSON boolean",
+		`{"value":""}`:                                  "items[1]: field key is missing",
+		`{"key":"","value":"%","encoding":"base64"}`:    "field value is not padded standard base64",
 	} {
 		require.Contains(t, f.run(t, `{"key":"p/5/a","delete":true}`+input, command).stderr, expected)
 	}
@@ -176,6 +180,11 @@ func (f atomicFixture) testCLI(t *testing.T) {
 	f.readText(t, "cluster split -t acme p/5/")
 	f.run(t, `{"key":"p/5/a","delete":true} {"key":"p/5/b","check":true,"if_match":"`+written+`"}`, command).requireSuccess(t)
 	require.Contains(t, f.run(t, "", "get -t acme p/5/a").stderr, "key_not_found")
+
+	f.run(t, "\ufeff[\r\n"+`{"key":"p/5/a","value":"1"}, {"key":"p/5/b","value":"2"}]`, command).requireSuccess(t)
+	oversized := `{"key":"p/5/a","value":"3"}` + strings.Repeat(strings.Repeat(" ", 1<<20)+`{"key":"p/5/b","delete":true}`, 32)
+	require.Contains(t, f.run(t, oversized, command).stderr, "too_large")
+	require.Equal(t, []string{"1", "2"}, []string{f.readText(t, "get -t acme p/5/a"), f.readText(t, "get -t acme p/5/b")})
 }
 
 // BenchmarkAtomicBatch sends one batch of 1 KiB values at a time to three nodes.

@@ -1,11 +1,11 @@
-package bulk
+package jsonlines
 
 import (
 	"bytes"
 	"fmt"
 )
 
-// archiveFormats are told by their first bytes, which start no JSON text.
+// archiveFormats are identified by their first bytes, which start no JSON text.
 var archiveFormats = []struct{ signature, name, command string }{
 	{"\x1f\x8b", "gzip", "gzip -dc"},
 	{"PK\x03\x04", "zip", "unzip -p"},
@@ -19,7 +19,7 @@ var archiveFormats = []struct{ signature, name, command string }{
 func checkUncompressed(start []byte) error {
 	for _, format := range archiveFormats {
 		if bytes.HasPrefix(start, []byte(format.signature)) {
-			return fmt.Errorf("the input has the %s format, expected JSON Lines; use '%s FILE | driftproof import --tenant NAME -'",
+			return fmt.Errorf("the input has the %s format, expected JSON Lines; pipe '%s FILE' into this command, with - as its FILE",
 				format.name, format.command)
 		}
 	}
