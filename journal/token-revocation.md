@@ -50,3 +50,24 @@ end the exports that may still read it, so the limit is now 1,000 for each tenan
 
 Nothing bounds the total now, and the log is never compacted. Keeping only the encoded entries, which peers need anyway, takes 292 bytes for each token
 of 500,000 tenants. The decoded table without them took 350 (`BenchmarkTableMemory`). Authenticating a known token takes 225 ns in both.
+
+## Why the log is not compacted
+
+At 50 re-created tenants an hour with two tokens each, it grows by 876,000 tokens a year, or 256 MB on every node. Such a cluster needs compaction within a few years.
+Tests that use an `admin` token add nothing. These options were compared by reasoning, and none was built.
+
+| Option | Objection |
+| --- | --- |
+| Delete each revoked token's two entries | A node that has read the creation and missed the revocation would accept the token permanently. Today it stops at any gap |
+| Replace a revoked token's creation with its hash | Safe, but the log still grows. It frees nothing for deleted tenants, whose tokens nobody revokes |
+| A checkpoint entry that lists the surviving IDs, after which earlier entries are deleted | Bounded, and the design to build. See below |
+
+A checkpoint changes three things that revocation depends on:
+
+- A copy is no longer a gapless prefix. The reads of the catalog's leader, its replicas and the peers, and the push of a revocation, must each buffer entries
+  up to a checkpoint, while a deletion may run between their pages.
+- The hash of a revoked token stops a delayed retry of its creation from restoring it. Without the hash, that needs a bound on the delay, or a
+  sequence number in the request, which released clients do not send.
+- The catalog must revoke a deleted tenant's tokens once no snapshot can read it.
+
+The simulator does not run `auth`, so nothing would search these interleavings. That coverage comes first.
