@@ -31,5 +31,9 @@ Without the comparison, 3 of the first 10 random seeds fail.
 | An unset `value` in gRPC's `Put` and `WriteBatch` | Released stubs omit an empty value from the message, so a field with presence would refuse their valid writes. `WriteAtomic` has no released stub, and does refuse it |
 | Repeated flags of `node` and `workload` | Launchers append overrides |
 
+The rule for values is that an absent one is refused wherever the encoding distinguishes it from an empty one. Commit 11d02b0 promises values of 0 bytes,
+and its gRPC clients can send one only as an unset field. An opt-in through metadata would protect only callers who already know of the problem.
+`TestEveryWriteMethodStoresAnEmptyValue` fails if those two methods become strict.
+
 Parameters and flags are strict unless listed, so a new one is safe by default. Flags are checked by parsing the arguments a second time.
 Wrapping each `pflag.Value` would have changed the defaults that `--help` prints.

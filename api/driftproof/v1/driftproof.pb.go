@@ -819,6 +819,7 @@ type PutRequest struct {
 	// The client's session timestamp, or 0.
 	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Key   []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Protobuf sends an empty value as an unset one, so both store 0 bytes.
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Scoped to the tenant ID and the key, and remembered for at least the retention period.
 	// A repeat returns the first result. Reusing it for another value or operation is invalid_argument.
@@ -1060,7 +1061,7 @@ type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// Deletes the key. Excludes value.
+	// Deletes the key. Excludes value. A Write with neither stores 0 bytes.
 	Delete         bool    `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
 	IdempotencyKey string  `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	IfMatch        *uint64 `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
