@@ -62,11 +62,11 @@ func (s CredentialSource) Load() (loaded Credentials, err error) {
 
 func (s CredentialSource) loadToken() (string, error) {
 	if s.Token == "" {
-		data, err := os.ReadFile(s.TokenFile)
+		data, err := certs.ReadTextFile(s.TokenFile)
 		if err != nil {
 			return "", fmt.Errorf("read the token file: %w", err)
 		}
-		s.Token = strings.TrimPrefix(string(data), "\ufeff")
+		s.Token = string(data)
 	}
 	token := strings.TrimSpace(s.Token)
 	return token, ValidateSecret(token)

@@ -1,11 +1,18 @@
 package auth
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/driftproof/driftproof/internal/certs"
 )
 
 func TestTokenInPipeIsReadOnce(t *testing.T) {
@@ -22,4 +29,22 @@ func TestTokenInPipeIsReadOnce(t *testing.T) {
 	reloaded, err := loaded.ReloadToken()
 	require.NoError(t, err)
 	require.Equal(t, secret, reloaded.Token)
+}
+
+func TestCredentialFilesMayHaveAByteOrderMark(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, certs.CreateCA(directory, time.Hour))
+	source := CredentialSource{CAFile: filepath.Join(directory, certs.CAFile), TokenFile: filepath.Join(directory, "token")}
+	certificate, err := os.ReadFile(source.CAFile)
+	require.NoError(t, err)
+	secret, _ := GenerateSecret()
+	for _, format := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		for path, content := range map[string][]byte{source.CAFile: certificate, source.TokenFile: []byte(secret + "\r\n")} {
+			encoded, err := format.NewEncoder().Bytes(content)
+			require.NoError(t, errors.Join(err, os.WriteFile(path, encoded, 0o600)))
+		}
+		loaded, err := source.Load()
+		require.NoError(t, err, format)
+		require.Equal(t, secret, loaded.Token)
+	}
 }

@@ -84,7 +84,7 @@ func CreateNode(caDirectory, directory string, hosts []string, lifetime time.Dur
 			return fmt.Errorf("host %.300q is not a DNS name or an IP address without a port", host)
 		}
 	}
-	trusted, err := os.ReadFile(filepath.Join(caDirectory, CAFile))
+	trusted, err := ReadTextFile(filepath.Join(caDirectory, CAFile))
 	if err != nil {
 		return err
 	}

@@ -6,11 +6,23 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
+
+// ReadTextFile returns UTF-8 without a byte order mark. A file that has one may be UTF-16.
+func ReadTextFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	}
+	return data, err
+}
 
 // LoadClientConfig returns a client's configuration that trusts only the CAs in caFile.
 func LoadClientConfig(caFile string) (*tls.Config, error) {
-	data, err := os.ReadFile(caFile)
+	data, err := ReadTextFile(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("read the CA certificate: %w", err)
 	}
