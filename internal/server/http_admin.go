@@ -65,12 +65,12 @@ func decodeCreateSnapshot(in *input) operation {
 	var body struct {
 		TTL     string                       `json:"ttl"`
 		At      optionalField[hlc.Timestamp] `json:"at"`
-		IsExact bool                         `json:"exact"`
+		IsExact optionalField[bool]          `json:"exact"`
 	}
 	in.decodeBody(&body)
 	at := kv.OptionalTimestamp(body.At)
 	return in.bindSnapshotScope(func(ctx context.Context, scope snapshotScope) (response, error) {
-		snapshot, err := createSnapshot(ctx, scope, body.TTL, at, body.IsExact)
+		snapshot, err := createSnapshot(ctx, scope, body.TTL, at, body.IsExact.Value)
 		return response{status: http.StatusCreated, timestamp: snapshot.Timestamp, document: apijson.NewSnapshot(snapshot)}, err
 	})
 }

@@ -148,6 +148,7 @@ func testHTTPBadInput(t *testing.T, api *httpClient) {
 
 		{"POST", path + "/snapshots", `{"ttl":"1m","at":""}`, nil, invalid, "field at"},
 		{"POST", "/v1/snapshots", `{"ttl":"1m","at":null}`, nil, invalid, "at is null"},
+		{"POST", "/v1/snapshots", `{"ttl":"1m","exact":null}`, nil, invalid, "exact is null"},
 		{"POST", path + "/snapshots", `{}`, nil, invalid, "ttl"},
 		{"POST", path + "/snapshots", `{"ttl":60}`, nil, invalid, "ttl"},
 		{"POST", path + "/snapshots", `{"ttl":"-1s"}`, nil, invalid, "ttl"},
