@@ -61,12 +61,20 @@ func newStatusDocument(status client.Status) apijson.Status {
 	return document
 }
 
+func formatShardCounts(status client.Status) string {
+	text := fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)
+	if status.UnavailableShardCount+status.UnderReplicatedShardCount > 0 {
+		text += "; only the counts in parentheses include the catalog"
+	}
+	return text
+}
+
 func formatStatus(status client.Status) table {
 	rows := table{
 		{"Cluster:", formatText(status.ClusterID)},
 		{"Health:", formatText(strings.TrimSuffix(string(status.Health.State)+": "+status.Health.Summary, ": "))},
 		{"Version:", formatClusterVersion(status)},
-		{"Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", status.ShardCount, status.UnavailableShardCount, status.UnderReplicatedShardCount)},
+		{"Shards:", formatShardCounts(status)},
 	}
 	rows = append(rows, formatHealth(status)...)
 	rows = append(rows, formatRecoveryWaits(status.RecoveryWaits)...)

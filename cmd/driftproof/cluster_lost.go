@@ -58,10 +58,7 @@ func newClusterDeclareLostCommand() *cobra.Command {
 }
 
 func formatIDs(noun string, ids []uint64) string {
-	if len(ids) > 1 {
-		noun += "s"
-	}
-	text := noun + " " + strings.Join(apijson.FormatIDs(ids[:min(len(ids), maxListedCount)]), ", ")
+	text := pluralizeNoun(noun, len(ids)) + " " + strings.Join(apijson.FormatIDs(ids[:min(len(ids), maxListedCount)]), ", ")
 	if len(ids) > maxListedCount {
 		text += fmt.Sprintf(" and %d more", len(ids)-maxListedCount)
 	}

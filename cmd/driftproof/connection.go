@@ -117,8 +117,13 @@ func (f *tenantFlags) openTenant(ctx context.Context, cluster *client.Client, at
 func requireArguments(command *cobra.Command, arguments []string) error {
 	maximum := len(strings.Fields(command.Use)) - 1
 	minimum, isRepeated := maximum-strings.Count(command.Use, "["), strings.HasSuffix(command.Use, "...")
-	if len(arguments) < minimum || (len(arguments) > maximum && !isRepeated) {
-		return fmt.Errorf("got %d arguments, expected '%s'", len(arguments), command.UseLine())
+	hasExcess := len(arguments) > maximum && !isRepeated
+	if len(arguments) >= minimum && !hasExcess {
+		return nil
 	}
-	return nil
+	message := fmt.Sprintf("got %d %s, expected '%s'", len(arguments), pluralizeNoun("argument", len(arguments)), command.UseLine())
+	if tenant := command.Flag("tenant"); hasExcess && tenant != nil && !tenant.Changed {
+		message += "; name the tenant with --tenant"
+	}
+	return errors.New(message)
 }

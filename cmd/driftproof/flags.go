@@ -127,9 +127,12 @@ func (v *timestampValue) Type() string   { return "timestamp" }
 func (v *timestampValue) Set(text string) error {
 	if !strings.HasPrefix(text, "-") {
 		timestamp, err := hlc.Parse(text)
+		if err != nil {
+			return fmt.Errorf("%w; give a time such as 2027-01-31T00:00:00Z, or a negative duration such as -5m", err)
+		}
 		v.offset = nil
 		v.setTimestamp(timestamp)
-		return err
+		return nil
 	}
 	offset, err := time.ParseDuration(text)
 	if err != nil {

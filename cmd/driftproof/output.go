@@ -92,3 +92,10 @@ func isTerminal(stream any) bool {
 	null, nullErr := os.Stat(os.DevNull)
 	return err == nil && nullErr == nil && info.Mode()&os.ModeCharDevice != 0 && !os.SameFile(info, null)
 }
+
+func pluralizeNoun(noun string, count int) string {
+	if count == 1 {
+		return noun
+	}
+	return noun + "s"
+}

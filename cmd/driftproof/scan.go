@@ -101,13 +101,13 @@ func newHistoryCommand() *cobra.Command {
 // pageFlags are the flags of scan and history.
 type pageFlags struct {
 	*readFlags
-	limit     uint32
+	limit     int
 	pageToken string
 }
 
 func addPageFlags(command *cobra.Command) *pageFlags {
 	flags := &pageFlags{readFlags: addReadFlags(command)}
-	command.Flags().Uint32Var(&flags.limit, "limit", 0, "stop after this many items (default: no limit)")
+	command.Flags().IntVar(&flags.limit, "limit", 0, "stop after this many items (default: no limit)")
 	command.Flags().StringVar(&flags.pageToken, "page-token", "", "continue where --limit stopped, from next_page_token in the JSON output")
 	return flags
 }
@@ -116,13 +116,13 @@ type readPageFunction func(ctx context.Context, tenant *client.Tenant, limit int
 
 // printPages prints each page while it reads the next, so at most two are in memory.
 func (f *pageFlags) printPages(command *cobra.Command, format itemFormat, readPage readPageFunction) error {
-	if f.limit == 0 && command.Flags().Changed("limit") {
-		return errors.New("--limit is 0, expected a positive number; omit it for no limit")
+	if f.limit <= 0 && command.Flags().Changed("limit") {
+		return fmt.Errorf("--limit is %d, expected a positive number; omit it for no limit", f.limit)
 	}
 	return f.runOnTenant(command, func(_ context.Context, cluster *connection, tenant *client.Tenant) error {
 		remaining := math.MaxInt
 		if f.limit > 0 {
-			remaining = int(f.limit)
+			remaining = f.limit
 		}
 		output := pagePrinter{printer: cluster.printer, itemFormat: format, buffer: bufio.NewWriterSize(cluster.writer, outputBufferBytes)}
 		var printing errgroup.Group
