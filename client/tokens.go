@@ -129,14 +129,10 @@ func (c *Client) changeToken(ctx context.Context, request *wire.TokenRequest) (*
 }
 
 func (c *Client) sendTokenRequest(ctx context.Context, request *wire.TokenRequest) (*wire.TokenResponse, error) {
-	value, _ := request.MarshalVT() // Generated marshalers of proto3 messages never fail.
-	response := c.router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_TOKEN, Value: value})
-	if err := response.Err(); err != nil {
-		return nil, wrapError(ctx, err)
-	}
+	response := c.router.Do(ctx, &wire.Request{Operation: wire.Operation_OPERATION_TOKEN, Value: wire.Marshal(request)})
 	decoded := &wire.TokenResponse{}
-	if err := decoded.UnmarshalVT(response.Value); err != nil {
-		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "decode the token response: %v", err)
+	if err := response.DecodeResult(decoded); err != nil {
+		return nil, wrapError(ctx, err)
 	}
 	return decoded, nil
 }

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -118,12 +117,9 @@ func (r *replicator) sendSync(ctx context.Context, node *wire.Node, request *wir
 	if err != nil {
 		return nil, err
 	}
-	if err := encoded.Err(); err != nil {
-		return nil, err
-	}
 	response := &wire.TokenSyncResponse{}
-	if err := response.UnmarshalVT(encoded.Value); err != nil {
-		return nil, fmt.Errorf("decode the token sync response: %w", err)
+	if err := encoded.DecodeResult(response); err != nil {
+		return nil, err
 	}
 	return response, r.table.applyItems(response.Entries)
 }

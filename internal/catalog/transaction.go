@@ -132,9 +132,7 @@ func getRecord[T any, P recordPointer[T]](t *transaction, key string) (P, hlc.Ti
 }
 
 func (t *transaction) put(key string, value record) {
-	data, err := value.MarshalVT()
-	t.err = cmp.Or(t.err, err)
-	t.write(wire.Operation_OPERATION_PUT, key, data)
+	t.write(wire.Operation_OPERATION_PUT, key, wire.Marshal(value))
 }
 
 func (t *transaction) delete(key string) { t.write(wire.Operation_OPERATION_DELETE, key, nil) }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -40,24 +38,14 @@ func (s *Session) getStatus(ctx context.Context, request *wire.GetStatusRequest)
 // DeclareNodesLost returns the nodes that have not confirmed the declaration. It needs no catalog.
 func (s *Session) DeclareNodesLost(ctx context.Context, nodeIDs []uint64) ([]*wire.Node, error) {
 	unconfirmed := &wire.Directory{}
-	err := s.callAnyNode(ctx, wire.Operation_OPERATION_DECLARE_LOST, &wire.AbsentNodes{LostNodeIds: nodeIDs}, unconfirmed)
+	request := &wire.Request{Operation: wire.Operation_OPERATION_DECLARE_LOST, Value: wire.Marshal(&wire.AbsentNodes{LostNodeIds: nodeIDs})}
+	err := s.db.router.DoOnAnyNode(ctx, request).DecodeResult(unconfirmed)
 	return unconfirmed.Nodes, err
 }
 
 // RebuildShards plans or executes the replacement of the shards that have lost a majority.
 func (s *Session) RebuildShards(ctx context.Context, request *wire.RebuildRequest) (*wire.RebuildResult, error) {
 	result := &wire.RebuildResult{}
-	return result, s.callAnyNode(ctx, wire.Operation_OPERATION_REBUILD, request, result)
-}
-
-func (s *Session) callAnyNode(ctx context.Context, operation wire.Operation, request, result proto.Message) error {
-	value, err := proto.Marshal(request)
-	if err != nil {
-		return err
-	}
-	response := s.db.router.DoOnAnyNode(ctx, &wire.Request{Operation: operation, Value: value})
-	if err := response.Err(); err != nil {
-		return err
-	}
-	return proto.Unmarshal(response.Value, result)
+	response := s.db.router.DoOnAnyNode(ctx, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD, Value: wire.Marshal(request)})
+	return result, response.DecodeResult(result)
 }

@@ -65,6 +65,17 @@ func EncodeResult(result Marshaler, err error) *Response {
 	return &Response{Value: Marshal(result)}
 }
 
+// DecodeResult is the inverse of EncodeResult. A malformed value is CODE_OUTCOME_UNKNOWN, because the request was executed.
+func (r *Response) DecodeResult(result interface{ UnmarshalVT([]byte) error }) error {
+	if err := r.Err(); err != nil {
+		return err
+	}
+	if err := result.UnmarshalVT(r.Value); err != nil {
+		return Errorf(Code_CODE_OUTCOME_UNKNOWN, "decode the response as %T: %v", result, err)
+	}
+	return nil
+}
+
 // Err returns nil for CODE_OK and an *Error otherwise.
 func (r *Response) Err() error {
 	if r.Code == Code_CODE_OK {

@@ -15,11 +15,7 @@ func (d *Directory) GetAbsentNodes() *wire.AbsentNodes { return d.absentNodes.Lo
 
 // SaveAbsentNodes durably replaces the record, and keeps absent. One task at a time may call it.
 func (d *Directory) SaveAbsentNodes(absent *wire.AbsentNodes) error {
-	payload, err := absent.MarshalVT()
-	if err != nil {
-		return err
-	}
-	if err := writeRecord(d.fileSystem, d.getPath(absentNodesName), payload); err != nil {
+	if err := writeRecord(d.fileSystem, d.getPath(absentNodesName), wire.Marshal(absent)); err != nil {
 		return err
 	}
 	d.absentNodes.Store(absent)

@@ -135,10 +135,7 @@ func (d *Directory) SaveMembership(clusterID string, nodeID uint64, plan *wire.B
 
 // SaveAddresses durably replaces the address book.
 func (d *Directory) SaveAddresses(nodes []*wire.Node) error {
-	payload, err := (&wire.Directory{ClusterId: d.Identity().ClusterId, Nodes: nodes}).MarshalVT()
-	if err != nil {
-		return err
-	}
+	payload := wire.Marshal(&wire.Directory{ClusterId: d.Identity().ClusterId, Nodes: nodes})
 	return writeRecord(d.fileSystem, d.getPath(addressesName), payload)
 }
 
@@ -164,11 +161,7 @@ func (d *Directory) LoadAddresses() ([]*wire.Node, error) {
 func (d *Directory) update(modify func(*wire.Identity)) error {
 	identity := d.Identity().CloneVT()
 	modify(identity)
-	payload, err := identity.MarshalVT()
-	if err != nil {
-		return err
-	}
-	if err := writeRecord(d.fileSystem, d.getPath(identityName), payload); err != nil {
+	if err := writeRecord(d.fileSystem, d.getPath(identityName), wire.Marshal(identity)); err != nil {
 		return err
 	}
 	d.identity.Store(identity)
