@@ -7,10 +7,21 @@ import (
 	"github.com/driftproof/driftproof/internal/apijson"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // maxAtomicBodyBytes admits wire.MaxAtomicBatchBytes in base64.
 const maxAtomicBodyBytes = 8 << 20
+
+// writeAtomic refuses a put whose Value is nil, which both APIs distinguish from an empty one.
+func writeAtomic(ctx context.Context, tenant *kv.Tenant, items []kv.AtomicItem, idempotencyKey string) (hlc.Timestamp, error) {
+	for index, item := range items {
+		if item.Value == nil && !item.IsDelete && !item.IsCheck {
+			return 0, wire.InvalidArgumentf("items[%d] has no value; set value, which may be empty, or set delete or check to true", index)
+		}
+	}
+	return tenant.WriteAtomic(ctx, items, idempotencyKey)
+}
 
 func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRequest) (*pb.WriteResponse, error) {
 	items := make([]kv.AtomicItem, len(request.Items))
@@ -20,7 +31,7 @@ func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRe
 		}}
 	}
 	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.WriteResponse, error) {
-		timestamp, err := openTenant(session, request).WriteAtomic(ctx, items, request.IdempotencyKey)
+		timestamp, err := writeAtomic(ctx, openTenant(session, request), items, request.IdempotencyKey)
 		return &pb.WriteResponse{Timestamp: uint64(timestamp)}, err
 	})
 }
@@ -41,15 +52,12 @@ func decodeWriteAtomic(in *input) operation {
 	in.requireBatch("items", len(body.Items))
 	items, idempotencyKey := make([]kv.AtomicItem, len(body.Items)), in.getIdempotencyKey()
 	for index, item := range body.Items {
-		if item.Value == nil && !item.IsDelete && !item.IsCheck {
-			in.failf(`request body: items[%d] has no value; give "value", which may be "", or "delete": true, or "check": true`, index)
-		}
 		items[index] = kv.AtomicItem{IsCheck: item.IsCheck, Write: kv.Write{
 			Key: item.Key, Value: item.Value, IsDelete: item.IsDelete, IfMatch: kv.OptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent.Value,
 		}}
 	}
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
-		timestamp, err := tenant.WriteAtomic(ctx, items, idempotencyKey)
+		timestamp, err := writeAtomic(ctx, tenant, items, idempotencyKey)
 		return response{timestamp: timestamp, document: apijson.Write{Timestamp: timestamp}}, err
 	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/metadata"
@@ -23,31 +24,21 @@ func validateCall(ctx context.Context, request proto.Message) error {
 			return wire.InvalidArgumentf("metadata %s is not supported; set the request's field %s", header.key, header.field)
 		}
 	}
-	if batch, isBatch := request.(interface{ GetWrites() []*pb.Write }); isBatch {
-		for _, write := range batch.GetWrites() {
-			if err := refuseUnknownFields(write); err != nil {
-				return err
-			}
-		}
-	}
-	if batch, isAtomic := request.(*pb.WriteAtomicRequest); isAtomic {
-		for index, item := range batch.Items {
-			if err := refuseUnknownFields(item); err != nil {
-				return err
-			}
-			if item.Value == nil && !item.Delete && !item.Check {
-				return wire.InvalidArgumentf("items[%d] has no value; set value, which may be empty, or delete, or check", index)
-			}
-		}
+	switch batch := request.(type) {
+	case *pb.WriteBatchRequest:
+		return cmp.Or(refuseUnknownFields(batch.Writes...), refuseUnknownFields(request))
+	case *pb.WriteAtomicRequest:
+		return cmp.Or(refuseUnknownFields(batch.Items...), refuseUnknownFields(request))
 	}
 	return refuseUnknownFields(request)
 }
 
-func refuseUnknownFields(message proto.Message) error {
-	unknown := message.ProtoReflect().GetUnknown()
-	if len(unknown) == 0 {
-		return nil
+func refuseUnknownFields[Message proto.Message](messages ...Message) error {
+	for _, message := range messages {
+		if unknown := message.ProtoReflect().GetUnknown(); len(unknown) > 0 {
+			number, _, _ := protowire.ConsumeTag(unknown)
+			return wire.InvalidArgumentf("%s has no field %d in this node's version of the API", proto.MessageName(message).Name(), number)
+		}
 	}
-	number, _, _ := protowire.ConsumeTag(unknown)
-	return wire.InvalidArgumentf("%s has no field %d in this node's version of the API", proto.MessageName(message).Name(), number)
+	return nil
 }
