@@ -26,7 +26,7 @@ type lossDocument struct {
 }
 
 func newClusterDeclareLostCommand() *cobra.Command {
-	const summary = "Give up nodes whose disks are gone, so that no shard waits for them"
+	const summary = "Permanently retire nodes whose disks are gone, so that no shard waits for them"
 	command := &cobra.Command{
 		Use: "declare-lost NODE...", Short: summary, Args: requireArguments,
 		Long: summary + ".\nNODE is an ID or a gRPC address from 'cluster status'. The command works without the catalog, and cannot be undone:\n" +

@@ -16,7 +16,7 @@ const unlimitedText = "unlimited"
 func newClusterSetRetentionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set-retention DURATION", Short: "Change how long old versions stay readable", Args: requireArguments,
-		Long: "Change how long old versions stay readable, such as 15m or 48h. Lowering it deletes older versions for good,\n" +
+		Long: "Change how long old versions stay readable, such as 15m or 48h. Lowering it deletes older versions permanently,\n" +
 			"unless a snapshot holds them. Raising it restores nothing: the safe point pauses until it is that old.",
 	}
 	flags := addClientFlags(command, defaultTimeout)

@@ -208,7 +208,8 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 				return nil
 			}
 			for _, item := range page.Items {
-				if err := writer.Submit(bulk.Write{Tenant: tenant, Key: item.Key, Value: item.Value, IsDelete: item.Deleted, PutOption: client.IgnoreGroupLimit()}); err != nil {
+				write := bulk.Write{Tenant: tenant, Key: item.Key, Value: item.Value, IsDelete: item.Deleted, PutOption: client.IgnoreGroupLimit()}
+				if err := writer.Submit(write); err != nil {
 					return err
 				}
 			}

@@ -74,7 +74,8 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 	}
 	published, err := changeReservation(ctx, job, &wire.TenantReservationRequest{TenantId: uint64(reserved.ID), Name: name})
 	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return client.TenantInfo{}, fmt.Errorf("%w\nIf tenant %s appears with ID %d, it has all its data but no rate limit. Otherwise repeat the restore", err, name, reserved.ID)
+		return client.TenantInfo{}, fmt.Errorf("%w\nIf tenant %s appears with ID %d, it has all its data but no rate limit. Otherwise repeat the restore",
+			err, name, reserved.ID)
 	}
 	if err != nil {
 		return client.TenantInfo{}, abortReservation(ctx, job, reserved.ID, err)
@@ -125,7 +126,8 @@ func changeReservation(ctx context.Context, job bulk.Job, request *wire.TenantRe
 // abortReservation ends the reservation, even if ctx has ended, and returns cause with its consequence.
 func abortReservation(ctx context.Context, job bulk.Job, id client.TenantID, cause error) error {
 	job.Timeout = abortTimeout
-	if _, err := changeReservation(context.WithoutCancel(ctx), job, &wire.TenantReservationRequest{TenantId: uint64(id)}); err != nil && !errors.Is(err, client.ErrTenantNotFound) {
+	_, err := changeReservation(context.WithoutCancel(ctx), job, &wire.TenantReservationRequest{TenantId: uint64(id)})
+	if err != nil && !errors.Is(err, client.ErrTenantNotFound) {
 		job.Progress.Printf("warning: the reservation of tenant ID %d stays until it expires: %v", id, err)
 	}
 	return fmt.Errorf("%w\nNo tenant was created, and the cluster deletes what was written. Repeating the restore is safe", cause)

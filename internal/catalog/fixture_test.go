@@ -137,7 +137,7 @@ func (f *fixture) listFences(id uint64) (fences []*wire.Fence) {
 	return fences
 }
 
-// loseMessages drops a tenth of the responses, and delivers another tenth of the requests only after their caller has given up.
+// loseMessages drops a tenth of the responses, and delivers another tenth of the requests only after their caller has timed out.
 func (f *fixture) loseMessages(seed uint64) {
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(seed, 0))

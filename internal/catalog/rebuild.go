@@ -57,11 +57,13 @@ func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) e
 // readRecords returns the records that have prefix at timestamp at, by key.
 func readRecords[T any, P recordPointer[T]](ctx context.Context, c *Catalog, prefix string, at hlc.Timestamp) (map[string]P, error) {
 	items, err := c.scanPrefix(ctx, prefix, at)
-	records := make(map[string]P, len(items))
-	for _, item := range items {
-		if records[string(item.Key)], err = decodeItem[T, P](item); err != nil {
-			break
-		}
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := decodeItems[T, P](items)
+	records := make(map[string]P, len(decoded))
+	for index, record := range decoded {
+		records[string(items[index].Key)] = record
 	}
 	return records, err
 }

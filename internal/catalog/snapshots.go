@@ -107,7 +107,7 @@ func (c *Catalog) checkDeletedTenant(ctx context.Context, origin Origin, request
 	if !origin.IsTenantToken {
 		return nil
 	}
-	// Without this bound, renewals by a token would keep a deleted tenant's data for ever.
+	// Without this bound, renewals by a token would keep a deleted tenant's data indefinitely.
 	earliestDeletion := now.Add(time.Duration(request.TtlMs)*time.Millisecond - maxTokenSnapshotTTL)
 	item, _, err := c.readItem(ctx, tenantKey, max(at, earliestDeletion), 0)
 	if wire.CodeOf(err) == wire.Code_CODE_BELOW_WATERMARK && earliestDeletion > at { // An exact snapshot does not hold the time of the deletion.

@@ -34,7 +34,7 @@ type cluster struct {
 	// witnessMutex keeps a kill of all nodes apart from a rollback, which is detected
 	// only by a peer that remembers the newer disk (S4).
 	witnessMutex sync.Mutex
-	// lossMutex, which is taken first, keeps a reboot apart from a disk loss. Together they make a shard wait for an operator.
+	// lossMutex is locked before witnessMutex. It keeps a reboot apart from a disk loss. Together they make a shard wait for an operator.
 	lossMutex sync.Mutex
 	// hasSingleFaults is set if an impairment cannot overlap a fault that makes a second replica unavailable.
 	hasSingleFaults bool

@@ -9,7 +9,8 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// newExclusiveFault returns a fault that holds c.lossMutex. It is skipped after the end of the run, which also ends the wait for an earlier loss's repair.
+// newExclusiveFault returns a fault that holds c.lossMutex. It is skipped once ctx is done,
+// because the previous holder may then have stopped waiting for its repair.
 func newExclusiveFault(name string, inject func(*cluster, context.Context, *event) bool) fault {
 	return fault{name, func(c *cluster, ctx context.Context, e *event) bool {
 		c.lossMutex.Lock()

@@ -19,7 +19,7 @@ func (t *tenant) addCreation(r *history.Record) {
 	}
 }
 
-// addDeletion counts every attempt as a possible start, because a deletion continues after its caller has given up.
+// addDeletion counts every attempt as a possible start, because a deletion continues after its caller has timed out.
 func (t *tenant) addDeletion(r *history.Record) {
 	if t.firstDeletion == nil || r.Invoked < t.firstDeletion.Invoked {
 		t.firstDeletion = r

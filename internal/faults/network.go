@@ -179,7 +179,7 @@ func (i *Injector) wrapSocket(ctx context.Context, remote remoteEnd, socket fram
 	if err != nil {
 		return nil, err
 	}
-	// The wait withholds the handshake. Its dialer has probably given up by the end of a stall, so the stream is refused.
+	// The wait withholds the handshake. Its dialer has probably timed out by the end of a stall, so the stream is refused.
 	if remote.isInbound && i.inboundStall.isActive() {
 		defer started.cancel(nil)
 		return nil, cmp.Or(started.waitWhileStalled(), errInboundRefused)

@@ -74,7 +74,7 @@ func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, idempotenc
 		request.Operation, request.Steps = wire.Operation_OPERATION_ATOMIC_BATCH, steps
 		request.Key = keyspace.TenantID(request.TenantId).FindGroup(steps[0].Key)
 		if idempotencyKey != "" {
-			// A write to the key that equals the prefix uses the other half, so the two never share a retry record.
+			// Write uses the first half of the digest, so a write to the key that equals the group's prefix never shares this retry record.
 			digest := sha256.Sum256([]byte(idempotencyKey))
 			request.RequestId = digest[len(keyspace.RequestID{}):]
 		}

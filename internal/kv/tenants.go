@@ -75,7 +75,8 @@ func (s *Session) CreateGroupedTenant(ctx context.Context, name, delimiter strin
 	info := decodeTenant(response.Tenant)
 	s.db.names.insert(info)
 	if info.ID.GroupRule() != rule {
-		return TenantInfo{}, wire.Errorf(wire.Code_CODE_TENANT_EXISTS, "the cluster does not support key groups, and has created tenant %q without them; delete it, and upgrade the nodes", name)
+		return TenantInfo{}, wire.Errorf(wire.Code_CODE_TENANT_EXISTS,
+			"the cluster does not support key groups, and has created tenant %q without them; delete it, and upgrade the nodes", name)
 	}
 	return info, nil
 }

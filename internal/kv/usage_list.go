@@ -2,7 +2,6 @@ package kv
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -33,31 +32,42 @@ func (s *Session) ListUsage(ctx context.Context, token string, at OptionalTimest
 	if err != nil {
 		return UsagePage{}, at.CorrectError(err)
 	}
-	page, failures := UsagePage{Timestamp: position.timestamp, Tenants: make([]Usage, len(listed.Tenants))}, make([]error, len(listed.Tenants))
-	var failedIndex atomic.Int64
-	failedIndex.Store(int64(len(listed.Tenants)))
-	task.RunParallel(s.db.runtime, len(listed.Tenants), usageConcurrency, func(index int) {
-		if int64(index) > failedIndex.Load() {
-			return
+	usages, err := s.measureTenants(ctx, listed.Tenants, position.timestamp)
+	page, nextName := UsagePage{Timestamp: position.timestamp, Tenants: usages}, listed.ResumeName
+	if err != nil {
+		nextName = listed.Tenants[len(usages)].Name
+		if len(usages) == 0 {
+			failure := wire.ErrorResponse(err)
+			return UsagePage{}, wire.Errorf(failure.Code, "tenant %q: %s", nextName, failure.Message)
 		}
-		page.Tenants[index], failures[index] = s.PinTenant(decodeTenant(listed.Tenants[index])).GetUsage(ctx,
-			ReadOptions{At: Explicit(page.Timestamp)})
-		if failures[index] != nil {
-			failedIndex.Store(int64(index))
-		}
-	})
-	nextName := listed.ResumeName
-	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index == 0 {
-		failure := wire.ErrorResponse(failures[0])
-		return UsagePage{}, wire.Errorf(failure.Code, "tenant %q: %s", listed.Tenants[0].Name, failure.Message)
-	} else if index > 0 {
-		page.Tenants, nextName = page.Tenants[:index], listed.Tenants[index].Name
 	}
 	position.position = []byte(nextName)
 	if nextName != "" {
 		page.NextPageToken = position.encode(usageListDigest)
 	}
 	return page, nil
+}
+
+// measureTenants returns the usage of the tenants before the first that fails, and that one's error.
+func (s *Session) measureTenants(ctx context.Context, tenants []*wire.Tenant, at hlc.Timestamp) ([]Usage, error) {
+	usages, errs := make([]Usage, len(tenants)), make([]error, len(tenants))
+	var failedIndex atomic.Int64
+	failedIndex.Store(int64(len(tenants)))
+	task.RunParallel(s.db.runtime, len(tenants), usageConcurrency, func(index int) {
+		if int64(index) > failedIndex.Load() {
+			return
+		}
+		usages[index], errs[index] = s.PinTenant(decodeTenant(tenants[index])).GetUsage(ctx, ReadOptions{At: Explicit(at)})
+		if errs[index] != nil {
+			failedIndex.Store(int64(index))
+		}
+	})
+	for index, err := range errs {
+		if err != nil {
+			return usages[:index], err
+		}
+	}
+	return usages, nil
 }
 
 func (s *Session) findUsagePosition(ctx context.Context, token string, at OptionalTimestamp) (position pageToken, err error) {

@@ -52,9 +52,10 @@ func (c *Cluster) FindReplicaNodes(ctx context.Context, key keyspace.Key) (nodes
 	}
 	for _, replica := range route.Shard.Replicas {
 		address, _ := operator.FindAddress(replica.Node())
-		nodes = append(nodes, c.FindNode(address))
-		if replica.NodeId == route.LeaderNodeId {
-			slices.Reverse(nodes)
+		if node := c.FindNode(address); replica.NodeId == route.LeaderNodeId {
+			nodes = slices.Insert(nodes, 0, node)
+		} else {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes, nil

@@ -174,6 +174,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 	}
 }
 
+// submitRequests is a method of process so that the pool, which p.node depends on, can be created first.
 func (p *process) submitRequests(requests []*wire.Request, respond func(*wire.Response)) {
 	p.node.Submit(requests, respond)
 }

@@ -76,7 +76,8 @@ func (p *parcelWorkload) drawBatch(random *rand.Rand, group string, version clie
 		records: []history.Record{
 			{BatchID: id, Kind: history.KindDelete, Key: string(deletedKey)},
 			{BatchID: id, Kind: history.KindPut, Key: string(eventKey), Digest: p.session.computeDigest(eventValue), ValueBytes: minValueBytes},
-			{BatchID: id, Kind: history.KindPut, Key: string(recordKey), Digest: p.session.computeDigest(recordValue), ValueBytes: minValueBytes, Condition: condition, Expected: version},
+			{BatchID: id, Kind: history.KindPut, Key: string(recordKey), Digest: p.session.computeDigest(recordValue), ValueBytes: minValueBytes,
+				Condition: condition, Expected: version},
 		},
 	}
 }

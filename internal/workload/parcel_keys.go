@@ -32,7 +32,7 @@ type shipper struct {
 	// parcels[i] has sequence number oldest+i. len(parcels) >= minParcelCount.
 	parcels []hlc.Timestamp
 	oldest  uint64
-	// failedDeletes have left parcels, but may still be live.
+	// failedDeletes are no longer in parcels, but their keys may still exist.
 	failedDeletes []keyChoice
 }
 
