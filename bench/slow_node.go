@@ -126,7 +126,9 @@ func (b *slowNodeBenchmark) runCase(ctx context.Context, name string) error {
 type leadershipCounts struct{ degradations, handoffs, peerTimeouts float64 }
 
 func (s *servers) readLeadershipCounts(ctx context.Context) (counts leadershipCounts, err error) {
-	for name, count := range map[string]*float64{"degradations_total": &counts.degradations, "raft_handoffs_total": &counts.handoffs, "peer_timeouts_total": &counts.peerTimeouts} {
+	for name, count := range map[string]*float64{
+		"degradations_total": &counts.degradations, "raft_handoffs_total": &counts.handoffs, "peer_timeouts_total": &counts.peerTimeouts,
+	} {
 		if *count, err = s.sumMetric(ctx, name); err != nil {
 			break
 		}
