@@ -24,5 +24,5 @@ func TestHandshakeTimeoutClosesOnlySilentConnections(t *testing.T) {
 	for frame := ""; frame != "last"; {
 		frame = string(destination.receiveFrame(t))
 	}
-	require.EqualValues(t, 2, destination.acceptedCount.Load(), "the stream was opened again")
+	require.EqualValues(t, 1, destination.acceptedCount.Load(), "the stream was opened again")
 }

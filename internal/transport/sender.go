@@ -198,8 +198,8 @@ func (s *sender) runStream(ctx context.Context) (err error) {
 	}
 	s.setStream(stream)
 	defer s.setStream(nil)
-	stream.StartWriter(stream.AddKeepalives(s.takeFrames, acknowledgementTimeout))
-	for err = stream.SetUserTimeout(acknowledgementTimeout); err == nil; {
+	stream.StartWriter(stream.AddKeepalives(s.takeFrames, s.transport.config.StallTimeout))
+	for err = stream.SetUserTimeout(s.transport.config.StallTimeout); err == nil; {
 		err = s.waitForEvent(ctx)
 	}
 	return err

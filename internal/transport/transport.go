@@ -8,6 +8,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -54,6 +55,8 @@ type Config struct {
 	OnStream func(*framing.Stream)
 	// IdleTimeout is how long an unused stream or connection is kept. Zero means 30 s.
 	IdleTimeout time.Duration
+	// StallTimeout ends a stream whose peer acknowledges or sends nothing. Zero means 1 s.
+	StallTimeout time.Duration
 }
 
 // Stats counts outgoing traffic since New. A message is one write of one or more frames.
@@ -87,9 +90,7 @@ func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	if config.IdleTimeout == 0 {
-		config.IdleTimeout = defaultIdleTimeout
-	}
+	config.IdleTimeout, config.StallTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout), cmp.Or(config.StallTimeout, acknowledgementTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		config:      config,

@@ -43,6 +43,7 @@ type testNode struct {
 	frames      chan []byte
 	lastSender  atomic.Uint64
 
+	// acceptedCount omits a connection that carried no byte, as the spare attempt of a slow dial does.
 	acceptedCount, openCount atomic.Int64
 }
 
@@ -71,6 +72,13 @@ func startPair(t testing.TB) (source, destination *testNode) {
 	return source, destination
 }
 
+// startBlockablePair is startPair with streams that outlast a blocked receiver.
+func startBlockablePair(t testing.TB) (source, destination *testNode) {
+	source, destination = startNode(t, Config{Self: 1, StallTimeout: time.Hour}), startNode(t, Config{Self: 2, StallTimeout: time.Hour})
+	source.peerAddress.Store(destination.Addr().String())
+	return source, destination
+}
+
 func (n *testNode) Close() error { return n.Listener.Close() }
 
 func (n *testNode) Accept() (net.Conn, error) {
@@ -78,14 +86,21 @@ func (n *testNode) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.acceptedCount.Add(1)
 	n.openCount.Add(1)
-	return &countedConnection{accepted, sync.OnceFunc(func() { n.openCount.Add(-1) })}, nil
+	return &countedConnection{accepted, sync.OnceFunc(func() { n.acceptedCount.Add(1) }), sync.OnceFunc(func() { n.openCount.Add(-1) })}, nil
 }
 
 type countedConnection struct {
 	net.Conn
-	onClose func()
+	onReceive, onClose func()
+}
+
+func (c *countedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		c.onReceive()
+	}
+	return count, err
 }
 
 func (c *countedConnection) Close() error {
@@ -134,7 +149,7 @@ func (n *testNode) sendUntilDelivered(t testing.TB, destination *testNode) {
 
 // The receiver is blocked during the sends, and most frames do not fit in the socket buffers.
 func TestFramesArriveInOrderAndBatched(t *testing.T) {
-	source, destination := startPair(t)
+	source, destination := startBlockablePair(t)
 	const frameCount = 20_000
 	for index := range uint32(frameCount) {
 		source.Send(2, append(binary.BigEndian.AppendUint32(nil, index), make([]byte, 2<<10)...))
@@ -228,7 +243,7 @@ func TestLargePayloads(t *testing.T) {
 }
 
 func TestCongestedStreamDropsFramesAndDelaysNoOtherClass(t *testing.T) {
-	source, destination := startPair(t)
+	source, destination := startBlockablePair(t)
 	source.Send(2, []byte("first"))
 	require.Eventually(t, func() bool { return destination.lastSender.Load() == 1 }, testTimeout, pollInterval)
 	for frame := make([]byte, 1<<20); source.Stats().FramesDropped == 0; {
