@@ -30,16 +30,16 @@ func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.
 
 // requireService writes enough for new log segments and tables, and reads from every running node, all on new connections.
 func requireService(t *testing.T, cluster *localcluster.Cluster, credentials auth.Credentials, nodes []*localcluster.Node) {
-	ctx, value := makeContext(t), make([]byte, 1<<20)
-	tenant, err := connectClient(t, cluster, credentials).Tenant(ctx, "healthy")
+	value := make([]byte, 1<<20)
+	tenant, err := connectClient(t, cluster, credentials).Tenant(makeContext(t), "healthy")
 	require.NoError(t, err)
 	for index := range 40 {
-		_, err := tenant.Put(ctx, fmt.Append(nil, index), value)
+		_, err := tenant.Put(makeContext(t), fmt.Append(nil, index), value)
 		require.NoError(t, err, "a put failed beside the idle connections")
 	}
 	for _, node := range nodes {
 		// On a starved machine, a handshake can be evicted with the idle ones from the same address.
-		require.NoError(t, localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
+		require.NoError(t, localcluster.PollUntilNil(makeContext(t), func(ctx context.Context) error {
 			status, byteCount, err := sendHTTP(ctx, credentials, node, http.MethodGet, "/v1/tenants/healthy/keys/0", nil)
 			if err == nil && (status != http.StatusOK || byteCount != int64(len(value))) {
 				err = fmt.Errorf("%s answered with status %d and %d bytes", node.Name, status, byteCount)
