@@ -24,19 +24,26 @@ func TestNewLeaderWithSlowClockNeverUndercutsTimestamps(t *testing.T) {
 	load := harness.StartLoad(t, owner, cluster.Nodes, time.Second)
 
 	for round, failure := range []string{"kill", "pause", "partition", "kill"} {
-		leader := harness.WaitForLeader(t, cluster, owner)
-		followers := harness.ListOtherNodes(cluster, leader)
-		harness.SetClockOffset(t, leader, drift)
-		for _, follower := range followers {
-			harness.SetClockOffset(t, follower, -drift)
-		}
-		load.WaitForPuts(t, 20)
-
 		key := fmt.Sprint("key-", round)
-		before := probe.MakePut(key, "before").RequireSuccess(t, leader)
-		readTimestamp := max(before.Timestamp, hlc.FromTime(time.Now().Add(drift+readAhead)))
-		read := probe.MakeGet(key).AddParameter("at", readTimestamp)
-		require.Equal(t, "before", read.RequireSuccess(t, leader).Body)
+		var leader *localcluster.Node
+		var followers []*localcluster.Node
+		var read harness.Request
+		var readTimestamp hlc.Timestamp
+		harness.WaitUntil(t, "the node with the fast clock has served the read", func() bool {
+			leader = harness.WaitForLeader(t, cluster, owner)
+			followers = harness.ListOtherNodes(cluster, leader)
+			harness.SetClockOffset(t, leader, drift)
+			for _, follower := range followers {
+				harness.SetClockOffset(t, follower, -drift)
+			}
+			load.WaitForPuts(t, 20)
+
+			before := probe.MakePut(key, "before").RequireSuccess(t, leader)
+			readTimestamp = max(before.Timestamp, hlc.FromTime(time.Now().Add(drift+readAhead)))
+			read = probe.MakeGet(key).AddParameter("at", readTimestamp)
+			require.Equal(t, "before", read.RequireSuccess(t, leader).Body)
+			return owner.FindLeader(t, cluster, leader) == leader
+		})
 
 		switch failure {
 		case "kill":

@@ -50,31 +50,3 @@ func TestRestartOfAllNodesKeepsAllData(t *testing.T) {
 	}
 	load.Check(t, node)
 }
-
-func TestReplicaBehindTruncatedLogCatchesUpBySnapshotAndLeads(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{ShardCount: 1})
-	healthy, lagging := cluster.Nodes[:2], cluster.Nodes[2]
-	owner := harness.CreateTenant(t, healthy[0], "acme")
-	expected, deleted := owner.PutKeys(t, lagging, "kept-", 50, 64), owner.PutKeys(t, lagging, "deleted-", 50, 64)
-	beforeDeletes, past := owner.CreateSnapshot(t, lagging), maps.Clone(expected)
-	maps.Copy(past, deleted)
-	require.NoError(t, lagging.Stop())
-
-	owner.DeleteKeys(t, healthy[0], deleted)
-	maps.Copy(expected, owner.WriteUntilLogsAreTruncated(t, healthy))
-
-	harness.RestartNodes(t, cluster, lagging)
-	harness.WaitUntil(t, "a snapshot is installed", func() bool { return harness.SumMetric(t, harness.SnapshotsInstalledMetric, lagging) > 0 })
-	harness.MoveLeader(t, cluster, owner, lagging)
-	healthy[0].Kill()
-	owner.RequireContents(t, lagging, 0, expected)
-	owner.RequireContents(t, lagging, beforeDeletes, past)
-	maps.Copy(expected, owner.PutKeys(t, lagging, "later-", 50, 64))
-	require.Equal(t, lagging, owner.FindLeader(t, cluster, lagging))
-
-	// The snapshot and the entries after it survive a crash.
-	harness.RestartNodes(t, cluster, healthy[0], lagging)
-	harness.MoveLeader(t, cluster, owner, lagging)
-	owner.RequireContents(t, lagging, 0, expected)
-}

@@ -30,6 +30,7 @@ func TestRow01ResumedLeaderIssuesNothing(t *testing.T) {
 	stream.ReceiveMessage(t, &wire.ResponseBatch{})
 	before := f.owner.MakePut("key", "before").RequireSuccess(t, former)
 
+	f.transferLeader("key", former)
 	require.NoError(t, former.Pause())
 	for _, node := range others {
 		harness.SetBlockedPeers(t, node, former)

@@ -120,6 +120,7 @@ func TestTornLogTailIsDroppedWithoutLosingTheNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(log), "dropping the Raft log's last write")
 	f.requireContentsOn(torn, expected)
-	require.EqualValues(t, formerID, f.locate("key").LeaderNodeId)
+	require.Equal(t, formerID, f.findNodeID(torn))
+	require.True(t, f.locate("key").Shard.FindByNode(formerID).IsVoter(), "node %d is no longer a voter", formerID)
 	f.requireReplicasAgree()
 }

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/wire"
 	"github.com/driftproof/driftproof/test/harness"
 )
 
@@ -57,4 +59,32 @@ func TestRow15NodeWithLostDiskNeverHidesAcknowledgedWrite(t *testing.T) {
 			owner.RequireContents(t, damaged, 0, expected)
 		})
 	}
+}
+
+func TestReplicaBehindTruncatedLogCatchesUpBySnapshotAndLeads(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	healthy, lagging := f.Nodes[:2], f.Nodes[2]
+	expected, deleted := f.owner.PutKeys(t, lagging, "kept-", 50, 64), f.owner.PutKeys(t, lagging, "deleted-", 50, 64)
+	beforeDeletes, past := f.owner.CreateSnapshot(t, lagging), maps.Clone(expected)
+	maps.Copy(past, deleted)
+	require.NoError(t, lagging.Stop())
+
+	f.owner.DeleteKeys(t, healthy[0], deleted)
+	maps.Copy(expected, f.owner.WriteUntilLogsAreTruncated(t, healthy))
+
+	harness.RestartNodes(t, f.Cluster, lagging)
+	harness.WaitUntil(t, "a snapshot is installed", func() bool { return harness.SumMetric(t, harness.SnapshotsInstalledMetric, lagging) > 0 })
+	harness.MoveLeader(t, f.Cluster, f.owner, lagging)
+	healthy[0].Kill()
+	f.requireContentsOn(lagging, expected)
+	f.requirePastContentsOn(lagging, beforeDeletes, past)
+	maps.Copy(expected, f.owner.PutKeys(t, lagging, "later-", 50, 64))
+	written := f.callAsLeader(lagging, f.makeRequest(wire.Operation_OPERATION_PUT, "last"))
+	expected["last"] = harness.Version{Timestamp: hlc.Timestamp(written.Timestamp)}
+
+	// The snapshot and the entries after it survive a crash.
+	harness.RestartNodes(t, f.Cluster, healthy[0], lagging)
+	harness.MoveLeader(t, f.Cluster, f.owner, lagging)
+	f.requireContentsOn(lagging, expected)
 }

@@ -44,14 +44,21 @@ func startFixture(t *testing.T, config localcluster.Config) *fixture {
 	f := &fixture{Cluster: clustertest.Start(t, config), t: t}
 	f.operator = f.NewOperator()
 	t.Cleanup(f.operator.Close)
-	f.owner = harness.CreateTenant(t, f.Nodes[0], "acme")
 	var err error
 	f.client, err = client.Connect(f.withTimeout(harness.WaitTimeout), f.Endpoints())
 	require.NoError(t, err)
 	t.Cleanup(f.client.Close)
-	f.handle, err = f.client.Tenant(f.withTimeout(harness.WaitTimeout), f.owner.Name)
-	require.NoError(t, err)
-	return f
+	return f.withTenant(harness.CreateTenant(t, f.Nodes[0], "acme"))
+}
+
+// withTenant returns a fixture for owner on the same cluster.
+func (f *fixture) withTenant(owner harness.Tenant) *fixture {
+	f.t.Helper()
+	handle, err := f.client.Tenant(f.withTimeout(harness.WaitTimeout), owner.Name)
+	require.NoError(f.t, err)
+	other := *f
+	other.owner, other.handle = owner, handle
+	return &other
 }
 
 // startCleaningFixture is startFixture with a retention of seconds.
@@ -200,10 +207,16 @@ func (f *fixture) requireWriteAbove(key string, node *localcluster.Node, read ha
 // requireContentsOn makes node lead every shard of the tenant, and requires that it shows expected.
 func (f *fixture) requireContentsOn(node *localcluster.Node, expected map[string]harness.Version) {
 	f.t.Helper()
-	at := f.owner.CreateSnapshot(f.t, node) // The scans may outlast a retention of seconds.
+	f.requirePastContentsOn(node, f.owner.CreateSnapshot(f.t, node), expected) // The scans may outlast a retention of seconds.
+}
+
+func (f *fixture) requirePastContentsOn(node *localcluster.Node, at hlc.Timestamp, expected map[string]harness.Version) {
+	f.t.Helper()
 	actual := map[string]harness.Version{}
 	for key, hasMore := "", true; hasMore; {
-		page := f.scanPageOn(node, key, at)
+		scan := f.makeRequest(wire.Operation_OPERATION_SCAN, key)
+		scan.At = uint64(at)
+		page := f.callAsLeader(node, scan)
 		for _, item := range page.Items {
 			actual[string(item.Key)] = harness.Version{Value: string(item.Value), Timestamp: hlc.Timestamp(item.Timestamp)}
 		}
@@ -213,18 +226,25 @@ func (f *fixture) requireContentsOn(node *localcluster.Node, expected map[string
 	require.True(f.t, maps.Equal(expected, actual), "the %d keys on %s differ from the %d expected ones", len(actual), node.Name, len(expected))
 }
 
-// scanPageOn returns a page that node itself has read as leader. The HTTP API would forward the
-// request once the balancer has moved the leadership away.
-func (f *fixture) scanPageOn(node *localcluster.Node, key string, at hlc.Timestamp) (page *wire.Response) {
+// callAsLeader repeats request until node itself has answered it as leader. The HTTP API would forward the
+// request once balancing or the node's health has moved the leadership away.
+func (f *fixture) callAsLeader(node *localcluster.Node, request *wire.Request) (response *wire.Response) {
 	f.t.Helper()
-	harness.WaitUntil(f.t, fmt.Sprintf("%s answers a scan from key %q", node.Name, key), func() bool {
+	key := string(request.Key)
+	harness.WaitUntil(f.t, fmt.Sprintf("%s answers %s of key %q", node.Name, request.Operation, key), func() bool {
 		f.transferLeader(key, node)
-		scan := f.makeRequest(wire.Operation_OPERATION_SCAN, key)
-		scan.ShardId, scan.At = f.locate(key).Shard.ShardId, uint64(at)
-		page = f.operator.DoOnNode(f.withTimeout(attemptTimeout), f.findNodeID(node), scan)
-		return page.Code == wire.Code_CODE_OK
+		attempt := request.CloneVT()
+		attempt.ShardId = f.locate(key).Shard.ShardId
+		response = f.operator.DoOnNode(f.withTimeout(attemptTimeout), f.findNodeID(node), attempt)
+		return response.Code == wire.Code_CODE_OK
 	})
-	return page
+	return response
+}
+
+// countLeaderChanges counts the handoffs and campaigns that nodes have begun.
+func countLeaderChanges(t *testing.T, nodes ...*localcluster.Node) float64 {
+	t.Helper()
+	return harness.SumMetric(t, "driftproof_raft_handoffs_total", nodes...) + harness.SumMetric(t, harness.ElectionsMetric, nodes...)
 }
 
 func (f *fixture) requireReplicasAgree() {

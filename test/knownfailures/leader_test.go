@@ -87,6 +87,7 @@ func TestRow13IsolatedLeaderCannotRemoveItsPeers(t *testing.T) {
 	}
 
 	// The first requests arrive while the leader still has its lease.
+	f.transferLeader("key", isolated)
 	f.isolate(isolated)
 	var requests sync.WaitGroup
 	for _, request := range append(removals, f.makeRequest(wire.Operation_OPERATION_PUT, "minority")) {

@@ -43,6 +43,8 @@ func TestRow10MergeAndSplitKeepReadPromises(t *testing.T) {
 		f.transferLeader(right, fast)
 		// The left shard would otherwise stay above the read by its own earlier promise.
 		time.Sleep(2*drift + readLead)
+		f.transferLeader(left, slow)
+		f.transferLeader(right, fast)
 		read, answer = f.readAhead(right, fast, drift+readLead)
 		f.merge(left, right)
 		f.requireWriteAbove(right, slow, read, answer)

@@ -25,14 +25,21 @@ func TestRow14StalledMajorityRefusesWritesAtCeiling(t *testing.T) {
 
 	for _, includesLeader := range []bool{false, true} {
 		load.WaitForPuts(t, 20)
-		leader := harness.WaitForLeader(t, cluster, owner)
-		stalled := harness.ListOtherNodes(cluster, leader)
-		if includesLeader {
-			stalled = cluster.Nodes
-		}
-		probe.MakePut("key", "before").RequireSuccess(t, leader)
-		harness.SetDiskStall(t, time.Hour, stalled...)
-		stallStart := time.Now()
+		var leader *localcluster.Node
+		var stalled []*localcluster.Node
+		var stallStart time.Time
+		harness.WaitUntil(t, "the stall begins under a known leader", func() bool {
+			harness.SetDiskStall(t, 0, stalled...)
+			changeCount := countLeaderChanges(t, cluster.Nodes...)
+			leader = harness.WaitForLeader(t, cluster, owner)
+			if stalled = harness.ListOtherNodes(cluster, leader); includesLeader {
+				stalled = append(stalled, leader)
+			}
+			probe.MakePut("key", "before").RequireSuccess(t, leader)
+			harness.SetDiskStall(t, time.Hour, stalled...)
+			stallStart = time.Now()
+			return countLeaderChanges(t, cluster.Nodes...) == changeCount
+		})
 		ceilingBound := hlc.FromTime(stallStart.Add(harness.MaxCeilingLead))
 		time.Sleep(stallDuration)
 
@@ -69,11 +76,20 @@ func TestRow14StalledLeaderHandsOverBusyAndIdleShards(t *testing.T) {
 	stalled, healthy := f.Nodes[0], f.Nodes[1]
 	f.split("z")
 	load := harness.StartLoad(t, f.owner, f.Nodes, 300*time.Millisecond)
-	for _, duration := range []time.Duration{stallDuration, longStall} {
+	transferLeaders := func() {
 		f.transferLeader("node", stalled)
 		f.transferLeader(idleKey, stalled)
+	}
+	for _, duration := range []time.Duration{stallDuration, longStall} {
+		transferLeaders()
+		changeCount := countLeaderChanges(t, f.Nodes...)
 		time.Sleep(3 * harness.MaxCeilingLead) // The idle shard's last ceiling expires.
 		load.WaitForPuts(t, 20)
+		// Balancing often moves one of the two. Looking up the idle shard would wake it, so that is done only after a move.
+		if countLeaderChanges(t, f.Nodes...) != changeCount {
+			transferLeaders()
+			load.WaitForPuts(t, 20)
+		}
 
 		start := time.Now()
 		harness.SetDiskStall(t, time.Hour, stalled)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
 )
 
@@ -17,8 +16,8 @@ import (
 func TestRow09CleanupNeverErasesRecreatedTenantOnLaggingReplica(t *testing.T) {
 	const keyCount, incarnationCount = 200, 100
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{ShardCount: 1, Retention: harness.ShortRetention, GCInterval: harness.ShortGCInterval})
-	healthy, lagging := cluster.Nodes[0], cluster.Nodes[2]
+	f := startCleaningFixture(t)
+	healthy, lagging := f.Nodes[0], f.Nodes[2]
 	first, neighbor := harness.CreateTenant(t, lagging, "onboarding"), harness.CreateTenant(t, lagging, "neighbor")
 	oldData := first.PutKeys(t, lagging, "key-", 2*keyCount, 64)
 	neighborData := neighbor.PutKeys(t, lagging, "key-", keyCount, 64)
@@ -46,13 +45,13 @@ func TestRow09CleanupNeverErasesRecreatedTenantOnLaggingReplica(t *testing.T) {
 	first.MakeRequest(http.MethodDelete, "").AddParameter("id", first.ID).RequireCode(t, lagging, "tenant_not_found")
 
 	current.WaitForWatermark(t, healthy, currentData["fresh"].Timestamp)
-	for _, node := range cluster.Nodes {
+	for _, node := range f.Nodes {
 		harness.WaitUntil(t, node.Name+" has swept", func() bool { return harness.SumMetric(t, harness.VersionsRemovedMetric, node) >= keyCount })
 	}
 	for _, leader := range []*localcluster.Node{lagging, healthy} {
-		harness.MoveLeader(t, cluster, current, leader)
-		current.RequireContents(t, leader, 0, currentData)
-		neighbor.RequireContents(t, leader, 0, neighborData)
+		harness.MoveLeader(t, f.Cluster, current, leader)
+		f.withTenant(current).requireContentsOn(leader, currentData)
+		f.withTenant(neighbor).requireContentsOn(leader, neighborData)
 		first.MakeGet("key-000000").AddParameter("at", oldData["key-000000"].Timestamp).RequireCode(t, leader, "below_watermark")
 	}
 }

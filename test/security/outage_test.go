@@ -17,7 +17,8 @@ func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
 	_, err := f.admin.RevokeToken(f.ctx, revokedID)
 	require.NoError(t, err)
 	valid, _ := f.createToken(client.RoleMonitor, "")
-	// The leader has applied every entry that it has acknowledged.
+	_, err = f.admin.CheckReplicas(f.ctx, testTimeout) // It waits until every replica, and so any later leader, has applied the tokens.
+	require.NoError(t, err)
 	shards, err := f.admin.ListShards(f.ctx)
 	require.NoError(t, err)
 	status, err := f.admin.Status(f.ctx)

@@ -64,6 +64,11 @@ func TestFollowerAnswersWithoutLeader(t *testing.T) {
 			require.NoError(t, node.Pause())
 		}
 	}
+	// The leadership may have moved to this node, which then steps down.
+	require.Eventually(t, func() bool {
+		leaderCount, err := follower.ReadMetric(t.Context(), "driftproof_leaders")
+		return err == nil && leaderCount == 0
+	}, waitTimeout, 10*time.Millisecond)
 
 	require.Equal(t, expected, f.readTenant(local, client.At(at), client.AllowFollower()))
 	for range 4 {
