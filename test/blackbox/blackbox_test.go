@@ -224,10 +224,13 @@ func recordRun(t *testing.T, c *cluster, r *recorder) {
 		cluster: c, recorder: r, random: rand.New(rand.NewPCG(*seedFlag, 0)), isLongRun: *durationFlag > 0,
 		writer: pool.makeClient(protocolGo), selection: regexp.MustCompile(*faultsFlag),
 	}
+	for range burstWriterCount {
+		faults.burstWriters = append(faults.burstWriters, pool.makeClient(protocolGo))
+	}
 	for faults.runRound(); r.readClock() < *durationFlag; {
 		faults.runRound()
 	}
-	r.waitForOperation(t, "a split between key groups", (*operation).isGroupSplit)
+	waitUntil(t, "a split between key groups", r.newSearch((*operation).isGroupSplit))
 	pool.stopClients()
 	c.stopNodes(syscall.SIGKILL, c.nodes...)
 	c.startNodes(c.nodes...)

@@ -18,12 +18,13 @@ import (
 // injector applies faults in an order that the seed determines.
 type injector struct {
 	*cluster
-	recorder  *recorder
-	random    *rand.Rand
-	writer    *client        // for faults that require successful writes
-	selection *regexp.Regexp // of the names of the faults to inject
-	isLongRun bool
-	splits    sync.WaitGroup
+	recorder     *recorder
+	random       *rand.Rand
+	writer       *client        // for faults that require successful writes
+	selection    *regexp.Regexp // of the names of the faults to inject
+	burstWriters []*client
+	isLongRun    bool
+	splits       sync.WaitGroup
 }
 
 type fault struct {
@@ -187,6 +188,7 @@ func (i *injector) runRound() {
 		i.interruptMerge()
 	}
 	i.interruptCleaning()
+	i.readLargeKeys()
 	i.injectEach(overlappingFaults, exclusiveFaults, func() {})
 	i.injectEach(append([]fault{rebootFault}, leaseFaults...), slices.Concat(clockFaults, restartFaults), i.waitForRecovery)
 }

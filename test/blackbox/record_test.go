@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"testing"
 	"time"
 )
 
@@ -194,17 +193,19 @@ func (r *recorder) appendEvent(o operation) {
 	r.appendOperation(&o)
 }
 
-func (r *recorder) waitForOperation(t *testing.T, description string, matches func(*operation) bool) {
+// newSearch returns a function that fails until an operation of the record matches.
+func (r *recorder) newSearch(matches func(*operation) bool) func() error {
 	searchedCount := 0
-	waitUntil(t, description, func() error {
+	return func() error {
 		r.mutex.Lock()
 		added := r.record.Operations[searchedCount:]
 		r.mutex.Unlock()
-		if searchedCount += len(added); !slices.ContainsFunc(added, matches) {
-			return fmt.Errorf("none of %d operations matches", searchedCount)
+		if slices.ContainsFunc(added, matches) {
+			return nil
 		}
-		return nil
-	})
+		searchedCount += len(added)
+		return fmt.Errorf("none of %d operations matches", searchedCount)
+	}
 }
 
 // writeFile stores the operations as JSON Lines.
