@@ -39,6 +39,7 @@ type rig struct {
 	profilePath     string
 	binary          string
 	parentDirectory string
+	allowsTmpfs     bool
 	needsFaults     bool
 	// stopsNodes is set if node processes end during a run, whose server CPU time is then not measured.
 	stopsNodes bool
@@ -75,6 +76,7 @@ func (r *rig) newCommand(name, summary string, run func(context.Context) error) 
 	flags.StringVar(&r.profilePath, "profile", "", "file for a CPU profile of node 1 under load; each run overwrites it")
 	flags.StringVar(&r.binary, "binary", "", "driftproof executable (default: the one that run.sh built)")
 	flags.StringVar(&r.parentDirectory, "directory", os.TempDir(), "directory on the disk under test, for temporary data")
+	flags.BoolVar(&r.allowsTmpfs, "allow-tmpfs", false, "accept a --directory in memory, to measure without the disk that all nodes share")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ports, err := r.open(command.Context())
 		if err != nil {
@@ -96,7 +98,7 @@ func (r *rig) open(ctx context.Context) (ports io.Closer, err error) {
 	}
 	err = errors.Join(checkPositive("cores-per-node", r.coresPerNode), checkPositive("shards", r.shardCount),
 		checkPositive("load-processes", r.loadProcessCount), checkPositive("retention", r.retention),
-		checkPositive("gc-interval", r.gcInterval), checkRealDisk(r.parentDirectory))
+		checkPositive("gc-interval", r.gcInterval), checkRealDisk(r.parentDirectory, r.allowsTmpfs))
 	if err != nil {
 		return nil, err
 	}
@@ -144,14 +146,18 @@ func checkPositive[T int | float64 | time.Duration](flag string, value T) error 
 	return fmt.Errorf("--%s is %v, expected a value above 0", flag, value)
 }
 
-func checkRealDisk(directory string) error {
+func checkRealDisk(directory string, allowsTmpfs bool) error {
 	var fileSystem unix.Statfs_t
 	if err := unix.Statfs(directory, &fileSystem); err != nil {
 		return fmt.Errorf("--directory %s: %w", directory, err)
 	}
-	if fileSystem.Type == unix.TMPFS_MAGIC {
+	if fileSystem.Type != unix.TMPFS_MAGIC {
+		return nil
+	}
+	if !allowsTmpfs {
 		return fmt.Errorf("--directory %s is on tmpfs, where a sync does nothing; choose a directory on a disk", directory)
 	}
+	fmt.Println("WARNING: --directory is on tmpfs, where a sync does nothing. The figures are not comparable with those of a disk.")
 	return nil
 }
 

@@ -65,7 +65,7 @@ func newShapesCommand() *cobra.Command {
 	flags.DurationVar(&b.duration, "duration", 90*time.Second, "measured time")
 	flags.IntVar(&b.jumpSeconds, "jump-seconds", 15, "time for which the shape moving stays in one range")
 	flags.BoolVar(&b.hasExport, "export", false, "scan whole tenants beside the calls")
-	flags.BoolVar(&b.hasTimeline, "timeline", false, "print the p99s of each second")
+	flags.BoolVar(&b.hasTimeline, "timeline", false, "print each second's p99s, failed calls and leader load of each node")
 	flags.StringVar(&b.changeName, "change", "none", "after the warm-up: add, decommission or kill a node")
 	flags.IntVar(&b.idleMiB, "idle-mib", 0, "MiB of further values, which get no requests")
 	return command
@@ -154,6 +154,8 @@ type placementChanges struct {
 	// shardCounts has one element for each poll.
 	shardCounts []int
 	histories   map[uint64]*shardHistory
+	// leaderRates holds the reported requests a second of each node, for each second since startedAt.
+	leaderRates map[int]map[uint64]int
 }
 
 type shardHistory struct {
@@ -212,15 +214,18 @@ func (b *shapesBenchmark) observePlacement(ctx context.Context, target *servers,
 	readCPUSeconds, readMessages := target.startCounter(ctx, "process_cpu_seconds_total"), target.startCounter(ctx, "driftproof_transport_messages_sent_total")
 	initialDiskBytes, diskError := readDeviceWrites(b.directory)
 	shards, err := connection.ListShards(ctx)
-	changes = placementChanges{startedAt: time.Now(), histories: map[uint64]*shardHistory{}}
+	changes = placementChanges{startedAt: time.Now(), histories: map[uint64]*shardHistory{}, leaderRates: map[int]map[uint64]int{}}
 	if err := errors.Join(err, diskError, nodeChanges[b.changeName](ctx, target, connection)); err != nil {
 		return changes, err
 	}
 	for previousPollAt := changes.startedAt; time.Since(changes.startedAt) < b.duration; {
 		changes.shardCounts = append(changes.shardCounts, len(shards)-1)
+		rates := map[uint64]int{}
 		for _, shard := range shards[1:] {
 			changes.recordShard(shard, previousPollAt)
+			rates[shard.LeaderNodeID] += int(shard.RequestRate)
 		}
+		changes.leaderRates[int(time.Since(changes.startedAt).Seconds())] = rates
 		previousPollAt = time.Now()
 		if err := sleep(ctx, shardPollInterval); err != nil {
 			return changes, err
@@ -294,7 +299,16 @@ func (b *shapesBenchmark) printFigures(t *traffic, samples []*sample, changes pl
 			changes.copiedBytes/(1<<20)/changes.settledAt.Sub(changes.copyingAt).Seconds(), t.formatP99s(samples, changes.startedAt.Add(-b.warmup/2), changes.startedAt),
 			t.formatP99s(samples, changes.startedAt, changes.settledAt), t.formatP99s(samples, changes.copyingAt, changes.settledAt))
 	}
-	for start := changes.startedAt.Add(-b.warmup); b.hasTimeline && start.Before(changes.startedAt.Add(b.duration)); start = start.Add(time.Second) {
-		fmt.Printf("    %s %+4.0fs %s\n", start.Format("15:04:05.0"), start.Sub(changes.startedAt).Seconds(), t.formatP99s(samples, start, start.Add(time.Second)))
+	if b.hasTimeline {
+		b.printTimeline(t, samples, changes)
+	}
+}
+
+func (b *shapesBenchmark) printTimeline(t *traffic, samples []*sample, changes placementChanges) {
+	for second := range slices.Chunk(samples, b.rate) {
+		start := second[0].start
+		offset := int(math.Round(start.Sub(changes.startedAt).Seconds()))
+		fmt.Printf("    %s %+4ds %s failed=%d leader_rates=%v\n", start.Format("15:04:05.0"), offset,
+			t.formatP99s(samples, start, start.Add(time.Second)), countFailedSamples(second), changes.leaderRates[offset])
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// One call in scanPeriod is a scan of shortScanItems keys.
 	scanPeriod, shortScanItems = 101, 50
 	burstPeriodSeconds         = 5
+	// One call in insertPeriod of the shape drifting adds a key, as in parcel.
+	insertPeriod = 56
 )
 
 // shape is one kind of traffic.
@@ -41,6 +43,7 @@ var shapes = []shape{
 	{name: "moving", tenantCount: 1, loadedCount: shapeKeyCount, writePeriod: 4, selectKey: func(t *traffic, callIndex int) int {
 		return t.drawInteger(-1-callIndex/t.rate/t.jumpSeconds, shapeKeyCount-hotKeyCount) + t.drawInteger(callIndex, hotKeyCount)
 	}},
+	{name: "drifting", tenantCount: 1, loadedCount: hotKeyCount, writePeriod: 4, selectKey: (*traffic).selectRecentKey},
 	{name: "hot_key", tenantCount: 1, loadedCount: shortScanItems, writePeriod: 10, selectKey: func(*traffic, int) int { return 0 }},
 	{name: "hot_key_followers", tenantCount: 1, loadedCount: shortScanItems, writePeriod: 10, readsFollowers: true, selectKey: func(*traffic, int) int { return 0 }},
 	{name: "bulk_load", tenantCount: 1, writePeriod: 1, selectKey: func(t *traffic, callIndex int) int { return t.drawInteger(callIndex, keyStride) }},
@@ -73,6 +76,16 @@ func (t *traffic) getTimestamp(callIndex, tenthCount int) *atomic.Uint64 {
 // drawInteger returns the same value below limit for the same seed and stream.
 func (t *traffic) drawInteger(stream, limit int) int {
 	return rand.New(rand.NewPCG(t.seed, uint64(stream))).IntN(limit)
+}
+
+// selectRecentKey appends a key, or draws one of the hotKeyCount newest, with a probability that falls with its age.
+func (t *traffic) selectRecentKey(callIndex int) int {
+	newestIndex := hotKeyCount + callIndex/insertPeriod
+	if callIndex%insertPeriod == 0 {
+		return newestIndex
+	}
+	age := t.drawInteger(callIndex, hotKeyCount)
+	return newestIndex - age*age/hotKeyCount
 }
 
 func (t *traffic) isIdle(callIndex int) bool {
