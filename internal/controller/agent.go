@@ -24,7 +24,7 @@ const (
 	// retrySpacing times the node count is the longest interval after failed reports.
 	retrySpacing = 3 * reportSpacing / 2
 	// newsInterval separates the checks for an early report.
-	newsInterval = 600 * time.Millisecond
+	newsInterval = 300 * time.Millisecond
 	// leaderlessDelay is how long a replica has no leader before the agent asks whether it has been removed.
 	leaderlessDelay = 3 * time.Second
 	// auditCount is how many other replicas each report asks about, in turn. A removed one may still have a leader recorded.
@@ -169,7 +169,7 @@ func (a *Agent) Run(ctx context.Context) {
 
 // awaitNextReport ends a long interval early if placement is waiting for this node's news.
 func (a *Agent) awaitNextReport(ctx context.Context, interval time.Duration) error {
-	for ; interval > steadyReportInterval; interval -= newsInterval {
+	for isLong := interval > steadyReportInterval; isLong && interval > newsInterval; interval -= newsInterval {
 		if err := a.config.Runtime.Sleep(ctx, newsInterval); err != nil || (a.baseSequence != 0 && a.hasPlacementChange()) {
 			return err
 		}
@@ -177,7 +177,7 @@ func (a *Agent) awaitNextReport(ctx context.Context, interval time.Duration) err
 	return a.config.Runtime.Sleep(ctx, interval)
 }
 
-// hasPlacementChange reports whether a served shard has a term, descriptor or load split key that the controller lacks.
+// hasPlacementChange reports whether a served shard has a term, a descriptor or parts that the controller lacks.
 func (a *Agent) hasPlacementChange() bool {
 	return slices.ContainsFunc(a.config.Store.ListReplicas(), func(replica store.ReplicaStatus) bool {
 		if !replica.IsLeader || !replica.IsServing {
@@ -185,7 +185,7 @@ func (a *Agent) hasPlacementChange() bool {
 		}
 		route, last := replica.Route, a.acknowledged[replica.Route.Shard.ID()]
 		return last == nil || last.term != route.Term || last.generation != route.Shard.Generation ||
-			(last.load.GetLoadSplitKey() == nil && a.meter.getLoad(route).GetLoadSplitKey() != nil)
+			(last.load.GetParts() == nil && a.meter.getLoad(route).GetParts() != nil)
 	})
 }
 
@@ -324,9 +324,7 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 	if a.config.OnTokenLog != nil && response.TokenEntryCount != nil {
 		a.config.OnTokenLog(*response.TokenEntryCount)
 	}
-	a.meter.setThresholds(splitThresholds{
-		sizeBytes: response.GetSplitBytes(), rate: response.GetSplitRate(), keyDelay: getSplitKeyDelay(estimateUtilization(a.sampler.metrics).machine),
-	})
+	a.meter.setThresholds(splitThresholds{sizeBytes: response.GetSplitBytes(), rate: response.GetSplitRate()})
 	a.directoryVersion = response.GetDirectoryVersion()
 	if a.config.OnClusterVersion != nil {
 		a.config.OnClusterVersion(response.GetClusterVersion())

@@ -75,7 +75,7 @@ type candidateMove struct {
 func (p *planner) balanceReplicas() {
 	unmeasuredCount := 0
 	for index := range p.shards {
-		if shard := &p.shards[index]; !shard.load.hasSize && !shard.isCatalog() {
+		if shard := &p.shards[index]; !shard.load.hasSize && !shard.load.isEstimate && !shard.isCatalog() {
 			unmeasuredCount++
 		}
 	}
@@ -140,7 +140,7 @@ func (b *balancer) planMove(node *nodeLoad) bool {
 
 // isHotOn reports whether moving the shard would reduce the load of node. One with far fewer requests than its others would only compete with their copies.
 func (p *planner) isHotOn(shard *shardView, node *nodeLoad) bool {
-	return shard.isWorthMoving() && node.totals[metricRate] >= p.policy.getLowLoadRate() &&
+	return shard.isWorthMoving() && node.totals[metricRate] >= max(shard.nodes.relievedRate, p.policy.getLowLoadRate()) &&
 		2*p.weighReplica(shard)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)
 }
 
@@ -154,7 +154,8 @@ func (b *balancer) shiftsExcessLoad(shard *shardView, giver, receiver *nodeLoad)
 func (b *balancer) shouldMove(shard *shardView, source, target *nodeLoad) bool {
 	switch {
 	case b.metric == metricRate:
-		return !shard.wasMoved && b.isHotOn(shard, source)
+		// A shard moves only once, so it splits first.
+		return !shard.wasMoved && b.isHotOn(shard, source) && b.selectLoadSplitKey(shard) == nil
 	case b.shiftsExcessLoad(shard, source, target):
 		return false
 	case target.isFilling:
@@ -252,10 +253,6 @@ func (b *balancer) considerMove(shard *shardView, source, target *nodeLoad, memb
 	}
 	// The move must not replace one outlier with another.
 	if total := source.totals[b.metric]; total <= b.mean+b.tolerance && total-weight < b.mean-b.tolerance {
-		return
-	}
-	// A shard moves only once, so one that is too hot for target splits first.
-	if b.metric == metricRate && target.totals[metricRate]+weight > b.mean+b.tolerance && b.selectLoadSplitKey(shard) != nil {
 		return
 	}
 	givers := append(make([]*nodeLoad, 0, 8), source)

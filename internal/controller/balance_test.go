@@ -262,18 +262,6 @@ func TestLoadSplitKeyMustDivideLaterRequests(t *testing.T) {
 	}), "one hot key")
 }
 
-func TestFutileLoadSplitIsNotRepeatedAtOnce(t *testing.T) {
-	plan := makePlan(t, 1, 1, 1, 1)
-	c := loadPlan(plan, 1)
-	c.learnSplit(action{descriptor: plan.Shards[1], splitKey: keyspace.MakeKey(1, []byte("a")), other: 3}, startTime)
-	left, right := c.shards[1], c.shards[2]
-	left.load.rate, right.load = 5000, shardLoad{rate: 10_000, loadSplitKey: keyspace.MakeKey(1, []byte("b"))}
-	require.NotNil(t, c.buildShardView(right, startTime).load.loadSplitKey)
-	left.load.rate = 100
-	require.Nil(t, c.buildShardView(right, startTime).load.loadSplitKey)
-	require.NotNil(t, c.buildShardView(right, startTime.Add(futileSplitDelay)).load.loadSplitKey)
-}
-
 func TestCatalogReportsDisplaceOtherLoad(t *testing.T) {
 	plan := makePlan(t, 4, 20, 20, 20)
 	c := loadPlan(plan, 1)

@@ -61,8 +61,7 @@ type cluster struct {
 	plannedNodes []nodeView
 	plannedAt    time.Time
 	// meanRate is the rate for each live node at that pass.
-	meanRate       float64
-	transientLoads transientLoads
+	meanRate float64
 	// busyUntil is the end of the period of frequent reports and planning that follows a start or an action.
 	busyUntil time.Time
 	// safePoint is committed, or nil.

@@ -127,14 +127,6 @@ func TestAmendingReportNeedsItsBase(t *testing.T) {
 	requireShardCounts(t, c.getStatus(startTime), 1, 0)
 }
 
-func splitDescriptor(parent *wire.Descriptor, key keyspace.Key, id uint64) (left, right *wire.Descriptor) {
-	left = parent.CloneVT()
-	left.Generation++
-	right = left.CloneVT()
-	left.EndKey, right.StartKey, right.ShardId = key, key, id
-	return left, right
-}
-
 func mergeDescriptors(left, right *wire.Descriptor) *wire.Descriptor {
 	merged := left.CloneVT()
 	merged.EndKey, merged.Generation = right.EndKey, max(left.Generation, right.Generation)+1

@@ -101,6 +101,10 @@ func (p *planner) shedLeaderLoad(source *nodeLoad) bool {
 			}
 			meanRate := shard.computeMeanLeaderRate()
 			tolerance := source.getRateTolerance(meanRate)
+			// A shard that would be too hot for any node stays, and so keeps its samples for a split. The others leave.
+			if shard.load.rate > max(source.leaderRate/2, meanRate+tolerance) {
+				continue
+			}
 			for _, target := range shard.members {
 				difference := source.leaderRate - target.leaderRate
 				isOutside := source.leaderRate > meanRate+tolerance || target.leaderRate < meanRate-tolerance

@@ -17,6 +17,8 @@ const (
 	measureInterval = time.Second
 	// rateWeight is the weight of the last interval in a shard's average rate.
 	rateWeight = 0.4
+	// A rate that changes by more than rateJumpRatio is a new load, which starts a new average.
+	rateJumpRatio = 2
 	// A new measurement is reported if it differs from the last by this fraction. A rate must also differ by 1.
 	reportedChange = 0.03
 	// A size is the median of sizeWindow estimates, because one can double or halve with a flush or a compaction.
@@ -25,6 +27,8 @@ const (
 	activeEstimateRate = 32
 	idleEstimateRate   = 4
 	maxRoundEstimates  = 128
+	// steadySplitKeyDelay is how long a key must divide the requests of a shard that has no busy node. A moving load does not reach it.
+	steadySplitKeyDelay = 20 * time.Second
 )
 
 // Engine is the part of mvcc.Engine that an Agent uses.
@@ -47,11 +51,10 @@ type meter struct {
 	published  map[keyspace.ShardID]measurement
 }
 
-// splitThresholds says from which size and rate a leader looks for a split key, and for how long a key must divide the requests.
+// splitThresholds says from which size and rate a leader looks for a split key.
 type splitThresholds struct {
 	sizeBytes uint64
 	rate      float64
-	keyDelay  time.Duration
 }
 
 // measurement is valid for one term and span. Its load is replaced on a real change, and never modified.
@@ -115,6 +118,7 @@ func (m *meter) measureShards() {
 		if shard == nil || !shard.isValidFor(replica.Route) || replica.RequestCount < shard.requestCount {
 			m.shards[descriptor.ID()] = &shardMeter{
 				measurement: measurement{term: replica.Route.Term, endKey: descriptor.EndKey}, requestCount: replica.RequestCount, countedAt: now,
+				candidateKey: selectLoadSplitKey(m.listSamples(descriptor), nil), candidateSince: now,
 			}
 			continue
 		}
@@ -146,27 +150,32 @@ func (m *meter) measureShards() {
 
 func (s *shardMeter) updateRate(requestCount uint64, now time.Time) {
 	rate := float64(requestCount-s.requestCount) / now.Sub(s.countedAt).Seconds()
-	if s.load != nil {
+	if s.load != nil && max(rate, s.current.rate) <= rateJumpRatio*min(rate, s.current.rate) {
 		rate = rateWeight*rate + (1-rateWeight)*s.current.rate
 	}
 	s.hasRequestsSinceEstimate = s.hasRequestsSinceEstimate || requestCount != s.requestCount
 	s.current.rate, s.requestCount, s.countedAt = rate, requestCount, now
 }
 
+func (m *meter) listSamples(descriptor *wire.Descriptor) []keyspace.Key {
+	return slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
+		return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey()) || len(sample.UserKey()) > keyspace.MaxKeyBytes
+	})
+}
+
 func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descriptor, thresholds splitThresholds, now time.Time) {
-	var key keyspace.Key
+	var samples []keyspace.Key
 	if thresholds.rate > 0 && shard.current.rate >= thresholds.rate {
-		samples := slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
-			return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey())
-		})
-		key = selectLoadSplitKey(samples, shard.candidateKey)
+		samples = m.listSamples(descriptor)
 	}
-	if !bytes.Equal(key, shard.candidateKey) {
+	shard.current.loadSplitKey, shard.current.parts = nil, nil
+	if key := selectLoadSplitKey(samples, shard.candidateKey); key == nil || !bytes.Equal(key, shard.candidateKey) {
 		shard.candidateKey, shard.candidateSince = key, now
+		return
 	}
-	shard.current.loadSplitKey = nil
-	if now.Sub(shard.candidateSince) >= thresholds.keyDelay {
-		shard.current.loadSplitKey = key
+	shard.current.parts = divideSpan(descriptor.Span(), samples, m.config.Engine)
+	if now.Sub(shard.candidateSince) >= steadySplitKeyDelay {
+		shard.current.loadSplitKey = shard.candidateKey
 	}
 }
 
@@ -200,11 +209,11 @@ func (s *shardMeter) updateReport() bool {
 	rate := math.Round(current.rate)
 	isClose := func(a, b float64) bool { return math.Abs(a-b) <= reportedChange*max(a, b) }
 	if last != nil && isClose(rate, last.RequestRate) && isClose(float64(current.sizeBytes), float64(last.GetSizeBytes())) &&
-		current.hasSize == (last.SizeBytes != nil) &&
+		current.hasSize == (last.SizeBytes != nil) && len(current.parts)+len(last.Parts) == 0 &&
 		bytes.Equal(current.sizeSplitKey, last.SizeSplitKey) && bytes.Equal(current.loadSplitKey, last.LoadSplitKey) {
 		return false
 	}
-	s.load = &wire.ShardLoad{RequestRate: rate, SizeSplitKey: current.sizeSplitKey, LoadSplitKey: current.loadSplitKey}
+	s.load = &wire.ShardLoad{RequestRate: rate, SizeSplitKey: current.sizeSplitKey, LoadSplitKey: current.loadSplitKey, Parts: current.parts}
 	if current.hasSize {
 		s.load.SizeBytes = new(current.sizeBytes)
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// planInterval separates planning passes, except in a busy period.
 	planInterval = time.Second
+	// planSpacing is the least interval for each shard, about ten times what it costs a pass.
+	planSpacing = 25 * time.Microsecond
 	// pendingTimeout is how long an action is assumed to succeed, and so also the delay before a failed one is repeated.
 	pendingTimeout    = 5 * time.Second
 	actionTimeout     = time.Second
@@ -31,15 +33,23 @@ func (s *session) runPlacement(ctx context.Context) {
 		now := runtime.Now()
 		elapsed := min(now.Sub(previous), interval+actionTimeout)
 		previous = now
-		if input, isDue := s.cluster.preparePass(now, elapsed); isDue {
-			actions := planActions(input)
-			s.cluster.recordFilling(input.nodes)
-			s.cluster.markPending(actions, runtime.Now())
-			task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
-				_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
-			})
-		}
+		actions := s.cluster.planPass(now, elapsed)
+		task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
+			_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
+		})
 	}
+}
+
+// planPass returns the actions to execute, which then count as pending.
+func (c *cluster) planPass(now time.Time, elapsed time.Duration) []action {
+	input, isDue := c.preparePass(now, elapsed)
+	if !isDue {
+		return nil
+	}
+	actions := planActions(input)
+	c.recordFilling(input.nodes)
+	c.markPending(actions, now)
+	return actions
 }
 
 // executeAction only starts the action. The leader completes it.
@@ -127,7 +137,7 @@ func (c *cluster) getPlanInterval(now time.Time) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now.Before(c.busyUntil) {
-		return min(max(busyInterval, c.getMinReportInterval()/2), planInterval)
+		return min(max(busyInterval, time.Duration(len(c.shards))*planSpacing), planInterval)
 	}
 	return planInterval
 }
@@ -142,7 +152,7 @@ func (c *cluster) markPending(actions []action, now time.Time) {
 		}
 		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
 		if planned.startsCooldown {
-			entry.movedAt, entry.movedLoad = now, movedLoad{rate: entry.load.rate, startedAt: entry.busySince}
+			entry.movedAt = now
 		}
 		switch planned.operation {
 		case wire.Operation_OPERATION_TRANSFER_LEADER:

@@ -77,7 +77,8 @@ type shardView struct {
 	isReady bool
 	// wasMoved and wasTransferred are set for Policy.MoveCooldown and Policy.TransferCooldown.
 	wasMoved, wasTransferred bool
-	// busyFor and isPresplit follow from shardEntry.
+	// nodes, busyFor and isPresplit follow from shardEntry.
+	nodes      replicaSetLoad
 	busyFor    time.Duration
 	isPresplit bool
 	// isCold is set once the shard has had little load and the same span for Policy.MergeDelay.
@@ -91,15 +92,6 @@ type shardView struct {
 	isPaired bool
 	// members are the shard's nodes once its changes in progress are done. The planner sets them.
 	members []*nodeLoad
-}
-
-// shardLoad is the last measurement of a shard.
-type shardLoad struct {
-	rate      float64
-	sizeBytes uint64
-	hasSize   bool
-	// The keys are nil unless the leader has found one.
-	sizeSplitKey, loadSplitKey keyspace.Key
 }
 
 func (s *shardView) isCatalog() bool { return s.descriptor.ID() == keyspace.CatalogShard }

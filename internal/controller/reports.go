@@ -131,11 +131,14 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDurati
 		}
 		return key
 	}
-	if load.RequestRate > 2*s.load.rate {
-		s.busySince, s.rateBeforeBurst, s.burstUntil = time.Time{}, s.getLastingRate(now), now.Add(burstDuration)
-		s.riseCount = 0
-	} else if load.RequestRate > s.load.rate {
-		s.riseCount++
+	if !s.load.isEstimate {
+		s.history.observeRate(s.load.rate, load.RequestRate, now, burstDuration)
+	}
+	s.load.parts, s.load.isEstimate = load.Parts, false
+	for index, part := range load.Parts {
+		if index > 0 && (validate(part.StartKey) == nil || bytes.Compare(part.StartKey, load.Parts[index-1].StartKey) <= 0) {
+			s.load.parts = nil
+		}
 	}
 	s.load.rate, s.load.sizeSplitKey, s.load.loadSplitKey = load.RequestRate, validate(load.SizeSplitKey), validate(load.LoadSplitKey)
 	if load.SizeBytes != nil {

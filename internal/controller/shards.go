@@ -21,33 +21,14 @@ type shardEntry struct {
 	movedAt, transferredAt time.Time
 	// activeAt is the last time that the shard was not cold, changed its span or began a merge.
 	activeAt time.Time
-	// busySince is zero unless the shard's nodes have been busy from then on, and its rate has not jumped.
-	busySince time.Time
-	// A rate that has jumped from rateBeforeBurst may be a burst until burstUntil, unless it makes a node busy.
-	rateBeforeBurst float64
-	burstUntil      time.Time
-	// riseCount counts the reports of a higher rate since that jump. The average of a lasting load keeps rising.
-	riseCount int
-	// isOverloaded is set while one of the shard's nodes refuses requests.
-	isOverloaded bool
-	movedLoad    movedLoad
+	history  loadHistory
 	// isPresplit is set from a split that a client requested until the shard has load or data.
 	isPresplit bool
-	// sibling is the other half of the shard's last split, at splitAt, or nil.
-	sibling  *shardEntry
-	splitAt  time.Time
-	learners learnerProgress
+	splitAt    time.Time
+	learners   learnerProgress
 }
 
 func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }
-
-// getLastingRate excludes a burst, which would be over before a leader transfer could help.
-func (s *shardEntry) getLastingRate(now time.Time) float64 {
-	if now.Before(s.burstUntil) {
-		return min(s.rateBeforeBurst, s.load.rate)
-	}
-	return s.load.rate
-}
 
 // findOverlapping returns the bounds in c.shards of the shards that overlap span.
 func (c *cluster) findOverlapping(span keyspace.Span) (start, end int) {
@@ -130,7 +111,6 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 		if other != entry {
 			delete(c.shardsByID, other.route.Shard.ID())
 			c.descriptorChanges.record(other.route.Shard.ID())
-			other.sibling = nil
 		}
 	}
 	if entry == nil {
@@ -138,7 +118,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 		c.shardsByID[id] = entry
 	}
 	if known := entry.route.Shard; known == nil || !bytes.Equal(known.EndKey, descriptor.EndKey) {
-		entry.load, entry.activeAt = shardLoad{rate: entry.load.rate, sizeBytes: entry.load.sizeBytes}, now
+		entry.load, entry.activeAt = shardLoad{rate: entry.load.rate, sizeBytes: entry.load.sizeBytes, isEstimate: known != nil}, now
 	}
 	entry.route = &wire.Route{Shard: descriptor, LeaderNodeId: entry.route.LeaderNodeId, Term: entry.route.Term}
 	entry.learners.observeDescriptor(descriptor, now)
@@ -159,25 +139,31 @@ func (c *cluster) countReplicas(descriptor *wire.Descriptor, change int) {
 	}
 }
 
+func splitDescriptor(parent *wire.Descriptor, key keyspace.Key, id uint64) (left, right *wire.Descriptor) {
+	left = parent.CloneVT()
+	left.Generation++
+	right = left.CloneVT()
+	left.EndKey, right.StartKey, right.ShardId = key, key, id
+	return left, right
+}
+
 // learnSplit records a split that has committed, so that the directory has no gap until the right half reports.
 func (c *cluster) learnSplit(split action, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	leftHalf, rightHalf := split.descriptor.CloneVT(), split.descriptor.CloneVT()
-	leftHalf.Generation++
-	leftHalf.EndKey = split.splitKey
-	rightHalf.ShardId, rightHalf.Generation, rightHalf.StartKey = uint64(split.other), leftHalf.Generation, split.splitKey
+	var load shardLoad
+	if parent := c.shardsByID[split.descriptor.ID()]; parent != nil {
+		load = parent.load
+	}
+	leftHalf, rightHalf := splitDescriptor(split.descriptor, split.splitKey, uint64(split.other))
 	left, right := c.mergeDescriptor(leftHalf, now), c.mergeDescriptor(rightHalf, now)
 	if left == nil || right == nil {
 		return
 	}
-	left.sibling, right.sibling, left.splitAt, right.splitAt = right, left, now, now
-	right.busySince, right.isPresplit = left.busySince, split.isRequested
+	left.splitAt, right.splitAt, right.history, right.isPresplit = now, now, left.history, split.isRequested
 	if !left.load.hasSize && !right.load.hasSize {
-		left.load = shardLoad{rate: left.load.rate / 2, sizeBytes: left.load.sizeBytes / 2}
-		right.load = left.load
+		left.load, right.load = load.divideAt(split.splitKey)
 	}
-	left.movedLoad.rate /= 2
 	if right.route.LeaderNodeId == 0 {
 		right.route = &wire.Route{Shard: right.route.Shard, LeaderNodeId: left.route.LeaderNodeId}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
@@ -14,17 +15,57 @@ const (
 	minSplitShare = 0.2
 	// preferredSplitShare is enough to choose a tenant boundary over a key that divides better.
 	preferredSplitShare = 0.35
+	// hotPartCount leaves about 16 samples to measure each part's share.
+	hotPartCount = 8
 )
+
+func countSamplesBelow(samples []keyspace.Key, key keyspace.Key) (count int) {
+	for _, sample := range samples {
+		if bytes.Compare(sample, key) < 0 {
+			count++
+		}
+	}
+	return count
+}
 
 // measureSmallerSide returns the share of samples on the side of key that has fewer.
 func measureSmallerSide(samples []keyspace.Key, key keyspace.Key) float64 {
-	leftCount := 0
-	for _, sample := range samples {
-		if bytes.Compare(sample, key) < 0 {
-			leftCount++
+	leftCount := countSamplesBelow(samples, key)
+	return float64(min(leftCount, len(samples)-leftCount)) / float64(len(samples))
+}
+
+// halveSamples takes samples oldest first, and returns older in key order.
+func halveSamples(samples []keyspace.Key) (older, newer []keyspace.Key) {
+	return slices.SortedFunc(slices.Values(samples[:len(samples)/2]), func(a, b keyspace.Key) int { return bytes.Compare(a, b) }), samples[len(samples)/2:]
+}
+
+// divideSpan returns the keys before the sampled range, that range in up to hotPartCount parts, and the keys after it. The bounds are
+// from the older samples and the counts from the newer, so the last part has the keys that are still being appended.
+// It returns nil if the requests have already left most parts, as those of a queue do.
+// It ignores errors, because the engine reports them to its own OnFatal.
+func divideSpan(span keyspace.Span, samples []keyspace.Key, engine Engine) []*wire.LoadPart {
+	older, newer := halveSamples(samples)
+	first, last := older[0], older[len(older)-1]
+	bytesBefore, _ := engine.EstimateSize(keyspace.Span{Start: span.Start, End: first})
+	hotBytes, _ := engine.EstimateSize(keyspace.Span{Start: first, End: last})
+	bytesAfter, _ := engine.EstimateSize(keyspace.Span{Start: last, End: span.End})
+	part := &wire.LoadPart{StartKey: span.Start, SampleCount: uint32(len(newer)), SizeBytes: bytesBefore}
+	parts := []*wire.LoadPart{part}
+	for index := range hotPartCount + 1 {
+		if key := older[index*(len(older)-1)/hotPartCount]; !bytes.Equal(key, part.StartKey) {
+			next := &wire.LoadPart{StartKey: key, SampleCount: uint32(len(newer) - countSamplesBelow(newer, key))}
+			part.SampleCount -= next.SampleCount
+			part, parts = next, append(parts, next)
+		}
+		if index < hotPartCount {
+			part.SizeBytes += hotBytes / hotPartCount
 		}
 	}
-	return float64(min(leftCount, len(samples)-leftCount)) / float64(len(samples))
+	part.SizeBytes += bytesAfter
+	if active := slices.DeleteFunc(slices.Clone(parts), func(part *wire.LoadPart) bool { return part.SampleCount == 0 }); 3*len(active) < len(parts) {
+		return nil
+	}
+	return parts
 }
 
 // selectLoadSplitKey returns a key that divides the requests, or nil. samples are the keys of requests, oldest first.
@@ -34,11 +75,10 @@ func selectLoadSplitKey(samples []keyspace.Key, previous keyspace.Key) keyspace.
 	if len(samples) < minSampleCount {
 		return nil
 	}
-	older, newer := slices.Clone(samples[:len(samples)/2]), samples[len(samples)/2:]
+	older, newer := halveSamples(samples)
 	if previous != nil && measureSmallerSide(newer, previous) >= minSplitShare {
 		return previous
 	}
-	slices.SortFunc(older, func(a, b keyspace.Key) int { return bytes.Compare(a, b) })
 	median := older[len(older)/2]
 	tenant := keyspace.TenantSpan(median.Tenant())
 	candidates := []keyspace.Key{tenant.Start, tenant.End, median}
@@ -52,7 +92,7 @@ func selectLoadSplitKey(samples []keyspace.Key, previous keyspace.Key) keyspace.
 			best, bestShare = key, share
 		}
 	}
-	if bestShare < minSplitShare || measureSmallerSide(newer, best) < minSplitShare || len(best.UserKey()) > keyspace.MaxKeyBytes {
+	if bestShare < minSplitShare || measureSmallerSide(newer, best) < minSplitShare {
 		return nil
 	}
 	return best

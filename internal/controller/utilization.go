@@ -4,33 +4,29 @@ package controller
 // some requests, so the more capacity a node has left, the more imbalance it keeps.
 
 import (
-	"cmp"
 	"math"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// busyUtilization is the most that three nodes can have if two of them are to carry the load.
 	busyUtilization = 2.0 / 3
+	// Busy nodes give up load down to relievedUtilization, or to the mean if that is more.
+	relievedUtilization = 0.5
 	// Other work on the cores makes a shard busy only if its nodes have over hotRateRatio times the mean rate.
 	// All machines of a cluster can have as much, and moves between them would only add the work of the copies.
 	hotRateRatio = 4.0 / 3
 	// A node whose median write takes writeLatencyLimit is fully utilized, whatever resource it lacks.
 	writeLatencyLimit = 20 * time.Millisecond
-	// A burst that straddles two measurements raises a rate once after its jump.
-	minLastingRises = 2
 	// minRateTolerance is above the error of comparing reports from different moments.
 	minRateTolerance = 0.08
-	// A load that has lasted some time is expected to last as long again. A copy is therefore worth starting once the
-	// load has lasted as long as the copy takes on busy nodes: copySetupTime, plus its size at copyBytesPerSecond.
-	copySetupTime      = 3 * time.Second
+	// A load that has lasted some time is expected to last as long again. A copy is therefore worth starting once the load has lasted
+	// as long as the copy takes at copyBytesPerSecond. Nodes that can still serve it also wait for their unused share of headroomDelay.
+	headroomDelay      = time.Minute
 	copyBytesPerSecond = 16 << 20
-	// A key must divide a shard's requests in two consecutive measurements on a node that is busy, and otherwise for
-	// steadySplitKeyDelay, which a load that moves through the key space does not reach.
-	busySplitKeyDelay   = measureInterval / 2
-	steadySplitKeyDelay = 20 * time.Second
 )
 
 // utilization has 0 <= process <= machine <= 1. machine also counts the other work on the node's cores.
@@ -59,41 +55,49 @@ func estimateUtilization(metrics *wire.NodeMetrics) utilization {
 	return utilization{process: process, machine: max(process, confirmShare(metrics.GetMachineUtilization()))}
 }
 
-// observeUtilization judges whether shard is busy by the mean over its replicas, which a change of leaders, as from a degraded node, leaves the same.
-func (c *cluster) observeUtilization(shard *shardEntry, now time.Time) {
-	var total, machineTotal, totalRate, highest float64
-	shard.isOverloaded = false
-	for _, replica := range shard.route.Shard.Replicas {
-		if node := c.nodesByID[replica.Node()]; node != nil {
-			total, highest = total+node.utilization.process, max(highest, node.utilization.machine)
-			machineTotal += node.utilization.machine
-			totalRate += float64(node.report.GetMetrics().GetOperationRate())
-			shard.isOverloaded = shard.isOverloaded || node.report.GetMetrics().GetOverloadedRate() > 0
-		}
-	}
-	replicaCount := float64(len(shard.route.Shard.Replicas))
-	if totalRate > hotRateRatio*c.meanRate*replicaCount {
-		total = machineTotal
-	}
-	shard.busySince = cmp.Or(shard.busySince, now)
-	if total < busyUtilization*replicaCount {
-		shard.busySince = time.Time{}
-	}
-	if shard.isOverloaded || (highest >= busyUtilization && shard.riseCount >= minLastingRises) {
-		shard.burstUntil = time.Time{}
-	}
+// replicaSetLoad describes the nodes of one shard.
+type replicaSetLoad struct {
+	// isBusy follows from the mean utilization of those that may lead, which a transfer leaves the same.
+	isBusy bool
+	// highestUtilization counts all work on the cores.
+	highestUtilization float64
+	// isOverloaded is set while one of them refuses requests.
+	isOverloaded bool
+	// relievedRate is the mean rate at which busy nodes would have relievedUtilization.
+	relievedRate float64
 }
 
-func getSplitKeyDelay(utilization float64) time.Duration {
-	if utilization >= busyUtilization {
-		return busySplitKeyDelay
+func (l replicaSetLoad) hasBusyNode() bool { return l.highestUtilization >= busyUtilization }
+
+// measureReplicaSet takes the cluster's mean rate for each node.
+func measureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]*nodeEntry, clusterRate float64) (load replicaSetLoad) {
+	var mean utilization
+	var meanRate, healthyCount float64
+	for _, replica := range descriptor.Replicas {
+		if node := nodes[replica.Node()]; node != nil {
+			metrics := node.report.GetMetrics()
+			if metrics.GetDegradation() == nil {
+				healthyCount++
+				mean.addSample(node.utilization, 1/healthyCount)
+			}
+			meanRate += float64(metrics.GetOperationRate()-metrics.GetOverloadedRate()) / float64(len(descriptor.Replicas))
+			load.highestUtilization = max(load.highestUtilization, node.utilization.machine)
+			load.isOverloaded = load.isOverloaded || metrics.GetOverloadedRate() > 0
+		}
 	}
-	return steadySplitKeyDelay
+	share := mean.process
+	if meanRate > hotRateRatio*clusterRate {
+		share = mean.machine
+	}
+	if load.isBusy = share >= busyUtilization; load.isBusy {
+		load.relievedRate = meanRate * relievedUtilization / share
+	}
+	return load
 }
 
 // isWorthMoving reports whether the shard's load justifies a copy of all its replicas.
 func (s *shardView) isWorthMoving() bool {
-	return (s.busyFor - copySetupTime).Seconds() >= float64(s.load.sizeBytes)*float64(len(s.members))/copyBytesPerSecond
+	return s.busyFor.Seconds()-(1-s.nodes.highestUtilization)*headroomDelay.Seconds() > float64(s.load.sizeBytes)*float64(len(s.members))/copyBytesPerSecond
 }
 
 // getRateTolerance returns how far from meanRate the node's load may be. The last term exceeds the noise of random arrivals.

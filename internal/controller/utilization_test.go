@@ -63,8 +63,8 @@ func TestLargerShardNeedsALongerLoadToMove(t *testing.T) {
 		}
 		return m.converge(t)
 	}
-	require.Zero(t, countMoves(30*time.Second))
-	require.Equal(t, 4*3, countMoves(30*time.Second+copySetupTime))
+	require.Zero(t, countMoves(headroomDelay+29*time.Second))
+	require.Equal(t, 4*3, countMoves(headroomDelay+31*time.Second))
 }
 
 func TestGrowthMovesNothingOnceTheNewNodeHasItsShare(t *testing.T) {
@@ -128,36 +128,6 @@ func TestOnlyALastingSizeSplitsAShard(t *testing.T) {
 	require.NotNil(t, shard.current.sizeSplitKey)
 }
 
-func TestLoadMustOutlastOneThatEndedSoonAfterItsMove(t *testing.T) {
-	plan := makePlan(t, 1, 1, 1, 1)
-	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
-	shard := c.shards[1]
-	runLoad := func(rate float64, overloadedRate float32, secondCount int) (busyFor time.Duration) {
-		for _, report := range reports {
-			report.Metrics = &wire.NodeMetrics{CpuUtilization: 1, OverloadedRate: overloadedRate}
-		}
-		for range secondCount {
-			now = now.Add(time.Second)
-			sendReports(t, c, now, reports...)
-			shard.recordLoad(&wire.ShardLoad{RequestRate: rate}, now, DefaultTransferCooldown)
-			c.preparePass(now, time.Second)
-		}
-		return c.buildShardView(shard, now).busyFor
-	}
-	for _, loadSeconds := range []int{70, 20} {
-		require.Positive(t, runLoad(1000, 0, 10))
-		c.markPending([]action{{descriptor: shard.route.Shard, startsCooldown: true}}, now)
-		runLoad(1000, 0, loadSeconds-10)
-		runLoad(0, 0, 1)
-	}
-	require.Zero(t, runLoad(1000, 0, 10))
-	require.Positive(t, runLoad(1000, 1, 1))
-	require.Zero(t, runLoad(1000, 0, 1))
-	require.Positive(t, runLoad(1000, 0, 10))
-	runLoad(0, 0, int(DefaultMoveCooldown/time.Second))
-	require.Positive(t, runLoad(1000, 0, 10))
-}
-
 func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
 	plan := makePlan(t, 1, 1, 1, 1)
 	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
@@ -171,19 +141,8 @@ func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
 		}
 		return c.buildShardView(c.shards[1], now).load.rate
 	}
-	require.Zero(t, reportRates(0, 0, 0, 200, 320, 190, 110))
-	require.EqualValues(t, 800, reportRates(470, 680, 800))
-}
-
-func TestEndOfABulkLoadDelaysMovesOnlyOnce(t *testing.T) {
-	for lowestRate, expected := range map[float64]time.Duration{0: 0, 1000: time.Minute} {
-		loads := transientLoads{duration: time.Minute, expiresAt: startTime.Add(DefaultMoveCooldown)}
-		for _, rate := range []float64{1000, lowestRate, 1000} {
-			loads.observeClusterRate(rate, startTime)
-		}
-		require.Equal(t, time.Minute, loads.getDuration(startTime.Add(time.Second)))
-		require.Equal(t, expected, loads.getDuration(startTime.Add(time.Minute)))
-	}
+	require.Zero(t, reportRates(0, 0, 0, 100, 900, 0, 0, 500, 500))
+	require.EqualValues(t, 800, reportRates(0, 300, 800, 800))
 }
 
 func TestOtherWorkOnTheCoresMakesOnlyHotNodesBusy(t *testing.T) {

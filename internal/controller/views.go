@@ -18,16 +18,12 @@ const (
 	// idlePlanInterval separates planning passes while nothing changes.
 	idlePlanInterval = 5 * time.Second
 	// utilizationPeriod is that of a node's average.
-	utilizationPeriod = 2 * time.Second
+	utilizationPeriod = time.Second
 	// The planner sees utilization and disk space in steps, so that noise causes no pass.
 	utilizationSteps = 8
 	spaceStepBytes   = 1 << 30
 	// reportCost is the number of requests that load a node as much as one report, with the placement that follows from it.
 	reportCost = 4
-	// If one half of a split is left with under 1/futileSplitRatio of the other's load, the load is moving through
-	// the key space, as with increasing keys. The other half then does not split by load for futileSplitDelay.
-	futileSplitRatio = 8
-	futileSplitDelay = 15 * time.Second
 )
 
 // preparePass adds elapsed to each node's silence or health, and returns the planner's input unless the pass can be skipped.
@@ -56,14 +52,12 @@ func (c *cluster) preparePass(now time.Time, elapsed time.Duration) (input planI
 		}
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
-	c.transientLoads.observeClusterRate(c.meanRate, now)
 	c.hasChanged, c.plannedNodes, c.plannedAt = false, nodes, now
 	for _, shard := range c.shards {
 		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
-		c.observeUtilization(shard, now)
-		c.observeMovedLoad(shard, now)
+		shard.history.observeNodes(measureReplicaSet(shard.route.Shard, c.nodesByID, c.meanRate), now)
 		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
 		if shard.destination != nil && c.isMoveOver(shard, now) {
 			shard.destination = nil
@@ -140,17 +134,16 @@ func (c *cluster) buildShardView(entry *shardEntry, now time.Time) shardView {
 		descriptor: descriptor, leader: cmp.Or(keyspace.NodeID(entry.route.LeaderNodeId), descriptor.Replicas[0].Node()),
 		destination: entry.destination, load: entry.load, isCold: now.Sub(entry.activeAt) >= c.policy.MergeDelay,
 		wasMoved: now.Sub(entry.movedAt) < c.policy.MoveCooldown && !entry.isPresplit, isPresplit: entry.isPresplit,
-		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: c.getBusyDuration(entry, now),
+		wasTransferred: now.Sub(entry.transferredAt) < c.policy.TransferCooldown, busyFor: entry.history.getBusyDuration(now), nodes: entry.history.nodes,
 		hasLearnerTimedOut: entry.learners.hasTimedOut(now), stalledNode: entry.learners.findStalledNode(now),
 	}
-	view.load.rate = entry.getLastingRate(now)
+	view.load.rate = entry.history.excludeBurst(entry.load.rate, now)
 	if view.isCatalog() {
 		// The catalog's lasting load is the nodes' reports, which in a large cluster exceed a node's share of the requests.
 		view.load.rate = reportCost * float64(c.nodeCount) / c.getSteadyReportInterval().Seconds()
 	}
-	if sibling := entry.sibling; sibling != nil && sibling.sibling == entry &&
-		now.Sub(entry.splitAt) < futileSplitDelay && futileSplitRatio*sibling.load.rate < entry.load.rate {
-		view.load.loadSplitKey = nil
+	if !entry.history.nodes.hasBusyNode() {
+		view.load.parts = nil
 	}
 	switch {
 	case !now.Before(entry.pendingUntil):

@@ -46,6 +46,10 @@ const (
 type Sample struct {
 	// Sync is the duration of the log's syncs, and Scheduling the lateness of a timer.
 	Sync, Scheduling time.Duration
+	// OwnWork is the part of Scheduling for which the process itself used the cores. Its successor would have that too.
+	OwnWork time.Duration
+	// Queue is the wait of requests on a node that refuses some. It keeps the peers' leaderships away, and is no fault of the node.
+	Queue time.Duration
 	// Loss is from a LossMeter.
 	Loss time.Duration
 	// Peers holds the live peers.
@@ -85,7 +89,7 @@ type Monitor struct {
 func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	current := sample.computeStatus()
 	isSlower := func(delay time.Duration) bool {
-		return len(sample.Peers) > 0 && IsMuchSlower(delay, current.PeerDelay)
+		return len(sample.Peers) > 0 && IsMuchSlower(delay, current.PeerDelay+wakeupsPerExchange*sample.OwnWork)
 	}
 	if !isSlower(current.Delay) {
 		m.normalAt = now
@@ -102,7 +106,7 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 		}
 	// The hold ends early if the peers have become as slow, as under a load that only moved to them.
 	case !m.status.IsDegraded() || now-m.slowAt >= m.holdDuration || !isSlower(m.status.Delay):
-		m.status = Status{Delay: current.Delay}
+		m.status = Status{Delay: current.Delay + sample.Queue}
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
 	return m.status

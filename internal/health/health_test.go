@@ -60,6 +60,27 @@ func TestNodeIsNotDegradedUnlessItIsSlowerThanMostPeers(t *testing.T) {
 	}
 }
 
+func TestLateTimersDegradeAStarvedNodeButNotALoadedOne(t *testing.T) {
+	for cpuTime, expected := range map[time.Duration]Cause{10 * millisecond: CauseProcess, 35 * millisecond: ""} {
+		var meter SchedulingMeter
+		now, sample := time.Hour, makeSample(40*millisecond, 3*millisecond, 3*millisecond)
+		for tickCount := range time.Duration(50) {
+			now += 40 * millisecond
+			meter.ObserveTick(20*millisecond, tickCount*cpuTime, now)
+		}
+		sample.Scheduling, sample.OwnWork = meter.GetDelays(now)
+		require.Equal(t, expected, new(Monitor).Update(sample, now).Cause)
+	}
+}
+
+func TestSlowNodeKeepsItsLeadershipsBesideAPeerThatRefusesRequests(t *testing.T) {
+	overloaded := makeSample(millisecond, 3*millisecond, 3*millisecond)
+	overloaded.Queue = 250 * millisecond
+	peer := new(Monitor).Update(overloaded, time.Hour)
+	require.False(t, peer.IsDegraded())
+	require.False(t, new(Monitor).Update(makeSample(50*millisecond, peer.Delay, peer.Delay), time.Hour).IsDegraded())
+}
+
 func TestFaultThatShowsOnlyUnderLoadCausesFewDegradations(t *testing.T) {
 	var monitor Monitor
 	var status Status

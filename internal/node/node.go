@@ -154,6 +154,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		FS:                p.fileSystem,
 		ExitToken:         p.observer.GetToken(),
 		Batcher:           p.batcher,
+		ReadProcessTime:   readProcessTimePerCore,
 		ReadCPUTime:       new(cpuMeter).readTimes,
 		TakeSegmentCounts: p.takeSegmentCounts,
 		BootFS:            vfs.Default,

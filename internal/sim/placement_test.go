@@ -102,3 +102,38 @@ func TestBurstsMoveNoLeadership(t *testing.T) {
 		require.Equal(c, initial, countPlacement(c))
 	})
 }
+
+// A tenth of the puts append a key, and the others go to the 1,000 newest. Slow syncs make every node with writes count as busy.
+func TestDriftingRangeSpreadsWithinTenSeconds(t *testing.T) {
+	const writerCount, windowKeyCount = 48, 1000
+	runScenario(t, Config{NodeCount: 6, ShardCount: 6, Placement: controller.Policy{BusyRate: 20}}, func(c *Cluster) {
+		tenant, putCount := c.NewClient().MustCreateTenant("a"), 0
+		for _, node := range c.Nodes {
+			node.SyncDelay = 25 * time.Millisecond
+		}
+		c.Sleep(10 * time.Second)
+		initial, end := countPlacement(c), c.now+15*time.Second
+		descriptor, _ := c.Locate(tenant.ID, "0")
+		for range writerCount {
+			c.Go(func() {
+				for client := c.NewClient(); c.now < end; c.Sleep(30 * time.Millisecond) {
+					putCount++
+					client.MustPut(tenant, fmt.Sprintf("%06d", putCount/10+putCount*7919%windowKeyCount))
+				}
+			})
+		}
+		countFirstNodesWrites := func() (count int) {
+			for _, node := range c.Nodes {
+				if descriptor.FindByNode(node.ID()) != nil {
+					count += int(node.instance.components.Store.Stats().WriteLatency.Count)
+				}
+			}
+			return count
+		}
+		c.Sleep(10 * time.Second)
+		previousWriteCount, previousPutCount := countFirstNodesWrites(), putCount
+		c.Sleep(6 * time.Second)
+		require.Less(c, countFirstNodesWrites()-previousWriteCount, (putCount-previousPutCount)*3/4)
+		require.Less(c, int(countPlacement(c).shardCount-initial.shardCount), 4*len(c.Nodes))
+	})
+}

@@ -25,11 +25,11 @@ type nodeHealth struct {
 	// These belong to tick.
 	loss health.LossMeter
 	// loss last got the segment counts at segmentsReadAt, when the node had handled trafficCount requests and messages.
-	segmentsReadAt      time.Duration
-	trafficCount        uint64
-	scheduling          health.Meter
-	monitor             health.Monitor
-	tickedAt, updatedAt time.Duration
+	segmentsReadAt time.Duration
+	trafficCount   uint64
+	scheduling     health.SchedulingMeter
+	monitor        health.Monitor
+	updatedAt      time.Duration
 }
 
 func (h *nodeHealth) getStatus() health.Status {
@@ -53,15 +53,20 @@ func (h *nodeHealth) getSyncDelay(now hlc.Reading) time.Duration {
 
 func (s *Store) tickHealth(now hlc.Reading, interval time.Duration) {
 	h := &s.health
-	if h.tickedAt != 0 {
-		h.scheduling.Observe(max(now.Monotonic-h.tickedAt-interval, 0), now.Monotonic)
+	var processTime time.Duration
+	if s.config.ReadProcessTime != nil {
+		processTime = s.config.ReadProcessTime()
 	}
-	h.tickedAt = now.Monotonic
+	h.scheduling.ObserveTick(interval, processTime, now.Monotonic)
 	if now.Monotonic-h.updatedAt < lease.HeartbeatInterval {
 		return
 	}
 	h.updatedAt = now.Monotonic
-	sample := health.Sample{Sync: h.getSyncDelay(now), Scheduling: h.scheduling.GetDelay(now.Monotonic), Peers: s.peers.SamplePeers(now)}
+	sample := health.Sample{Sync: h.getSyncDelay(now), Peers: s.peers.SamplePeers(now)}
+	sample.Scheduling, sample.OwnWork = h.scheduling.GetDelays(now.Monotonic)
+	if s.admission.wasOverloaded(now.Monotonic) {
+		sample.Queue = burstTimeout
+	}
 	sample.Loss = s.measureLoss(len(sample.Peers), now.Monotonic)
 	previous, status := h.getStatus(), h.monitor.Update(sample, now.Monotonic)
 	h.status.Store(&status)

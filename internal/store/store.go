@@ -72,6 +72,8 @@ type Config struct {
 	ExitToken []byte
 	// TakeSegmentCounts is nil on a network without TCP.
 	TakeSegmentCounts func() map[keyspace.NodeID]health.SegmentCounts
+	// ReadProcessTime returns the CPU time of the process, divided by its cores. It is optional.
+	ReadProcessTime func() time.Duration
 	// IsIdentityNew says that this process created the data directory's identity, so no earlier run has used it.
 	IsIdentityNew bool
 	Members       Members

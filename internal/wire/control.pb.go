@@ -2065,7 +2065,9 @@ type ShardLoad struct {
 	// A keyspace.Key near the middle by size. Set only above ReportResponse.split_bytes.
 	SizeSplitKey []byte `protobuf:"bytes,3,opt,name=size_split_key,json=sizeSplitKey,proto3" json:"size_split_key,omitempty"`
 	// A keyspace.Key that has divided the requests for a while. Set only above ReportResponse.split_rate.
-	LoadSplitKey  []byte `protobuf:"bytes,4,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
+	LoadSplitKey []byte `protobuf:"bytes,4,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
+	// The whole span, in key order. Set only above ReportResponse.split_rate, once a key has divided the requests twice.
+	Parts         []*LoadPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2128,6 +2130,75 @@ func (x *ShardLoad) GetLoadSplitKey() []byte {
 	return nil
 }
 
+func (x *ShardLoad) GetParts() []*LoadPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// LoadPart describes the keys from start_key to the next part.
+type LoadPart struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// The number of sampled requests.
+	SampleCount   uint32 `protobuf:"varint,2,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadPart) Reset() {
+	*x = LoadPart{}
+	mi := &file_internal_wire_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadPart) ProtoMessage() {}
+
+func (x *LoadPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadPart.ProtoReflect.Descriptor instead.
+func (*LoadPart) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LoadPart) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *LoadPart) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+func (x *LoadPart) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type ShardReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -2141,7 +2212,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_control_proto_msgTypes[22]
+	mi := &file_internal_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2224,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[22]
+	mi := &file_internal_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2237,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReport) GetRoute() *Route {
@@ -2231,7 +2302,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_wire_control_proto_msgTypes[23]
+	mi := &file_internal_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2314,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[23]
+	mi := &file_internal_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2327,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -2417,7 +2488,7 @@ type SafePoint struct {
 
 func (x *SafePoint) Reset() {
 	*x = SafePoint{}
-	mi := &file_internal_wire_control_proto_msgTypes[24]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2500,7 @@ func (x *SafePoint) String() string {
 func (*SafePoint) ProtoMessage() {}
 
 func (x *SafePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[24]
+	mi := &file_internal_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2513,7 @@ func (x *SafePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePoint.ProtoReflect.Descriptor instead.
 func (*SafePoint) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SafePoint) GetVersion() uint64 {
@@ -2510,7 +2581,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2593,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[25]
+	mi := &file_internal_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2606,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportResponse) GetSafePoint() *SafePoint {
@@ -2660,7 +2731,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2743,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[26]
+	mi := &file_internal_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2756,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportBatch) GetReports() []*NodeReport {
@@ -2707,7 +2778,7 @@ type ReportBatchResponse struct {
 
 func (x *ReportBatchResponse) Reset() {
 	*x = ReportBatchResponse{}
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2790,7 @@ func (x *ReportBatchResponse) String() string {
 func (*ReportBatchResponse) ProtoMessage() {}
 
 func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[27]
+	mi := &file_internal_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2803,7 @@ func (x *ReportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReportBatchResponse) GetResults() []*ReportBatchResponse_Result {
@@ -2763,7 +2834,7 @@ type BootstrapPlan struct {
 
 func (x *BootstrapPlan) Reset() {
 	*x = BootstrapPlan{}
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2846,7 @@ func (x *BootstrapPlan) String() string {
 func (*BootstrapPlan) ProtoMessage() {}
 
 func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[28]
+	mi := &file_internal_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2859,7 @@ func (x *BootstrapPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapPlan.ProtoReflect.Descriptor instead.
 func (*BootstrapPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BootstrapPlan) GetClusterId() string {
@@ -2851,7 +2922,7 @@ type CatalogRoot struct {
 
 func (x *CatalogRoot) Reset() {
 	*x = CatalogRoot{}
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2934,7 @@ func (x *CatalogRoot) String() string {
 func (*CatalogRoot) ProtoMessage() {}
 
 func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[29]
+	mi := &file_internal_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2947,7 @@ func (x *CatalogRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRoot.ProtoReflect.Descriptor instead.
 func (*CatalogRoot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogRoot) GetFormatVersion() uint32 {
@@ -3002,7 +3073,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3085,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[30]
+	mi := &file_internal_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3098,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeletionRecord) GetTenantId() uint64 {
@@ -3086,7 +3157,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3169,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[31]
+	mi := &file_internal_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3182,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResultRecord) GetTenant() *Tenant {
@@ -3151,7 +3222,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3234,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[32]
+	mi := &file_internal_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3247,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -3224,7 +3295,7 @@ type RetentionSamples struct {
 
 func (x *RetentionSamples) Reset() {
 	*x = RetentionSamples{}
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3307,7 @@ func (x *RetentionSamples) String() string {
 func (*RetentionSamples) ProtoMessage() {}
 
 func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[33]
+	mi := &file_internal_wire_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3320,7 @@ func (x *RetentionSamples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples.ProtoReflect.Descriptor instead.
 func (*RetentionSamples) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetentionSamples) GetSamples() []*RetentionSamples_Sample {
@@ -3279,7 +3350,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3362,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[34]
+	mi := &file_internal_wire_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3375,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -3369,7 +3440,7 @@ type NodeSilences struct {
 
 func (x *NodeSilences) Reset() {
 	*x = NodeSilences{}
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3452,7 @@ func (x *NodeSilences) String() string {
 func (*NodeSilences) ProtoMessage() {}
 
 func (x *NodeSilences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[35]
+	mi := &file_internal_wire_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3465,7 @@ func (x *NodeSilences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences.ProtoReflect.Descriptor instead.
 func (*NodeSilences) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeSilences) GetSilences() []*NodeSilences_Silence {
@@ -3423,7 +3494,7 @@ type ReportBatchResponse_Result struct {
 
 func (x *ReportBatchResponse_Result) Reset() {
 	*x = ReportBatchResponse_Result{}
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3506,7 @@ func (x *ReportBatchResponse_Result) String() string {
 func (*ReportBatchResponse_Result) ProtoMessage() {}
 
 func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[36]
+	mi := &file_internal_wire_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3519,7 @@ func (x *ReportBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*ReportBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *ReportBatchResponse_Result) GetCode() Code {
@@ -3483,7 +3554,7 @@ type RetentionSamples_Sample struct {
 
 func (x *RetentionSamples_Sample) Reset() {
 	*x = RetentionSamples_Sample{}
-	mi := &file_internal_wire_control_proto_msgTypes[37]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3566,7 @@ func (x *RetentionSamples_Sample) String() string {
 func (*RetentionSamples_Sample) ProtoMessage() {}
 
 func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[37]
+	mi := &file_internal_wire_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3579,7 @@ func (x *RetentionSamples_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionSamples_Sample.ProtoReflect.Descriptor instead.
 func (*RetentionSamples_Sample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *RetentionSamples_Sample) GetTimestamp() uint64 {
@@ -3535,7 +3606,7 @@ type NodeSilences_Silence struct {
 
 func (x *NodeSilences_Silence) Reset() {
 	*x = NodeSilences_Silence{}
-	mi := &file_internal_wire_control_proto_msgTypes[38]
+	mi := &file_internal_wire_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3618,7 @@ func (x *NodeSilences_Silence) String() string {
 func (*NodeSilences_Silence) ProtoMessage() {}
 
 func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[38]
+	mi := &file_internal_wire_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3631,7 @@ func (x *NodeSilences_Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSilences_Silence.ProtoReflect.Descriptor instead.
 func (*NodeSilences_Silence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *NodeSilences_Silence) GetNodeId() uint64 {
@@ -3744,14 +3815,20 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rnode_sequence\x18\x02 \x01(\x04R\fnodeSequence\x12%\n" +
 	"\x0eroute_sequence\x18\x03 \x01(\x04R\rrouteSequence\x12\x1b\n" +
-	"\tstored_at\x18\x04 \x01(\x06R\bstoredAt\"\xad\x01\n" +
+	"\tstored_at\x18\x04 \x01(\x06R\bstoredAt\"\xe5\x01\n" +
 	"\tShardLoad\x12!\n" +
 	"\frequest_rate\x18\x01 \x01(\x01R\vrequestRate\x12\"\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04H\x00R\tsizeBytes\x88\x01\x01\x12$\n" +
 	"\x0esize_split_key\x18\x03 \x01(\fR\fsizeSplitKey\x12$\n" +
-	"\x0eload_split_key\x18\x04 \x01(\fR\floadSplitKeyB\r\n" +
-	"\v_size_bytes\"\xa6\x01\n" +
+	"\x0eload_split_key\x18\x04 \x01(\fR\floadSplitKey\x126\n" +
+	"\x05parts\x18\x05 \x03(\v2 .driftproof.internal.v1.LoadPartR\x05partsB\r\n" +
+	"\v_size_bytes\"i\n" +
+	"\bLoadPart\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12!\n" +
+	"\fsample_count\x18\x02 \x01(\rR\vsampleCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xa6\x01\n" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
@@ -3905,7 +3982,7 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_wire_control_proto_goTypes = []any{
 	(NodeMode)(0),                      // 0: driftproof.internal.v1.NodeMode
 	(*ControlRequest)(nil),             // 1: driftproof.internal.v1.ControlRequest
@@ -3930,51 +4007,52 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*JoinRequest)(nil),                // 20: driftproof.internal.v1.JoinRequest
 	(*DirectoryVersion)(nil),           // 21: driftproof.internal.v1.DirectoryVersion
 	(*ShardLoad)(nil),                  // 22: driftproof.internal.v1.ShardLoad
-	(*ShardReport)(nil),                // 23: driftproof.internal.v1.ShardReport
-	(*NodeReport)(nil),                 // 24: driftproof.internal.v1.NodeReport
-	(*SafePoint)(nil),                  // 25: driftproof.internal.v1.SafePoint
-	(*ReportResponse)(nil),             // 26: driftproof.internal.v1.ReportResponse
-	(*ReportBatch)(nil),                // 27: driftproof.internal.v1.ReportBatch
-	(*ReportBatchResponse)(nil),        // 28: driftproof.internal.v1.ReportBatchResponse
-	(*BootstrapPlan)(nil),              // 29: driftproof.internal.v1.BootstrapPlan
-	(*CatalogRoot)(nil),                // 30: driftproof.internal.v1.CatalogRoot
-	(*DeletionRecord)(nil),             // 31: driftproof.internal.v1.DeletionRecord
-	(*ResultRecord)(nil),               // 32: driftproof.internal.v1.ResultRecord
-	(*SnapshotRecord)(nil),             // 33: driftproof.internal.v1.SnapshotRecord
-	(*RetentionSamples)(nil),           // 34: driftproof.internal.v1.RetentionSamples
-	(*NodeRecord)(nil),                 // 35: driftproof.internal.v1.NodeRecord
-	(*NodeSilences)(nil),               // 36: driftproof.internal.v1.NodeSilences
-	(*ReportBatchResponse_Result)(nil), // 37: driftproof.internal.v1.ReportBatchResponse.Result
-	(*RetentionSamples_Sample)(nil),    // 38: driftproof.internal.v1.RetentionSamples.Sample
-	(*NodeSilences_Silence)(nil),       // 39: driftproof.internal.v1.NodeSilences.Silence
-	(*UpgradeRequest)(nil),             // 40: driftproof.internal.v1.UpgradeRequest
-	(*CheckpointRequest)(nil),          // 41: driftproof.internal.v1.CheckpointRequest
-	(*PrepareRebuildRequest)(nil),      // 42: driftproof.internal.v1.PrepareRebuildRequest
-	(*GetCatalogInfoRequest)(nil),      // 43: driftproof.internal.v1.GetCatalogInfoRequest
-	(*RestoreRequest)(nil),             // 44: driftproof.internal.v1.RestoreRequest
-	(*TenantReservationRequest)(nil),   // 45: driftproof.internal.v1.TenantReservationRequest
-	(*GetSettingsRequest)(nil),         // 46: driftproof.internal.v1.GetSettingsRequest
-	(*ChangeSettingsRequest)(nil),      // 47: driftproof.internal.v1.ChangeSettingsRequest
-	(*GetTenantRateRequest)(nil),       // 48: driftproof.internal.v1.GetTenantRateRequest
-	(*Directory)(nil),                  // 49: driftproof.internal.v1.Directory
-	(*ClusterVersion)(nil),             // 50: driftproof.internal.v1.ClusterVersion
-	(*Checkpoint)(nil),                 // 51: driftproof.internal.v1.Checkpoint
-	(*RebuiltShard)(nil),               // 52: driftproof.internal.v1.RebuiltShard
-	(*CatalogInfo)(nil),                // 53: driftproof.internal.v1.CatalogInfo
-	(*Settings)(nil),                   // 54: driftproof.internal.v1.Settings
-	(*Node)(nil),                       // 55: driftproof.internal.v1.Node
-	(*NodeHealth)(nil),                 // 56: driftproof.internal.v1.NodeHealth
-	(*ClusterHealth)(nil),              // 57: driftproof.internal.v1.ClusterHealth
-	(*RecoveryWait)(nil),               // 58: driftproof.internal.v1.RecoveryWait
-	(*Route)(nil),                      // 59: driftproof.internal.v1.Route
-	(*Descriptor)(nil),                 // 60: driftproof.internal.v1.Descriptor
-	(*WaitingReplica)(nil),             // 61: driftproof.internal.v1.WaitingReplica
-	(*NodeMetrics)(nil),                // 62: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 63: driftproof.internal.v1.TenantRate
-	(*Hold)(nil),                       // 64: driftproof.internal.v1.Hold
-	(*AbsentNodes)(nil),                // 65: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 66: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 67: driftproof.internal.v1.Code
+	(*LoadPart)(nil),                   // 23: driftproof.internal.v1.LoadPart
+	(*ShardReport)(nil),                // 24: driftproof.internal.v1.ShardReport
+	(*NodeReport)(nil),                 // 25: driftproof.internal.v1.NodeReport
+	(*SafePoint)(nil),                  // 26: driftproof.internal.v1.SafePoint
+	(*ReportResponse)(nil),             // 27: driftproof.internal.v1.ReportResponse
+	(*ReportBatch)(nil),                // 28: driftproof.internal.v1.ReportBatch
+	(*ReportBatchResponse)(nil),        // 29: driftproof.internal.v1.ReportBatchResponse
+	(*BootstrapPlan)(nil),              // 30: driftproof.internal.v1.BootstrapPlan
+	(*CatalogRoot)(nil),                // 31: driftproof.internal.v1.CatalogRoot
+	(*DeletionRecord)(nil),             // 32: driftproof.internal.v1.DeletionRecord
+	(*ResultRecord)(nil),               // 33: driftproof.internal.v1.ResultRecord
+	(*SnapshotRecord)(nil),             // 34: driftproof.internal.v1.SnapshotRecord
+	(*RetentionSamples)(nil),           // 35: driftproof.internal.v1.RetentionSamples
+	(*NodeRecord)(nil),                 // 36: driftproof.internal.v1.NodeRecord
+	(*NodeSilences)(nil),               // 37: driftproof.internal.v1.NodeSilences
+	(*ReportBatchResponse_Result)(nil), // 38: driftproof.internal.v1.ReportBatchResponse.Result
+	(*RetentionSamples_Sample)(nil),    // 39: driftproof.internal.v1.RetentionSamples.Sample
+	(*NodeSilences_Silence)(nil),       // 40: driftproof.internal.v1.NodeSilences.Silence
+	(*UpgradeRequest)(nil),             // 41: driftproof.internal.v1.UpgradeRequest
+	(*CheckpointRequest)(nil),          // 42: driftproof.internal.v1.CheckpointRequest
+	(*PrepareRebuildRequest)(nil),      // 43: driftproof.internal.v1.PrepareRebuildRequest
+	(*GetCatalogInfoRequest)(nil),      // 44: driftproof.internal.v1.GetCatalogInfoRequest
+	(*RestoreRequest)(nil),             // 45: driftproof.internal.v1.RestoreRequest
+	(*TenantReservationRequest)(nil),   // 46: driftproof.internal.v1.TenantReservationRequest
+	(*GetSettingsRequest)(nil),         // 47: driftproof.internal.v1.GetSettingsRequest
+	(*ChangeSettingsRequest)(nil),      // 48: driftproof.internal.v1.ChangeSettingsRequest
+	(*GetTenantRateRequest)(nil),       // 49: driftproof.internal.v1.GetTenantRateRequest
+	(*Directory)(nil),                  // 50: driftproof.internal.v1.Directory
+	(*ClusterVersion)(nil),             // 51: driftproof.internal.v1.ClusterVersion
+	(*Checkpoint)(nil),                 // 52: driftproof.internal.v1.Checkpoint
+	(*RebuiltShard)(nil),               // 53: driftproof.internal.v1.RebuiltShard
+	(*CatalogInfo)(nil),                // 54: driftproof.internal.v1.CatalogInfo
+	(*Settings)(nil),                   // 55: driftproof.internal.v1.Settings
+	(*Node)(nil),                       // 56: driftproof.internal.v1.Node
+	(*NodeHealth)(nil),                 // 57: driftproof.internal.v1.NodeHealth
+	(*ClusterHealth)(nil),              // 58: driftproof.internal.v1.ClusterHealth
+	(*RecoveryWait)(nil),               // 59: driftproof.internal.v1.RecoveryWait
+	(*Route)(nil),                      // 60: driftproof.internal.v1.Route
+	(*Descriptor)(nil),                 // 61: driftproof.internal.v1.Descriptor
+	(*WaitingReplica)(nil),             // 62: driftproof.internal.v1.WaitingReplica
+	(*NodeMetrics)(nil),                // 63: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 64: driftproof.internal.v1.TenantRate
+	(*Hold)(nil),                       // 65: driftproof.internal.v1.Hold
+	(*AbsentNodes)(nil),                // 66: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 67: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 68: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -3988,88 +4066,89 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	13, // 8: driftproof.internal.v1.ControlRequest.get_status:type_name -> driftproof.internal.v1.GetStatusRequest
 	14, // 9: driftproof.internal.v1.ControlRequest.list_shards:type_name -> driftproof.internal.v1.ListShardsRequest
 	20, // 10: driftproof.internal.v1.ControlRequest.join:type_name -> driftproof.internal.v1.JoinRequest
-	24, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
+	25, // 11: driftproof.internal.v1.ControlRequest.report:type_name -> driftproof.internal.v1.NodeReport
 	15, // 12: driftproof.internal.v1.ControlRequest.set_node_mode:type_name -> driftproof.internal.v1.SetNodeModeRequest
 	17, // 13: driftproof.internal.v1.ControlRequest.split_shard:type_name -> driftproof.internal.v1.SplitShardRequest
-	27, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
-	40, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
-	41, // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
-	42, // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
-	43, // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
-	44, // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
-	45, // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
-	46, // 21: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
-	47, // 22: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
-	48, // 23: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
+	28, // 14: driftproof.internal.v1.ControlRequest.report_batch:type_name -> driftproof.internal.v1.ReportBatch
+	41, // 15: driftproof.internal.v1.ControlRequest.upgrade:type_name -> driftproof.internal.v1.UpgradeRequest
+	42, // 16: driftproof.internal.v1.ControlRequest.checkpoint:type_name -> driftproof.internal.v1.CheckpointRequest
+	43, // 17: driftproof.internal.v1.ControlRequest.prepare_rebuild:type_name -> driftproof.internal.v1.PrepareRebuildRequest
+	44, // 18: driftproof.internal.v1.ControlRequest.get_catalog_info:type_name -> driftproof.internal.v1.GetCatalogInfoRequest
+	45, // 19: driftproof.internal.v1.ControlRequest.restore:type_name -> driftproof.internal.v1.RestoreRequest
+	46, // 20: driftproof.internal.v1.ControlRequest.tenant_reservation:type_name -> driftproof.internal.v1.TenantReservationRequest
+	47, // 21: driftproof.internal.v1.ControlRequest.get_settings:type_name -> driftproof.internal.v1.GetSettingsRequest
+	48, // 22: driftproof.internal.v1.ControlRequest.change_settings:type_name -> driftproof.internal.v1.ChangeSettingsRequest
+	49, // 23: driftproof.internal.v1.ControlRequest.get_tenant_rate:type_name -> driftproof.internal.v1.GetTenantRateRequest
 	3,  // 24: driftproof.internal.v1.ControlResponse.tenant:type_name -> driftproof.internal.v1.Tenant
 	3,  // 25: driftproof.internal.v1.ControlResponse.tenants:type_name -> driftproof.internal.v1.Tenant
 	8,  // 26: driftproof.internal.v1.ControlResponse.snapshot:type_name -> driftproof.internal.v1.Snapshot
 	8,  // 27: driftproof.internal.v1.ControlResponse.snapshots:type_name -> driftproof.internal.v1.Snapshot
 	19, // 28: driftproof.internal.v1.ControlResponse.status:type_name -> driftproof.internal.v1.ClusterStatus
-	49, // 29: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
-	50, // 30: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	26, // 31: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
-	51, // 32: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
-	52, // 33: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
-	53, // 34: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
+	50, // 29: driftproof.internal.v1.ControlResponse.directory:type_name -> driftproof.internal.v1.Directory
+	51, // 30: driftproof.internal.v1.ControlResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	27, // 31: driftproof.internal.v1.ControlResponse.report:type_name -> driftproof.internal.v1.ReportResponse
+	52, // 32: driftproof.internal.v1.ControlResponse.checkpoint:type_name -> driftproof.internal.v1.Checkpoint
+	53, // 33: driftproof.internal.v1.ControlResponse.rebuilt_shards:type_name -> driftproof.internal.v1.RebuiltShard
+	54, // 34: driftproof.internal.v1.ControlResponse.catalog_info:type_name -> driftproof.internal.v1.CatalogInfo
 	3,  // 35: driftproof.internal.v1.ControlResponse.token_tenant:type_name -> driftproof.internal.v1.Tenant
 	16, // 36: driftproof.internal.v1.ControlResponse.node_progress:type_name -> driftproof.internal.v1.NodeProgress
 	22, // 37: driftproof.internal.v1.ControlResponse.shard_loads:type_name -> driftproof.internal.v1.ShardLoad
-	28, // 38: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
-	54, // 39: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
+	29, // 38: driftproof.internal.v1.ControlResponse.report_batch:type_name -> driftproof.internal.v1.ReportBatchResponse
+	55, // 39: driftproof.internal.v1.ControlResponse.settings:type_name -> driftproof.internal.v1.Settings
 	0,  // 40: driftproof.internal.v1.SetNodeModeRequest.mode:type_name -> driftproof.internal.v1.NodeMode
 	0,  // 41: driftproof.internal.v1.NodeProgress.mode:type_name -> driftproof.internal.v1.NodeMode
-	55, // 42: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
+	56, // 42: driftproof.internal.v1.NodeStatus.node:type_name -> driftproof.internal.v1.Node
 	0,  // 43: driftproof.internal.v1.NodeStatus.mode:type_name -> driftproof.internal.v1.NodeMode
-	50, // 44: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	56, // 45: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
+	51, // 44: driftproof.internal.v1.NodeStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	57, // 45: driftproof.internal.v1.NodeStatus.health:type_name -> driftproof.internal.v1.NodeHealth
 	18, // 46: driftproof.internal.v1.ClusterStatus.nodes:type_name -> driftproof.internal.v1.NodeStatus
-	50, // 47: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	57, // 48: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
-	58, // 49: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
-	55, // 50: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
-	59, // 51: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
-	22, // 52: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
-	55, // 53: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
-	23, // 54: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
-	60, // 55: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
-	21, // 56: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	50, // 57: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	61, // 58: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	62, // 59: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	63, // 60: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	64, // 61: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	64, // 62: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
-	25, // 63: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	49, // 64: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 65: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	60, // 66: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	50, // 67: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	65, // 68: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	54, // 69: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	63, // 70: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	24, // 71: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	37, // 72: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	59, // 73: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	55, // 74: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	60, // 75: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	50, // 76: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	50, // 77: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	66, // 78: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 79: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 80: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 81: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	38, // 82: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	55, // 83: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 84: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	39, // 85: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	67, // 86: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	26, // 87: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	51, // 47: driftproof.internal.v1.ClusterStatus.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	58, // 48: driftproof.internal.v1.ClusterStatus.health:type_name -> driftproof.internal.v1.ClusterHealth
+	59, // 49: driftproof.internal.v1.ClusterStatus.recovery_waits:type_name -> driftproof.internal.v1.RecoveryWait
+	56, // 50: driftproof.internal.v1.JoinRequest.node:type_name -> driftproof.internal.v1.Node
+	23, // 51: driftproof.internal.v1.ShardLoad.parts:type_name -> driftproof.internal.v1.LoadPart
+	60, // 52: driftproof.internal.v1.ShardReport.route:type_name -> driftproof.internal.v1.Route
+	22, // 53: driftproof.internal.v1.ShardReport.load:type_name -> driftproof.internal.v1.ShardLoad
+	56, // 54: driftproof.internal.v1.NodeReport.node:type_name -> driftproof.internal.v1.Node
+	24, // 55: driftproof.internal.v1.NodeReport.serving:type_name -> driftproof.internal.v1.ShardReport
+	61, // 56: driftproof.internal.v1.NodeReport.unconfirmed:type_name -> driftproof.internal.v1.Descriptor
+	21, // 57: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	51, // 58: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	62, // 59: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
+	63, // 60: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	64, // 61: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	65, // 62: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	65, // 63: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
+	26, // 64: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	50, // 65: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 66: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	61, // 67: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	51, // 68: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	66, // 69: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	55, // 70: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	64, // 71: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 72: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 73: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	60, // 74: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	56, // 75: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	61, // 76: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	51, // 77: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	51, // 78: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	67, // 79: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 80: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 81: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 82: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 83: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	56, // 84: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 85: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 86: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	68, // 87: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 88: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -4116,14 +4195,14 @@ func file_internal_wire_control_proto_init() {
 	}
 	file_internal_wire_control_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_wire_control_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_wire_control_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

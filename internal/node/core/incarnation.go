@@ -114,6 +114,7 @@ func (c *incarnation) open() (err error) {
 		MinLease:          config.MinLease,
 		ExitToken:         config.ExitToken,
 		TakeSegmentCounts: config.TakeSegmentCounts,
+		ReadProcessTime:   config.ReadProcessTime,
 		LogKeepBytes:      config.LogKeepBytes,
 		BootMemory:        c.bootMemory,
 		IsIdentityNew:     directory.IsIdentityNew(),

@@ -90,6 +90,8 @@ type Config struct {
 	OpenNetwork func(NetworkConfig) Network
 	// OnStoreOpen, if not nil, shows each identity's storage to the simulator's invariants. It must not block.
 	OnStoreOpen func(Components)
+	// ReadProcessTime is store.Config.ReadProcessTime.
+	ReadProcessTime func() time.Duration
 	// ReadCPUTime is controller.AgentConfig.ReadCPUTime.
 	ReadCPUTime func() (processTime, busyTime time.Duration)
 	// OnTokenLog is controller.AgentConfig.OnTokenLog.
