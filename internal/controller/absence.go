@@ -35,7 +35,7 @@ func (c *cluster) updateInactivity(entry *nodeEntry) {
 	id := keyspace.NodeID(entry.node.Id)
 	if isInactive := entry.isRetired || (entry.silentFor >= c.repairDelay && c.replicaCounts[id] == 0); isInactive != entry.isInactive {
 		entry.isInactive = isInactive
-		c.nodeChanges.record(id)
+		c.feed.nodeChanges.record(id)
 	}
 }
 
@@ -49,6 +49,22 @@ func (c *cluster) listAbsentNodes() *wire.AbsentNodes {
 		}
 	}
 	return absent
+}
+
+// listSilences returns the silences and the filling that a later controller should continue.
+func (c *cluster) listSilences() *wire.NodeSilences {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stored := &wire.NodeSilences{}
+	for _, entry := range c.nodes {
+		if !entry.isRetired && entry.silentFor >= c.getSteadyReportInterval() {
+			stored.Silences = append(stored.Silences, &wire.NodeSilences_Silence{NodeId: entry.node.Id, DurationNs: int64(entry.silentFor)})
+		}
+		if !entry.isRetired && entry.isFilling {
+			stored.FillingNodeIds = append(stored.FillingNodeIds, entry.node.Id)
+		}
+	}
+	return stored
 }
 
 // listUnstoredLostNodes returns the IDs that this node knows to be lost, and the catalog may not.

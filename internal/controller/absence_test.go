@@ -18,7 +18,7 @@ func TestDeadNodeIsInactiveOnlyWithoutReplicas(t *testing.T) {
 	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime.Add(DefaultRepairDelay)
 	runPass := func(live ...*wire.NodeReport) *wire.AbsentNodes {
 		sendReports(t, c, now, live...)
-		c.preparePass(now, DefaultRepairDelay)
+		newPlacer(c).preparePass(now, DefaultRepairDelay)
 		response, _ := sendReports(t, c, now, reports[0])
 		return response.AbsentNodes
 	}

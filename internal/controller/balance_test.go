@@ -265,7 +265,7 @@ func TestLoadSplitKeyMustDivideLaterRequests(t *testing.T) {
 func TestCatalogReportsDisplaceOtherLoad(t *testing.T) {
 	plan := makePlan(t, 4, 20, 20, 20)
 	c := loadPlan(plan, 1)
-	require.InDelta(t, 60*reportCost, c.buildShardView(c.shards[0], startTime).load.rate, 0.01)
+	require.InDelta(t, 60*reportCost, newPlacer(c).buildShardView(c.shards[0], startTime).load.rate, 0.01)
 
 	m, load := newModel(t, 400, 20, 20, 20), newZipfLoad(9000, 60_000)
 	m.shards[0].load.rate = 600

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -24,12 +22,10 @@ func computeNodeTimeout(reportInterval time.Duration) time.Duration {
 // cluster is one controller's knowledge of nodes and shards: the catalog's records plus the reports
 // since it took over. It does no I/O. Its nodes, routes and descriptors are immutable once stored.
 type cluster struct {
-	id               string
-	epoch            uint64
-	startedAt        time.Time
-	policy           Policy
-	repairDelay      time.Duration
-	lastInitialShard keyspace.ShardID
+	id          string
+	startedAt   time.Time
+	policy      Policy
+	repairDelay time.Duration
 	// tickInterval is the interval between advances of the safe point, and between reports.
 	tickInterval time.Duration
 
@@ -40,26 +36,16 @@ type cluster struct {
 	// nodeCount excludes retired nodes.
 	nodeCount int
 	// claims holds the disk token that was last active at each address.
-	claims map[string]addressClaim
-	// shards is in key order and starts with the catalog. Its spans do not overlap, and may leave gaps.
-	shards     []*shardEntry
+	claims     map[string]addressClaim
+	shards     shardList
 	shardsByID map[keyspace.ShardID]*shardEntry
 	// replicaCounts agrees with the descriptors in shards.
 	replicaCounts map[keyspace.NodeID]int
-	nodeChanges   changeLog[keyspace.NodeID]
-	routeChanges  changeLog[keyspace.ShardID]
 	// descriptorChanges lists what the catalog has yet to store.
 	descriptorChanges changeLog[keyspace.ShardID]
-	// loaded gives the position in routeChanges of each descriptor that came from the catalog, in storedAt order.
-	loaded []loadedDescriptor
-	// storedAt is a catalog timestamp. routeChanges has every descriptor that was stored at or below it.
-	storedAt hlc.Timestamp
-	// routeBudget limits the routes sent beyond minPageChanges a report.
-	routeBudget *rate.Limiter
-	// hasChanged is set if a shard has changed since the last planning pass, which saw plannedNodes.
-	hasChanged   bool
-	plannedNodes []nodeView
-	plannedAt    time.Time
+	feed              directoryFeed
+	// hasChanged is set if a shard has changed since the last planning pass.
+	hasChanged bool
 	// meanRate is the rate for each live node at that pass.
 	meanRate float64
 	// busyUntil is the end of the period of frequent reports and planning that follows a start or an action.
@@ -94,11 +80,6 @@ func (n *nodeEntry) isLive(now time.Time) bool {
 	return n != nil && !n.isRetired && n.report != nil && now.Before(n.liveUntil)
 }
 
-type loadedDescriptor struct {
-	storedAt hlc.Timestamp
-	sequence uint64
-}
-
 type addressClaim struct {
 	diskToken string
 	activeAt  time.Time
@@ -106,19 +87,18 @@ type addressClaim struct {
 
 // storedState is what a controller loads from the catalog.
 type storedState struct {
-	clusterID        string
-	epoch            uint64
-	lastInitialShard keyspace.ShardID
-	nodes            []*wire.NodeRecord
-	descriptors      []catalog.StoredDescriptor
-	silences         *wire.NodeSilences
+	clusterID   string
+	epoch       uint64
+	nodes       []*wire.NodeRecord
+	descriptors []catalog.StoredDescriptor
+	silences    *wire.NodeSilences
 }
 
 func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	c := &cluster{
-		id: stored.clusterID, epoch: stored.epoch, lastInitialShard: stored.lastInitialShard, policy: config.Policy, repairDelay: config.RepairDelay,
+		id: stored.clusterID, feed: newDirectoryFeed(stored.epoch), policy: config.Policy, repairDelay: config.RepairDelay,
 		tickInterval: min(max(config.GCInterval, minTickInterval), steadyReportInterval),
-		startedAt:    now, plannedAt: now, busyUntil: now.Add(busyPeriod), routeBudget: rate.NewLimiter(routeRate, routeRate),
+		startedAt:    now, busyUntil: now.Add(busyPeriod),
 		nodesByID: map[keyspace.NodeID]*nodeEntry{}, claims: map[string]addressClaim{},
 		shardsByID: map[keyspace.ShardID]*shardEntry{}, replicaCounts: map[keyspace.NodeID]int{},
 	}
@@ -137,7 +117,7 @@ func newCluster(config Config, stored storedState, now time.Time) *cluster {
 	}
 	for _, descriptor := range stored.descriptors {
 		c.mergeDescriptor(descriptor.Descriptor, now)
-		c.loaded, c.storedAt = append(c.loaded, loadedDescriptor{storedAt: descriptor.StoredAt, sequence: c.routeChanges.sequence}), descriptor.StoredAt
+		c.feed.recordLoaded(descriptor.StoredAt)
 	}
 	for _, entry := range c.nodes {
 		c.updateInactivity(entry)
@@ -165,7 +145,7 @@ func (c *cluster) mergeNode(stored *wire.NodeRecord, now time.Time) {
 	}
 	if entry.node == nil || stored.Node.StartCount > entry.node.StartCount {
 		entry.node = stored.Node
-		c.nodeChanges.record(id)
+		c.feed.nodeChanges.record(id)
 	}
 	if stored.Version >= entry.version {
 		if entry.mode != stored.Mode {
@@ -189,7 +169,7 @@ func (c *cluster) mergeRetirement(entry *nodeEntry, stored *wire.NodeRecord) {
 		return
 	}
 	entry.isRetired, entry.isDisplaced, entry.isLost = stored.Retired, stored.Displaced, stored.Lost
-	c.nodeChanges.record(keyspace.NodeID(entry.node.Id))
+	c.feed.nodeChanges.record(keyspace.NodeID(entry.node.Id))
 }
 
 func (c *cluster) findByToken(diskToken string) *nodeEntry {
@@ -228,7 +208,7 @@ func (c *cluster) isRegistered(node *wire.Node) bool {
 func (c *cluster) setStoredAt(storedAt hlc.Timestamp) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.storedAt = storedAt
+	c.feed.storedAt = storedAt
 }
 
 func (c *cluster) setSafePoint(safePoint *wire.SafePoint) {

@@ -20,7 +20,7 @@ var startTime = time.Unix(1_800_000_000, 0)
 
 // loadPlan returns a cluster whose catalog has stored shard i of plan at timestamp i+1.
 func loadPlan(plan *wire.BootstrapPlan, epoch uint64) *cluster {
-	stored := storedState{clusterID: plan.ClusterId, epoch: epoch, lastInitialShard: keyspace.ShardID(len(plan.Shards))}
+	stored := storedState{clusterID: plan.ClusterId, epoch: epoch}
 	for _, node := range plan.Nodes {
 		stored.nodes = append(stored.nodes, &wire.NodeRecord{Node: node})
 	}
@@ -29,6 +29,8 @@ func loadPlan(plan *wire.BootstrapPlan, epoch uint64) *cluster {
 	}
 	return newCluster(New(Config{}).config, stored, startTime)
 }
+
+func newPlacer(c *cluster) *placer { return &placer{cluster: c} }
 
 func makeServing(shard *wire.Descriptor, leader, term uint64) *wire.ShardReport {
 	return &wire.ShardReport{Route: &wire.Route{Shard: shard, LeaderNodeId: leader, Term: term}}
@@ -244,7 +246,7 @@ func BenchmarkReportRound(b *testing.B) {
 	c, reports := loadPlan(plan, 1), makeReports(plan)
 	sendReports(b, c, startTime, reports...)
 	for _, report := range reports {
-		report.DirectoryVersion.RouteSequence = c.routeChanges.sequence
+		report.DirectoryVersion.RouteSequence = c.feed.routeChanges.sequence
 	}
 	var payloads [][]byte
 	for _, report := range reports {

@@ -85,7 +85,7 @@ func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequ
 		s.config.Logger.Info("set a node's mode", "target_node_id", id, "mode", stored.Mode.String())
 	}
 	s.awaitFirstReports(ctx)
-	progress, err := s.cluster.getProgress(id, s.config.Runtime.Now())
+	progress, err := s.placer.getProgress(id, s.config.Runtime.Now())
 	// A deposed controller gets no reports, so it takes every node for stopped, and so for drained.
 	if progress.GetComplete() {
 		err = s.catalog.CheckEpoch(ctx)
@@ -93,7 +93,8 @@ func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequ
 	return progress, err
 }
 
-func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgress, error) {
+func (p *placer) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgress, error) {
+	c := p.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.nodesByID[id]
@@ -116,9 +117,9 @@ func (c *cluster) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProg
 		progress.Complete = entry.mode == wire.NodeMode_NODE_MODE_ACTIVE
 	}
 	if !progress.Complete {
-		p := newPlanner(c.buildInput(c.buildNodeViews(now), now))
-		for index := 0; index < len(p.shards) && progress.Blocker == ""; index++ {
-			progress.Blocker = p.findBlocker(&p.shards[index], p.getNode(id))
+		pass := newPlanner(p.buildInput(p.buildNodeViews(now), now))
+		for index := 0; index < len(pass.shards) && progress.Blocker == ""; index++ {
+			progress.Blocker = pass.findBlocker(&pass.shards[index], pass.getNode(id))
 		}
 	}
 	return progress, nil

@@ -101,7 +101,7 @@ func (c *cluster) summarizeNodes(now time.Time) summary {
 		result.Warnings = append(result.Warnings,
 			fmt.Sprintf("no log sync for over %v on %s: a stalled disk, or no reachable peer", logStallTimeout, describeNodes(stalledNodes)))
 	}
-	result.Warnings = append(result.Warnings, c.listStalledLearners(now)...)
+	result.Warnings = append(result.Warnings, c.shards.listStalledLearners(now)...)
 	slices.Sort(timeCorrections)
 	if len(timeCorrections) > 0 {
 		result.TimeCorrectionMs = timeCorrections[len(timeCorrections)/2]

@@ -66,8 +66,8 @@ func describeStalledLearner(shard *wire.Descriptor, node keyspace.NodeID) string
 }
 
 // listStalledLearners describes the first shards that are repeating a copy, or are about to.
-func (c *cluster) listStalledLearners(now time.Time) (warnings []string) {
-	for _, shard := range c.shards {
+func (l shardList) listStalledLearners(now time.Time) (warnings []string) {
+	for _, shard := range l {
 		if node := shard.learners.findStalledNode(now); node != 0 && shard.learners.learner != nil && len(warnings) < maxListedShards {
 			warnings = append(warnings, describeStalledLearner(shard.route.Shard, node))
 		}

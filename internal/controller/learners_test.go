@@ -21,7 +21,7 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 	planChange := func(delay time.Duration) *action {
 		now = now.Add(delay)
 		sendReports(t, c, now, reports...)
-		for _, planned := range planActions(c.buildInput(c.buildNodeViews(now), now)) {
+		for _, planned := range planActions(newPlacer(c).buildInput(newPlacer(c).buildNodeViews(now), now)) {
 			if planned.descriptor.ID() == descriptor.ID() && planned.operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
 				return &planned
 			}
@@ -40,7 +40,7 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 		c.mergeDescriptor(descriptor, now)
 	}
 	getBlocker := func() string {
-		progress, err := c.getProgress(leaving, now)
+		progress, err := newPlacer(c).getProgress(leaving, now)
 		require.NoError(t, err)
 		return progress.Blocker
 	}

@@ -11,12 +11,6 @@ import (
 )
 
 const (
-	// planInterval separates planning passes, except in a busy period.
-	planInterval = time.Second
-	// planSpacing is the least interval for each shard, about ten times what it costs a pass.
-	planSpacing = 25 * time.Microsecond
-	// pendingTimeout is how long an action is assumed to succeed, and so also the delay before a failed one is repeated.
-	pendingTimeout    = 5 * time.Second
 	actionTimeout     = time.Second
 	actionConcurrency = 128
 )
@@ -25,7 +19,7 @@ const (
 func (s *session) runPlacement(ctx context.Context) {
 	runtime := s.config.Runtime
 	for previous := runtime.Now(); ; {
-		interval := s.cluster.getPlanInterval(runtime.Now())
+		interval := s.placer.getPlanInterval(runtime.Now())
 		if runtime.WaitForTick(ctx, interval) != nil {
 			return
 		}
@@ -33,23 +27,11 @@ func (s *session) runPlacement(ctx context.Context) {
 		now := runtime.Now()
 		elapsed := min(now.Sub(previous), interval+actionTimeout)
 		previous = now
-		actions := s.cluster.planPass(now, elapsed)
+		actions := s.placer.planPass(now, elapsed)
 		task.RunParallel(runtime, len(actions), actionConcurrency, func(index int) {
 			_ = s.executeAction(ctx, actions[index]) // A failed action is planned again.
 		})
 	}
-}
-
-// planPass returns the actions to execute, which then count as pending.
-func (c *cluster) planPass(now time.Time, elapsed time.Duration) []action {
-	input, isDue := c.preparePass(now, elapsed)
-	if !isDue {
-		return nil
-	}
-	actions := planActions(input)
-	c.recordFilling(input.nodes)
-	c.markPending(actions, now)
-	return actions
 }
 
 // executeAction only starts the action. The leader completes it.
@@ -131,42 +113,4 @@ func (c *cluster) isUnreported(id keyspace.ShardID, now time.Time) bool {
 	defer c.mutex.Unlock()
 	shard := c.shardsByID[id]
 	return shard != nil && !c.isServing(shard, now)
-}
-
-func (c *cluster) getPlanInterval(now time.Time) time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if now.Before(c.busyUntil) {
-		return min(max(busyInterval, time.Duration(len(c.shards))*planSpacing), planInterval)
-	}
-	return planInterval
-}
-
-func (c *cluster) markPending(actions []action, now time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, planned := range actions {
-		entry := c.shardsByID[planned.descriptor.ID()]
-		if entry == nil {
-			continue
-		}
-		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
-		if planned.startsCooldown {
-			entry.movedAt = now
-		}
-		switch planned.operation {
-		case wire.Operation_OPERATION_TRANSFER_LEADER:
-			entry.transferredAt = now
-		case wire.Operation_OPERATION_MERGE:
-			// An aborted merge is repeated only after Policy.MergeDelay.
-			entry.activeAt = now
-			if right := c.shardsByID[planned.other]; right != nil {
-				right.activeAt = now
-			}
-			for _, replica := range planned.descriptor.Replicas {
-				c.nodesByID[replica.Node()].mergedAt = now
-			}
-		}
-		c.busyUntil, c.hasChanged = now.Add(busyPeriod), true
-	}
 }

@@ -31,7 +31,7 @@ func (c *cluster) checkRebuild(request *wire.PrepareRebuildRequest) error {
 		if rebuilt.GetShard() == nil {
 			return wire.InvalidArgumentf("a shard to rebuild has no descriptor")
 		}
-		start, end := c.findOverlapping(rebuilt.Shard.Span())
+		start, end := c.shards.findOverlapping(rebuilt.Shard.Span())
 		for _, known := range c.shards[start:end] {
 			descriptor := known.route.Shard
 			for _, replica := range descriptor.Replicas {

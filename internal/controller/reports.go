@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -21,10 +20,6 @@ const (
 	// At 1,000 a second, a catalog leader with one core missed its heartbeats: see journal/fleet.md.
 	reportSpacing     = 4 * time.Millisecond
 	maxReportInterval = 2500 * time.Millisecond
-	// routeRate bounds the routes a second that are sent to nodes that are more than minPageChanges behind.
-	routeRate      = 100_000
-	minPageChanges = 100
-	maxPageChanges = 8192
 )
 
 // applyReport records the report of a registered node, and returns its response.
@@ -81,7 +76,7 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 func (c *cluster) findSuccessorDescriptor(descriptor *wire.Descriptor, now time.Time) *wire.Descriptor {
 	shard := c.mergeDescriptor(descriptor, now)
 	if shard == nil && len(descriptor.GetStartKey()) >= keyspace.PrefixBytes {
-		shard = c.findShard(descriptor.StartKey)
+		shard = c.shards.findShard(descriptor.StartKey)
 	}
 	if shard == nil || shard.route.Shard.Generation <= descriptor.Generation {
 		return nil
@@ -149,7 +144,7 @@ func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDurati
 // isNodeEmpty reports whether no shard needs the data of node id. Only a serving
 // leader's descriptor is known to be current, so every key must have one.
 func (c *cluster) isNodeEmpty(id keyspace.NodeID, now time.Time) bool {
-	return c.replicaCounts[id] == 0 && c.countGaps() == 0 &&
+	return c.replicaCounts[id] == 0 && c.shards.countGaps() == 0 &&
 		!slices.ContainsFunc(c.shards, func(shard *shardEntry) bool { return !c.isServing(shard, now) })
 }
 
@@ -171,24 +166,8 @@ func (c *cluster) getSteadyReportInterval() time.Duration {
 }
 
 // listDirectoryChanges returns one page of changes, or nil, and the version that includes it.
-// Nodes have their own sequence, so that a new address never waits behind routes.
 func (c *cluster) listDirectoryChanges(version *wire.DirectoryVersion, now time.Time) (*wire.Directory, *wire.DirectoryVersion) {
-	if version.GetEpoch() != c.epoch {
-		version = &wire.DirectoryVersion{StoredAt: version.GetStoredAt()}
-		// The node has the descriptors that were stored up to StoredAt, so a new controller sends only the later ones.
-		if count := sort.Search(len(c.loaded), func(index int) bool { return uint64(c.loaded[index].storedAt) > version.StoredAt }); count > 0 {
-			version.RouteSequence = c.loaded[count-1].sequence
-		}
-	}
-	nodeIDs, nodeSequence := c.nodeChanges.listAfter(version.NodeSequence, maxPageChanges)
-	shardIDs, routeSequence := c.routeChanges.listAfter(version.RouteSequence, min(minPageChanges+int(c.routeBudget.TokensAt(now)), maxPageChanges))
-	if len(shardIDs) > minPageChanges {
-		c.routeBudget.AllowN(now, len(shardIDs)-minPageChanges)
-	}
-	next := &wire.DirectoryVersion{Epoch: c.epoch, NodeSequence: nodeSequence, RouteSequence: routeSequence, StoredAt: version.StoredAt}
-	if routeSequence == c.routeChanges.sequence {
-		next.StoredAt = uint64(c.storedAt)
-	}
+	nodeIDs, shardIDs, next := c.feed.listPage(version, now)
 	if len(nodeIDs)+len(shardIDs) == 0 {
 		return nil, next
 	}

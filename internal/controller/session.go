@@ -26,6 +26,7 @@ type session struct {
 	config      Config
 	catalog     *catalog.Catalog
 	cluster     *cluster
+	placer      placer
 	limits      limitTable
 	monitor     monitor
 	tenants     tenantRanking
@@ -51,7 +52,7 @@ func startSession(ctx context.Context, config Config, term uint64) (*session, er
 	if err != nil {
 		return nil, err
 	}
-	stored := storedState{clusterID: acquired.ClusterID(), epoch: acquired.Epoch(), lastInitialShard: acquired.LastInitialShard()}
+	stored := storedState{clusterID: acquired.ClusterID(), epoch: acquired.Epoch()}
 	if stored.nodes, err = acquired.ListNodes(ctx); err != nil {
 		return nil, err
 	}
@@ -62,6 +63,7 @@ func startSession(ctx context.Context, config Config, term uint64) (*session, er
 		return nil, err
 	}
 	started := &session{config: config, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
+	started.placer = placer{cluster: started.cluster, lastInitialShard: acquired.LastInitialShard()}
 	started.monitor.gcInterval = config.GCInterval
 	settings, err := started.readSettings(ctx)
 	if err != nil {

@@ -30,43 +30,6 @@ type shardEntry struct {
 
 func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }
 
-// findOverlapping returns the bounds in c.shards of the shards that overlap span.
-func (c *cluster) findOverlapping(span keyspace.Span) (start, end int) {
-	start, _ = slices.BinarySearchFunc(c.shards, span.Start, func(shard *shardEntry, key keyspace.Key) int {
-		return bytes.Compare(shard.route.Shard.StartKey, key)
-	})
-	if start > 0 && c.shards[start-1].getSpan().Overlaps(span) {
-		start--
-	}
-	for end = start; end < len(c.shards) && c.shards[end].getSpan().Overlaps(span); {
-		end++
-	}
-	return start, end
-}
-
-// findShard returns the shard that holds key, or nil in a gap.
-func (c *cluster) findShard(key keyspace.Key) *shardEntry {
-	if start, end := c.findOverlapping(keyspace.Span{Start: key, End: append(slices.Clip(key), 0)}); start < end {
-		return c.shards[start]
-	}
-	return nil
-}
-
-// countGaps counts the parts of the key space that no known shard holds.
-func (c *cluster) countGaps() (count int) {
-	next := keyspace.FullSpan().Start
-	for _, shard := range c.shards {
-		if !bytes.Equal(next, shard.route.Shard.StartKey) {
-			count++
-		}
-		next = shard.route.Shard.EndKey
-	}
-	if len(next) > 0 {
-		count++
-	}
-	return count
-}
-
 // learnRoute is mergeRoute for a caller that does not hold the mutex.
 func (c *cluster) learnRoute(route *wire.Route, now time.Time) {
 	c.mutex.Lock()
@@ -82,7 +45,7 @@ func (c *cluster) mergeRoute(route *wire.Route, isTermKnown bool, now time.Time)
 		return entry
 	}
 	if !isTermKnown || entry.route.Term != 0 {
-		c.routeChanges.record(route.Shard.ID())
+		c.feed.routeChanges.record(route.Shard.ID())
 	}
 	entry.route = &wire.Route{Shard: entry.route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}
 	entry.pendingUntil, c.hasChanged = time.Time{}, true
@@ -100,7 +63,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 	if entry != nil && entry.route.Shard.Generation >= descriptor.Generation {
 		return entry
 	}
-	start, end := c.findOverlapping(descriptor.Span())
+	start, end := c.shards.findOverlapping(descriptor.Span())
 	replaced := c.shards[start:end]
 	if slices.ContainsFunc(replaced, func(other *shardEntry) bool { return other.route.Shard.Generation >= descriptor.Generation }) ||
 		(entry != nil && !slices.Contains(replaced, entry)) {
@@ -125,7 +88,7 @@ func (c *cluster) mergeDescriptor(descriptor *wire.Descriptor, now time.Time) *s
 	c.shards = slices.Replace(c.shards, start, end, entry)
 	c.countReplicas(descriptor, 1)
 	c.descriptorChanges.record(id)
-	c.routeChanges.record(id)
+	c.feed.routeChanges.record(id)
 	entry.pendingUntil, c.hasChanged = time.Time{}, true
 	return entry
 }
@@ -134,7 +97,7 @@ func (c *cluster) countReplicas(descriptor *wire.Descriptor, change int) {
 	for _, replica := range descriptor.Replicas {
 		c.replicaCounts[replica.Node()] += change
 		if entry := c.nodesByID[replica.Node()]; entry != nil && !c.isListed(entry) {
-			c.nodeChanges.record(replica.Node())
+			c.feed.nodeChanges.record(replica.Node())
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
-	status.UnavailableShardCount, status.RecoveryWaits = uint64(c.countGaps()), c.listRecoveryWaits(now)
+	status.UnavailableShardCount, status.RecoveryWaits = uint64(c.shards.countGaps()), c.listRecoveryWaits(now)
 	leaderCounts, affectedShards := map[uint64]uint64{}, map[uint64][]uint64{}
 	for _, shard := range c.shards {
 		for _, replica := range shard.route.Shard.Replicas {

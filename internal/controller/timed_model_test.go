@@ -46,6 +46,7 @@ type timedModel struct {
 	t          *testing.T
 	random     *rand.Rand
 	cluster    *cluster
+	placer     placer
 	nodes      []*modelNode
 	shards     []*modelShard
 	elapsed    time.Duration
@@ -85,6 +86,7 @@ type modelNode struct {
 func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
 	plan := makePlan(t, workload.shardCount, workload.zoneSize, workload.zoneSize, workload.zoneSize)
 	m := &timedModel{modelWorkload: workload, t: t, random: rand.New(rand.NewPCG(1, 2)), cluster: loadPlan(plan, 1)}
+	m.placer = placer{cluster: m.cluster, lastInitialShard: math.MaxUint64} // The model has no merges.
 	for _, member := range plan.Nodes {
 		node := &modelNode{model: m}
 		node.agent = NewAgent(AgentConfig{Node: member, Store: node, Engine: node, Runtime: m,
@@ -145,9 +147,9 @@ func (m *timedModel) run(duration time.Duration) modelTotals {
 			node.reportIfDue()
 		}
 		m.continueCopies()
-		if elapsed := m.elapsed - m.lastPassAt; elapsed >= m.cluster.getPlanInterval(m.Now()) {
+		if elapsed := m.elapsed - m.lastPassAt; elapsed >= m.placer.getPlanInterval(m.Now()) {
 			m.lastPassAt = m.elapsed
-			for _, planned := range m.cluster.planPass(m.Now(), elapsed) {
+			for _, planned := range m.placer.planPass(m.Now(), elapsed) {
 				m.applyAction(planned)
 			}
 		}

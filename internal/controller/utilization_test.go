@@ -29,9 +29,9 @@ func TestShardIsBusyOnlyWhileItsNodesAreAndItsRateIsSteady(t *testing.T) {
 		for range 30 {
 			now = now.Add(time.Second)
 			sendReports(t, c, now, reports...)
-			c.preparePass(now, time.Second)
+			newPlacer(c).preparePass(now, time.Second)
 		}
-		return c.buildShardView(c.shards[1], now).busyFor
+		return newPlacer(c).buildShardView(c.shards[1], now).busyFor
 	}
 	slow, busy := makeWriteMetrics(time.Second), &wire.NodeMetrics{CpuUtilization: 0.9}
 	require.Zero(t, measureBusyTime(slow, &wire.NodeMetrics{CpuUtilization: 0.4}))
@@ -84,9 +84,9 @@ func TestGrowthMovesNothingOnceTheNewNodeHasItsShare(t *testing.T) {
 func TestNextControllerContinuesToFillANode(t *testing.T) {
 	plan := makePlan(t, 1, 1, 1, 1)
 	c := loadPlan(plan, 1)
-	c.recordFilling([]nodeView{{id: 2, isFilling: true}})
+	newPlacer(c).recordFilling([]nodeView{{id: 2, isFilling: true}})
 	stored := storedState{nodes: []*wire.NodeRecord{{Node: plan.Nodes[0]}, {Node: plan.Nodes[1]}}, silences: c.listSilences()}
-	nodes := newCluster(Config{}, stored, startTime).buildNodeViews(startTime)
+	nodes := newPlacer(newCluster(Config{}, stored, startTime)).buildNodeViews(startTime)
 	require.Equal(t, []bool{false, true}, []bool{nodes[0].isFilling, nodes[1].isFilling})
 }
 
@@ -137,9 +137,9 @@ func TestBurstOnBusyNodesCountsOnlyIfItLasts(t *testing.T) {
 			now = now.Add(time.Second)
 			sendReports(t, c, now, reports...)
 			c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: rate}, now, DefaultTransferCooldown)
-			c.preparePass(now, time.Second)
+			newPlacer(c).preparePass(now, time.Second)
 		}
-		return c.buildShardView(c.shards[1], now).load.rate
+		return newPlacer(c).buildShardView(c.shards[1], now).load.rate
 	}
 	require.Zero(t, reportRates(0, 0, 0, 100, 900, 0, 0, 500, 500))
 	require.EqualValues(t, 800, reportRates(0, 300, 800, 800))
@@ -156,8 +156,8 @@ func TestOtherWorkOnTheCoresMakesOnlyHotNodesBusy(t *testing.T) {
 			now = now.Add(time.Second)
 			sendReports(t, c, now, reports...)
 			c.shards[1].recordLoad(&wire.ShardLoad{RequestRate: 3000}, now, DefaultTransferCooldown)
-			c.preparePass(now, time.Second)
+			newPlacer(c).preparePass(now, time.Second)
 		}
-		require.Equal(t, expected, c.buildShardView(c.shards[1], now).busyFor > 0)
+		require.Equal(t, expected, newPlacer(c).buildShardView(c.shards[1], now).busyFor > 0)
 	}
 }

@@ -70,7 +70,7 @@ func (c *cluster) newLossCheck(now time.Time) func(keyspace.NodeID) string {
 			}
 		}
 	}
-	hasGaps := c.countGaps() > 0
+	hasGaps := c.shards.countGaps() > 0
 	return func(id keyspace.NodeID) string {
 		switch {
 		case c.nodesByID[id].isLive(now):
