@@ -45,6 +45,8 @@ type rig struct {
 	stopsNodes bool
 	// isUnpinned lets the nodes outnumber the cores. Each then has coresPerNode as its GOMAXPROCS.
 	isUnpinned bool
+	// spareNodeCount nodes may be added during a run. Each then has cores of its own.
+	spareNodeCount int
 	// nodeFlags are appended to each Driftproof node's command.
 	nodeFlags []string
 	// isSecure gives Driftproof TLS, and its load an administrator's token.
@@ -126,12 +128,12 @@ func (r *rig) assignCores() error {
 	if err != nil {
 		return err
 	}
-	r.cores = planCores(available, r.nodeCount, r.coresPerNode, r.loadProcessCount)
+	r.cores = planCores(available, r.nodeCount+r.spareNodeCount, r.coresPerNode, r.loadProcessCount)
 	if r.cores.isScaledDown {
 		fmt.Printf("WARNING: %d cores are too few for %d nodes of %d cores and the load. The rig is scaled down, and its figures are not comparable.\n",
 			len(available), r.nodeCount, r.coresPerNode)
 	}
-	r.nodeCount = len(r.cores.nodes)
+	r.nodeCount = min(r.nodeCount, len(r.cores.nodes))
 	fmt.Printf("rig: %d nodes on cores %v, %d shards, load on cores %v\n", r.nodeCount, r.cores.nodes, r.shardCount, r.cores.load)
 	// This process generates load too, so it must stay off the nodes' cores.
 	return exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(r.cores.load, ","), strconv.Itoa(os.Getpid())).Run()

@@ -68,6 +68,11 @@ func newShapesCommand() *cobra.Command {
 	flags.BoolVar(&b.hasTimeline, "timeline", false, "print each second's p99s, failed calls and leader load of each node")
 	flags.StringVar(&b.changeName, "change", "none", "after the warm-up: add, decommission or kill a node")
 	flags.IntVar(&b.idleMiB, "idle-mib", 0, "MiB of further values, which get no requests")
+	command.PreRun = func(*cobra.Command, []string) {
+		if b.changeName == "add" {
+			b.spareNodeCount = 1
+		}
+	}
 	return command
 }
 
