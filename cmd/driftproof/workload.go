@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -157,7 +158,7 @@ func runSchedule(command *cobra.Command, path string, c *workload.Config, report
 	c.AreRunsAligned = true
 	c.PlanRun = func(previous *workload.Summary, next *workload.Config) bool {
 		reportOnce(previous)
-		hasLine, err := lines.Scan(), lines.Err()
+		hasLine, err := scanNonBlankLine(lines), lines.Err()
 		if hasLine {
 			err = next.ParseRun(lines.Text())
 		}
@@ -171,6 +172,15 @@ func runSchedule(command *cobra.Command, path string, c *workload.Config, report
 		reportOnce(last)
 	}
 	return errors.Join(append(errs, describeInterruption(command, err))...)
+}
+
+func scanNonBlankLine(lines *bufio.Scanner) bool {
+	for lines.Scan() {
+		if strings.TrimSpace(lines.Text()) != "" {
+			return true
+		}
+	}
+	return false
 }
 
 func newMergeCommand() *cobra.Command {
