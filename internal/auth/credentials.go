@@ -62,14 +62,22 @@ func (s CredentialSource) Load() (loaded Credentials, err error) {
 
 func (s CredentialSource) loadToken() (string, error) {
 	if s.Token == "" {
-		data, err := certs.ReadTextFile(s.TokenFile)
-		if err != nil {
-			return "", fmt.Errorf("read the token file: %w", err)
-		}
-		s.Token = string(data)
+		return readTokenFile(s.TokenFile)
 	}
 	token := strings.TrimSpace(s.Token)
 	return token, ValidateSecret(token)
+}
+
+func readTokenFile(path string) (string, error) {
+	data, err := certs.ReadTextFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read the token file: %w", err)
+	}
+	token := strings.TrimSpace(string(data))
+	if err := ValidateSecret(token); err != nil {
+		return token, fmt.Errorf("%w, as the only content of %s", err, path)
+	}
+	return token, nil
 }
 
 // findReloadablePath returns "" unless path is a regular file: a pipe can be read only once. The result
@@ -85,7 +93,7 @@ func findReloadablePath(path string) string {
 // ReloadToken returns c with the present content of its TokenFile, if it has one.
 func (c Credentials) ReloadToken() (_ Credentials, err error) {
 	if c.TokenFile != "" {
-		c.Token, err = CredentialSource{TokenFile: c.TokenFile}.loadToken()
+		c.Token, err = readTokenFile(c.TokenFile)
 	}
 	return c, err
 }

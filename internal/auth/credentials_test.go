@@ -48,3 +48,11 @@ func TestCredentialFilesMayHaveAByteOrderMark(t *testing.T) {
 		require.Equal(t, secret, loaded.Token)
 	}
 }
+
+func TestMalformedTokenFileIsNamed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	_, err := CredentialSource{TokenFile: path}.Load()
+	require.ErrorIs(t, err, errMalformedSecret)
+	require.ErrorContains(t, err, path)
+}

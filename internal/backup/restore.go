@@ -153,7 +153,8 @@ func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wir
 	case info.IsRestoring:
 		return nil, errors.New("another restore into this cluster is running or was interrupted. " + newClusterHint)
 	case info.LastTenantID != 0:
-		return nil, fmt.Errorf("the cluster is not empty: it has issued tenant IDs up to %d. Restore needs a new cluster that has never had a tenant", info.LastTenantID)
+		return nil, fmt.Errorf("the cluster is not empty: it has issued tenant IDs up to %d. "+
+			"Restore into a new cluster that has never had a tenant, or select one tenant with --tenant", info.LastTenantID)
 	}
 	if err := s.verifyWithProgress(ctx, job.Progress); err != nil {
 		return nil, err

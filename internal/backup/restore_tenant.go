@@ -91,8 +91,8 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 func (s *TenantSource) prepareTenant(ctx context.Context, job bulk.Job, name string) error {
 	existing, err := bulk.Fetch(ctx, job, func(ctx context.Context) (*client.Tenant, error) { return job.Cluster.Tenant(ctx, name) })
 	if err == nil {
-		return fmt.Errorf("%w: the cluster has a tenant %q with ID %d; delete it, or restore under another name with --as",
-			client.ErrTenantExists, name, existing.Info().ID)
+		return wire.Errorf(wire.Code_CODE_TENANT_EXISTS,
+			"the cluster has a tenant %q with ID %d; delete it, or restore under another name with --as", name, existing.Info().ID)
 	}
 	if !errors.Is(err, client.ErrTenantNotFound) {
 		return err

@@ -90,6 +90,8 @@ func describeFieldError(err error) error {
 		case errors.Is(err, json.ErrUnknownName) && slices.Contains(apiFields, field):
 			return fmt.Errorf("field %q belongs to the output of '-o json' or the HTTP API, whose keys and values are base64; "+
 				"use 'driftproof export', or convert a scan with jq -c '.items[] | {key_base64: .key, value_base64: .value, deleted}'", field)
+		case field == "format_version":
+			return errors.New("field format_version belongs to a manifest; import a .jsonl file of the export, or use 'driftproof restore' for a backup")
 		case errors.Is(err, json.ErrUnknownName):
 			return fmt.Errorf("field %.64q is unknown, expected key, key_base64, value, value_base64, deleted or timestamp", field)
 		case field == "deleted":

@@ -70,6 +70,7 @@ func TestDecodeNamesTheLineAndTheCause(t *testing.T) {
 		{`{"key":"a","value":"\ud800"}`, "surrogate"},
 		{`{"key":"a","key":"b","value":""}`, "duplicate"},
 		{`{"key":"a","value":"","delete":true}`, `field "delete" is unknown`},
+		{`{"format_version":3}`, "belongs to a manifest"},
 		{`{"key":"a","value":1}`, "field value is not a JSON string"},
 		{`{"key":"a","value_base64":"%"}`, "field value_base64 is not padded standard base64"},
 		{`{"key":"a","deleted":"yes"}`, "neither true nor false"},
