@@ -220,16 +220,6 @@ func TestCleanerFindsValuesThatWerePurgedBeforeTheirFlush(t *testing.T) {
 	require.Empty(t, f.listValueFiles())
 }
 
-func TestCleanerPrefersSpaceBeforeTheDiskIsFull(t *testing.T) {
-	f := newFixture(t, eagerOptions)
-	f.writeSparseFiles()
-	c := cleaning{engine: f.Engine, isDiskFull: func() bool { return false }}
-	f.SetDiskHeadroom(uint64(f.valueFiles.Size() / 4))
-	require.False(t, c.prefersSpace())
-	f.SetDiskHeadroom(uint64(f.valueFiles.Size() / 10))
-	require.True(t, c.prefersSpace())
-}
-
 func TestCleanerFreesAFullDiskAndSurvivesRunningOutOfSpace(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	var hasSpace atomic.Bool

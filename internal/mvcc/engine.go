@@ -12,6 +12,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,10 @@ type Engine struct {
 
 	valueFiles *valuefile.Store
 	separated  valueCounters
-	// liveBytesByFile is the last measurement of the sealed files. It belongs to CleanValues.
-	liveBytesByFile map[valuefile.ID]int64
+	// These belong to CleanValues. The first two are its last measurement.
+	liveBytesByFile   map[valuefile.ID]int64
+	measuredKeyCount  int64
+	diskHeadroomBytes uint64
 	// removalMutex is shared by all that removes versions, and exclusive while the cleaner checks and replaces pointers.
 	removalMutex sync.RWMutex
 
@@ -70,6 +73,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
+	e.diskHeadroomBytes = math.MaxUint64
 	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
 	var err error

@@ -29,8 +29,6 @@ type spaceTracker struct {
 	// writtenBytes counts the data committed since the last ReclaimSpace.
 	writtenBytes atomic.Uint64
 	isIdle       atomic.Bool
-	// isHeadroomLow is set if the disk could fill before the next cycle of the cleaner.
-	isHeadroomLow atomic.Bool
 	// unflushedBytes counts the garbage deleted since the last flush began.
 	unflushedBytes atomic.Uint64
 	// needsFlush is set by a range deletion that speeds up reads only once it is flushed.

@@ -76,11 +76,12 @@ func (c *cleaning) collectRelocations(relocationsByFile map[valuefile.ID][]reloc
 	if !slices.ContainsFunc(victims[:len(relocationsByFile)], func(victim fileUsage) bool { return victim.liveBytes > 0 }) {
 		return nil
 	}
-	return c.visitPointers(func(key []byte, pointer valuefile.Pointer) {
+	_, err := c.visitPointers(func(key []byte, pointer valuefile.Pointer, _ bool) {
 		if relocations, isVictim := relocationsByFile[pointer.File]; isVictim {
 			relocationsByFile[pointer.File] = append(relocations, relocation{key: bytes.Clone(key), from: pointer})
 		}
 	})
+	return err
 }
 
 // runRound retires victims, and removes them from relocationsByFile.

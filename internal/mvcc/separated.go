@@ -14,6 +14,8 @@ import (
 const (
 	// minSeparatedBytes is measured in journal/value-files.md.
 	minSeparatedBytes, minEagerlySeparatedBytes = 1 << 10, 64
+	// A segment with less than minSeparatedShare of such values would be due for cleaning as soon as it is sealed.
+	minSeparatedShare = 0.67
 	// compressionSampleBytes of a value show whether Pebble, which compresses blocks of that size, would store it in less space.
 	compressionSampleBytes = 4 << 10
 )
@@ -47,8 +49,7 @@ func (b *Batch) isWorthSeparating(value []byte) bool {
 	if b.engine.options.SeparatesEagerly {
 		return len(value) >= minEagerlySeparatedBytes && !b.isCompressible(value)
 	}
-	// A segment with a smaller share of such values would be due for cleaning as soon as it is sealed.
-	return len(value) >= minSeparatedBytes && !b.isCompressible(value) && b.engine.valueFiles.CountCandidate(len(value)) >= 1-busyCleaning.start
+	return len(value) >= minSeparatedBytes && !b.isCompressible(value) && b.engine.valueFiles.CountCandidate(len(value)) >= minSeparatedShare
 }
 
 // isCompressible reports whether the start of value shrinks by a third, which outweighs the larger share of garbage in Pebble's files.

@@ -92,8 +92,13 @@ func (f *fixture) cleanValues() int {
 	return retiredCount
 }
 
+func (f *fixture) newCleaning() *cleaning {
+	return &cleaning{engine: f.Engine, ctx: context.Background(), isDiskFull: func() bool { return false }}
+}
+
 func (f *fixture) countSeparated() (count int) {
-	require.NoError(f.t, (&cleaning{engine: f.Engine, ctx: context.Background()}).visitPointers(func([]byte, valuefile.Pointer) { count++ }))
+	_, err := f.newCleaning().visitPointers(func([]byte, valuefile.Pointer, bool) { count++ })
+	require.NoError(f.t, err)
 	return count
 }
 

@@ -69,6 +69,16 @@ func (s *Store) FreeRetired(keepBytes int64) (hasPinnedFiles bool, err error) {
 	return hasPinnedFiles, err
 }
 
+// CountFreeBytes returns the size of the files that wait for Recycle.
+func (s *Store) CountFreeBytes() (byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, f := range s.free {
+		byteCount += f.size
+	}
+	return byteCount
+}
+
 func (s *Store) deleteFile(deleted *file) error {
 	s.size.Add(-deleted.size)
 	return s.config.FS.Remove(s.getPath(deleted))

@@ -1,0 +1,118 @@
+package mvcc
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/valuefile"
+)
+
+// This file decides when the cleaner runs and which files it empties, which affects only space and I/O. See journal/real-shape.md.
+const (
+	// These shares of garbage in the sealed files start and end a cycle. Each is above the share of the log's
+	// headers and keys, or every file would be copied.
+	busyStartRatio, idleStartRatio, idleEndRatio = 0.31, 0.16, 0.12
+	// A busy node's cycle lowers that share by a step. A small step copies only the emptiest files, but each cycle scans
+	// all keys, so it must free freedBytesPerKey for each.
+	minStepRatio, maxStepRatio = 0.03, 0.1
+	freedBytesPerKey           = 256
+	// The disk's headroom is low below 1/headroomDivisor of the value files.
+	headroomDivisor = 8
+	// supersededWeight is the extra cost of copying a superseded version, whose space a sweep frees by itself.
+	supersededWeight = 4
+)
+
+// SetDiskHeadroom takes the bytes that can be written until puts are refused. The caller of CleanValues calls it.
+func (e *Engine) SetDiskHeadroom(byteCount uint64) { e.diskHeadroomBytes = byteCount }
+
+// isHeadroomLow counts the free files, which the log overwrites before it takes more space.
+func (e *Engine) isHeadroomLow() bool {
+	return e.diskHeadroomBytes < uint64(max(e.valueFiles.Size()/headroomDivisor-e.valueFiles.CountFreeBytes(), 0))
+}
+
+// isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
+func (c *cleaning) isThorough() bool { return c.engine.space.isIdle.Load() || c.isDiskFull() }
+
+func (c *cleaning) isDue(sealed []valuefile.SealedFile) bool {
+	if c.isThorough() || c.engine.isHeadroomLow() {
+		return c.engine.estimateGarbageRatio(sealed, true) > idleStartRatio
+	}
+	return c.engine.estimateGarbageRatio(sealed, false) > busyStartRatio
+}
+
+func (e *Engine) computeStepRatio() float64 {
+	return min(max(float64(e.measuredKeyCount*freedBytesPerKey)/float64(max(e.valueFiles.Size(), 1)), minStepRatio), maxStepRatio)
+}
+
+// chooseEndRatio returns the share of garbage to leave in files. While the headroom is low, each cycle takes one more step.
+func (c *cleaning) chooseEndRatio(files []fileUsage) float64 {
+	if c.isThorough() {
+		return idleEndRatio
+	}
+	ratio := busyStartRatio
+	if c.engine.isHeadroomLow() {
+		totalBytes, garbageBytes := sumUsage(files)
+		ratio = min(ratio, float64(garbageBytes)/float64(max(totalBytes, 1)))
+	}
+	return max(ratio-c.engine.computeStepRatio(), idleEndRatio)
+}
+
+// chooseKeepBytes returns the size of the free files to keep for the log. The log takes about that much before the
+// next cycle, so keeping them does not raise the peak. They leave at least as much space for other files.
+func (c *cleaning) chooseKeepBytes() int64 {
+	if c.isThorough() {
+		return 0
+	}
+	step := c.engine.computeStepRatio()
+	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-busyStartRatio+step)), c.engine.diskHeadroomBytes))
+}
+
+// estimateGarbageRatio returns the share of garbage in sealed.
+//
+// The counters miss values that were removed before their flush or before their file was sealed. Files that were
+// never measured therefore count as garbage too: wholly if isThorough, and otherwise by a third.
+func (e *Engine) estimateGarbageRatio(sealed []valuefile.SealedFile, isThorough bool) float64 {
+	var totalBytes, unmeasuredBytes int64
+	garbageBytes := e.separated.removedBytes.Load()
+	for _, file := range sealed {
+		liveBytes, isMeasured := e.liveBytesByFile[file.ID]
+		if !isMeasured {
+			liveBytes, unmeasuredBytes = file.ReferencedBytes, unmeasuredBytes+file.Size
+		}
+		totalBytes, garbageBytes = totalBytes+file.Size, garbageBytes+file.Size-liveBytes
+	}
+	if !isThorough {
+		unmeasuredBytes /= 3
+	}
+	return float64(min(max(garbageBytes, unmeasuredBytes), totalBytes)) / float64(max(totalBytes, 1))
+}
+
+// updateUrgency rises to 1 when the garbage is twice what starts a cycle.
+func (c *cleaning) updateUrgency() {
+	c.urgency = computeUrgency(c.engine.estimateGarbageRatio(c.engine.valueFiles.ListSealed(), false), busyStartRatio, 2*busyStartRatio)
+}
+
+func sumUsage(files []fileUsage) (totalBytes, garbageBytes int64) {
+	for _, file := range files {
+		totalBytes, garbageBytes = totalBytes+file.Size, garbageBytes+file.Size-file.liveBytes
+	}
+	return totalBytes, garbageBytes
+}
+
+// computeCost returns the weighted bytes that emptying the file copies for each byte that it frees.
+func (f fileUsage) computeCost() float64 {
+	return float64(f.liveBytes+supersededWeight*f.supersededBytes) / float64(max(f.Size-f.liveBytes, 1))
+}
+
+// chooseVictims returns the files without a live value, followed by the cheapest others that leave garbageRatio.
+func chooseVictims(files []fileUsage, garbageRatio float64) []fileUsage {
+	totalBytes, garbageBytes := sumUsage(files)
+	slices.SortStableFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.computeCost(), b.computeCost()) })
+	for count, file := range files {
+		if file.liveBytes > 0 && float64(garbageBytes) <= garbageRatio*float64(totalBytes) {
+			return files[:count]
+		}
+		totalBytes, garbageBytes = totalBytes-file.Size+file.liveBytes, garbageBytes-file.Size+file.liveBytes
+	}
+	return files
+}
