@@ -186,6 +186,7 @@ func (b *Batch) Commit() error {
 	b.engine.deleted.excludePuts(&b.puts)
 	b.engine.backlog.unsweptWriteCount.Add(b.garbage.publishRecords())
 	b.engine.space.writtenBytes.Add(b.dataBytes + b.separatedBytes)
+	b.engine.space.totalWrittenBytes.Add(int64(b.dataBytes + b.separatedBytes))
 	b.engine.separated.unflushedBytes.Add(int64(b.separatedBytes))
 	return nil
 }

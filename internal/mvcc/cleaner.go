@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,15 +25,29 @@ import (
 // Counts of live bytes only schedule this. Stored counts would have to follow range deletions and imports, and one
 // wrong count would lose data. A cycle waits for garbage in proportion to the data, so its scans cost a constant for each write.
 type cleaning struct {
-	engine       *Engine
-	ctx          context.Context
-	isDiskFull   func() bool
-	urgency      float64
-	retiredCount int
+	CleanerHost
+	engine  *Engine
+	ctx     context.Context
+	urgency float64
+	budget  cleaningBudget
+	// startedThoroughly is set if the victims were chosen for an idle node or a full disk.
+	startedThoroughly bool
+	retiredCount      int
+}
+
+// CleanerHost holds the dependencies of CleanValues.
+type CleanerHost struct {
+	IsDiskFull func() bool
+	// GetDiskHeadroom returns the bytes that can be written until IsDiskFull.
+	GetDiskHeadroom func() uint64
+	Sleep           func(context.Context, time.Duration) error
 }
 
 // maxUnflushedSeparatedBytes bounds the log that a restart replays. Pointers alone would fill a memtable only after gigabytes.
 const maxUnflushedSeparatedBytes = 512 << 20
+
+// keysPerView bounds the time for which a scan that pauses pins memtables and obsolete tables.
+const keysPerView = 1 << 14
 
 // fileUsage is a sealed file with its live values.
 type fileUsage struct {
@@ -45,13 +60,13 @@ type fileUsage struct {
 }
 
 // CleanValues runs a cycle of the cleaner if one is due. One task calls it about once a second.
-func (e *Engine) CleanValues(ctx context.Context, isDiskFull func() bool) (retiredCount int, err error) {
+func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCount int, err error) {
 	if e.separated.unflushedBytes.Load() >= maxUnflushedSeparatedBytes {
 		if err := e.Flush(); err != nil {
 			return 0, err
 		}
 	}
-	c := &cleaning{engine: e, ctx: ctx, isDiskFull: isDiskFull}
+	c := &cleaning{CleanerHost: host, engine: e, ctx: ctx, budget: cleaningBudget{creditedBytes: e.space.totalWrittenBytes.Load()}}
 	if mayCopy, err := c.freeRetired(); err != nil || !mayCopy {
 		return 0, err
 	}
@@ -61,6 +76,7 @@ func (e *Engine) CleanValues(ctx context.Context, isDiskFull func() bool) (retir
 	}
 	files, err := c.measureFiles(sealed)
 	if err == nil {
+		c.startedThoroughly = c.isThorough()
 		err = c.cleanFiles(chooseVictims(files, c.chooseEndRatio(files)))
 	}
 	return c.retiredCount, err
@@ -69,35 +85,42 @@ func (e *Engine) CleanValues(ctx context.Context, isDiskFull func() bool) (retir
 // freeRetired reports false while open views keep retired files on a full disk, where more copies would use up the reserve.
 func (c *cleaning) freeRetired() (mayCopy bool, err error) {
 	hasPinnedFiles, err := c.engine.valueFiles.FreeRetired(c.chooseKeepBytes())
-	return !hasPinnedFiles || !c.isDiskFull(), c.engine.fail(err)
+	return !hasPinnedFiles || !c.IsDiskFull(), c.engine.fail(err)
 }
 
-// visitPointers calls visit for each pointer in a new view, and counts all versions. key is valid only during the call.
+// visitPointers calls visit for each pointer that exists throughout the call, and counts all versions. key is valid only during visit.
 func (c *cleaning) visitPointers(visit func(key []byte, pointer valuefile.Pointer, isSuperseded bool)) (keyCount int64, err error) {
 	const keysPerPace = 64
 	c.updateUrgency()
 	var prefix []byte
-	err = c.engine.withIterator(makeTagRange(tagVersion).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
-		for isValid := iterator.First(); isValid; keyCount, isValid = keyCount+1, iterator.Next() {
-			if keyCount%keysPerPace == 0 {
-				c.engine.options.Pace(c.urgency)
-				if c.ctx.Err() != nil {
-					return nil
-				}
+	remaining := makeTagRange(tagVersion)
+	visitView := func(iterator *pebble.Iterator) error {
+		for endCount, isValid := keyCount+keysPerView, iterator.First(); isValid; keyCount, isValid = keyCount+1, iterator.Next() {
+			key := iterator.Key()
+			if keyCount == endCount {
+				remaining.start = bytes.Clone(key)
+				return nil
 			}
-			isSuperseded := bytes.Equal(prefix, getPrefix(iterator.Key()))
-			prefix = append(prefix[:0], getPrefix(iterator.Key())...)
-			if getSeparatedBytes(iterator.Key()) > 0 {
+			if keyCount%keysPerPace == 0 {
+				c.paceWork(keysPerPace * scannedKeyCost)
+			}
+			isSuperseded := bytes.Equal(prefix, getPrefix(key))
+			prefix = append(prefix[:0], getPrefix(key)...)
+			if getSeparatedBytes(key) > 0 {
 				pointer, err := readPointer(iterator)
 				if err != nil {
 					return err
 				}
-				visit(iterator.Key(), pointer, isSuperseded)
+				visit(key, pointer, isSuperseded)
 			}
 		}
+		remaining.start = remaining.end
 		return iterator.Error()
-	})
-	return keyCount, cmp.Or(err, c.ctx.Err())
+	}
+	for err == nil && !remaining.isEmpty() {
+		err = cmp.Or(c.engine.withIterator(remaining.makeIteratorOptions(), visitView), c.ctx.Err())
+	}
+	return keyCount, err
 }
 
 func readPointer(iterator *pebble.Iterator) (valuefile.Pointer, error) {

@@ -16,25 +16,23 @@ const (
 	// all keys, so it must free freedBytesPerKey for each.
 	minStepRatio, maxStepRatio = 0.03, 0.1
 	freedBytesPerKey           = 256
-	// The disk's headroom is low below 1/headroomDivisor of the value files.
+	// The cleaner keeps a headroom of 1/headroomDivisor of the value files on the disk.
 	headroomDivisor = 8
 	// supersededWeight is the extra cost of copying a superseded version, whose space a sweep frees by itself.
 	supersededWeight = 4
 )
 
-// SetDiskHeadroom takes the bytes that can be written until puts are refused. The caller of CleanValues calls it.
-func (e *Engine) SetDiskHeadroom(byteCount uint64) { e.diskHeadroomBytes = byteCount }
-
-// isHeadroomLow counts the free files, which the log overwrites before it takes more space.
-func (e *Engine) isHeadroomLow() bool {
-	return e.diskHeadroomBytes < uint64(max(e.valueFiles.Size()/headroomDivisor-e.valueFiles.CountFreeBytes(), 0))
+// computeShortage returns the share of the headroom that is missing. It counts the free files, which the log overwrites before it takes more space.
+func (c *cleaning) computeShortage() float64 {
+	files := c.engine.valueFiles
+	return max(1-(float64(c.GetDiskHeadroom())+float64(files.CountFreeBytes()))*headroomDivisor/float64(max(files.Size(), 1)), 0)
 }
 
 // isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
-func (c *cleaning) isThorough() bool { return c.engine.space.isIdle.Load() || c.isDiskFull() }
+func (c *cleaning) isThorough() bool { return c.engine.space.isIdle.Load() || c.IsDiskFull() }
 
 func (c *cleaning) isDue(sealed []valuefile.SealedFile) bool {
-	if c.isThorough() || c.engine.isHeadroomLow() {
+	if c.isThorough() || c.computeShortage() > 0 {
 		return c.engine.estimateGarbageRatio(sealed, true) > idleStartRatio
 	}
 	return c.engine.estimateGarbageRatio(sealed, false) > busyStartRatio
@@ -44,13 +42,13 @@ func (e *Engine) computeStepRatio() float64 {
 	return min(max(float64(e.measuredKeyCount*freedBytesPerKey)/float64(max(e.valueFiles.Size(), 1)), minStepRatio), maxStepRatio)
 }
 
-// chooseEndRatio returns the share of garbage to leave in files. While the headroom is low, each cycle takes one more step.
+// chooseEndRatio returns the share of garbage to leave in files. While headroom is missing, each cycle takes one more step.
 func (c *cleaning) chooseEndRatio(files []fileUsage) float64 {
-	if c.isThorough() {
+	if c.startedThoroughly {
 		return idleEndRatio
 	}
 	ratio := busyStartRatio
-	if c.engine.isHeadroomLow() {
+	if c.computeShortage() > 0 {
 		totalBytes, garbageBytes := sumUsage(files)
 		ratio = min(ratio, float64(garbageBytes)/float64(max(totalBytes, 1)))
 	}
@@ -64,7 +62,7 @@ func (c *cleaning) chooseKeepBytes() int64 {
 		return 0
 	}
 	step := c.engine.computeStepRatio()
-	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-busyStartRatio+step)), c.engine.diskHeadroomBytes))
+	return int64(min(uint64(float64(c.engine.valueFiles.Size())*step/(1-busyStartRatio+step)), c.GetDiskHeadroom()))
 }
 
 // estimateGarbageRatio returns the share of garbage in sealed.
@@ -87,9 +85,10 @@ func (e *Engine) estimateGarbageRatio(sealed []valuefile.SealedFile, isThorough 
 	return float64(min(max(garbageBytes, unmeasuredBytes), totalBytes)) / float64(max(totalBytes, 1))
 }
 
-// updateUrgency rises to 1 when the garbage is twice what starts a cycle.
+// updateUrgency rises to 1 when the garbage is twice what starts a cycle, or the disk has no headroom.
 func (c *cleaning) updateUrgency() {
-	c.urgency = computeUrgency(c.engine.estimateGarbageRatio(c.engine.valueFiles.ListSealed(), false), busyStartRatio, 2*busyStartRatio)
+	garbageRatio := c.engine.estimateGarbageRatio(c.engine.valueFiles.ListSealed(), false)
+	c.urgency = max(computeUrgency(garbageRatio, busyStartRatio, 2*busyStartRatio), c.computeShortage())
 }
 
 func sumUsage(files []fileUsage) (totalBytes, garbageBytes int64) {

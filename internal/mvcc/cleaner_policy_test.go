@@ -1,8 +1,12 @@
 package mvcc
 
 import (
+	"context"
+	"math"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -31,6 +35,12 @@ func (f *fixture) measureSealedFiles() []fileUsage {
 	return files
 }
 
+func (f *fixture) cleanWithHost(host CleanerHost) (retiredCount int) {
+	retiredCount, err := f.CleanValues(context.Background(), host)
+	require.NoError(f.t, err)
+	return retiredCount
+}
+
 func TestCleanerDefersFilesOfSupersededVersions(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	// The first file keeps four values and the second five.
@@ -48,8 +58,10 @@ func TestCleanerFreesOnlyTheMissingHeadroom(t *testing.T) {
 	f.writeSegments(100, func(index int) bool { return index%5 == 0 })
 	initialBytes, _ := sumUsage(f.measureSealedFiles())
 	cleanWithCapacity := func(capacityBytes int64) (garbageRatio float64) {
-		for retiredCount := 1; retiredCount > 0; retiredCount = f.cleanValues() {
-			f.SetDiskHeadroom(uint64(max(capacityBytes-f.valueFiles.Size(), 0)))
+		host := makeCleanerHost(1)
+		host.GetDiskHeadroom = func() uint64 { return uint64(max(capacityBytes-f.valueFiles.Size(), 1)) }
+		for retiredCount := 1; retiredCount > 0; {
+			retiredCount = f.cleanWithHost(host)
 		}
 		totalBytes, garbageBytes := sumUsage(f.measureSealedFiles())
 		return float64(garbageBytes) / float64(totalBytes)
@@ -62,4 +74,62 @@ func TestCleanerFreesOnlyTheMissingHeadroom(t *testing.T) {
 	require.Positive(t, f.valueFiles.CountFreeBytes())
 	require.LessOrEqual(t, cleanWithCapacity(initialBytes/2), idleStartRatio)
 	require.Zero(t, f.valueFiles.CountFreeBytes())
+}
+
+func TestCleanerWorksInProportionToTheWrites(t *testing.T) {
+	const segmentCount = 140
+	countPauses := func(writtenBytesPerPause int64, headroomBytes uint64) (pauseCount int) {
+		f, host := newFixture(t, eagerOptions), makeCleanerHost(headroomBytes)
+		f.writeSegments(segmentCount, func(index int) bool { return index%7 < 2 })
+		host.Sleep = func(context.Context, time.Duration) error {
+			pauseCount++
+			f.space.totalWrittenBytes.Add(writtenBytesPerPause)
+			return nil
+		}
+		require.Positive(t, f.cleanWithHost(host))
+		require.Equal(t, segmentCount*valuesPerSegment*5/7, f.countIntactValues())
+		return pauseCount
+	}
+	pauseCount := countPauses(0, math.MaxUint64)
+	require.Less(t, countPauses(minCreditPerPause, math.MaxUint64), pauseCount/2)
+	require.Less(t, countPauses(0, 1), pauseCount/2)
+	require.Zero(t, countPauses(0, 0))
+}
+
+func TestThoroughCycleEndsWhenWritesResume(t *testing.T) {
+	f := newFixture(t, eagerOptions)
+	f.writeSegments(40, func(index int) bool { return index%5 == 0 })
+	f.space.isIdle.Store(true)
+	f.options.SimulateLatency = func() { f.space.isIdle.Store(false) }
+	require.Positive(t, f.cleanValues())
+	require.Zero(t, f.cleanValues())
+	totalBytes, garbageBytes := sumUsage(f.measureSealedFiles())
+	require.Greater(t, float64(garbageBytes), idleStartRatio*float64(totalBytes))
+}
+
+func TestCleanerStopsDuringAnyPause(t *testing.T) {
+	for pauseLimit, isComplete := 0, false; !isComplete; pauseLimit++ {
+		f, host, pauseCount := newFixture(t, eagerOptions), makeCleanerHost(math.MaxUint64), 0
+		f.writeSegments(30, func(index int) bool { return index%valuesPerSegment < 3 })
+		require.NoError(t, f.Flush())
+		ctx, cancel := context.WithCancel(t.Context())
+		host.Sleep = func(context.Context, time.Duration) error {
+			if pauseCount++; pauseCount > pauseLimit {
+				cancel()
+			}
+			return ctx.Err()
+		}
+		_, err := f.CleanValues(ctx, host)
+		if isComplete = ctx.Err() == nil; isComplete {
+			require.NoError(t, err)
+			require.Greater(t, pauseLimit, 1)
+		}
+		cancel()
+		recovered := &fixture{t: t, fs: f.fs.CrashClone(vfs.CrashCloneCfg{}), config: f.config}
+		recovered.open()
+		recovered.cleanValues()
+		recovered.overwriteSpares()
+		require.Equal(t, 30*(valuesPerSegment-3), recovered.countIntactValues())
+		require.NoError(t, recovered.Close())
+	}
 }

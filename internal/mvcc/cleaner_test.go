@@ -238,7 +238,7 @@ func TestCleanerFreesAFullDiskAndSurvivesRunningOutOfSpace(t *testing.T) {
 	initialBytes := f.valueFiles.Size()
 	for _, isWritable := range []bool{false, true} {
 		hasSpace.Store(isWritable)
-		retiredCount, err := f.CleanValues(t.Context(), func() bool { return true })
+		retiredCount, err := f.CleanValues(t.Context(), makeCleanerHost(0))
 		require.NoError(t, err)
 		require.Equal(t, isWritable, retiredCount > 0)
 		require.Equal(t, sparseKeyCount/2, f.countIntactValues())
@@ -315,4 +315,16 @@ func TestCleanerRunsBesideWritesSweepsAndReads(t *testing.T) {
 	group.Wait()
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
 	require.Equal(t, len(liveKeys), f.countIntactValues(), "removed values have returned")
+}
+
+func TestCleanerScansEachKeyOnceAcrossViews(t *testing.T) {
+	const keyCount = 2*keysPerView + 1
+	f, value := newFixture(t, eagerOptions), makeNoise(1, minEagerlySeparatedBytes)
+	location := f.logValue(value)
+	f.write(func(batch *Batch) {
+		for index := range keyCount {
+			putAtLocation(batch, formatTestKey(index/3), hlc.Timestamp(index+1), value, location)
+		}
+	})
+	require.Equal(t, keyCount, f.countSeparated(), "the scan has missed or repeated a pointer")
 }

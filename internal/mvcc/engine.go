@@ -12,7 +12,6 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,10 +44,9 @@ type Engine struct {
 
 	valueFiles *valuefile.Store
 	separated  valueCounters
-	// These belong to CleanValues. The first two are its last measurement.
-	liveBytesByFile   map[valuefile.ID]int64
-	measuredKeyCount  int64
-	diskHeadroomBytes uint64
+	// These are the last measurement of the sealed files, and belong to CleanValues.
+	liveBytesByFile  map[valuefile.ID]int64
+	measuredKeyCount int64
 	// removalMutex is shared by all that removes versions, and exclusive while the cleaner checks and replaces pointers.
 	removalMutex sync.RWMutex
 
@@ -73,7 +71,6 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
-	e.diskHeadroomBytes = math.MaxUint64
 	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
 	var err error

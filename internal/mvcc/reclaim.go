@@ -29,6 +29,8 @@ type spaceTracker struct {
 	// writtenBytes counts the data committed since the last ReclaimSpace.
 	writtenBytes atomic.Uint64
 	isIdle       atomic.Bool
+	// totalWrittenBytes counts the data committed since Open.
+	totalWrittenBytes atomic.Int64
 	// unflushedBytes counts the garbage deleted since the last flush began.
 	unflushedBytes atomic.Uint64
 	// needsFlush is set by a range deletion that speeds up reads only once it is flushed.

@@ -41,10 +41,11 @@ func countWithinBudget(files []fileUsage, budget int64, getCost func(fileUsage) 
 }
 
 // cleanFiles retires victims, in order. It scans the keys once for as many as fit in memory.
+// A thorough cycle ends when puts resume, as after a restart.
 func (c *cleaning) cleanFiles(victims []fileUsage) error {
 	e := c.engine
 	relocationsByFile := map[valuefile.ID][]relocation{}
-	for len(victims) > 0 {
+	for len(victims) > 0 && (!c.startedThoroughly || c.isThorough()) {
 		if len(relocationsByFile) == 0 {
 			for _, victim := range victims[:countWithinBudget(victims, e.options.getRelocationBytes(), func(f fileUsage) int64 { return f.indexBytes })] {
 				relocationsByFile[victim.ID] = nil
@@ -54,7 +55,7 @@ func (c *cleaning) cleanFiles(victims []fileUsage) error {
 			}
 		}
 		roundBytes := min(maxRoundBytes, e.valueFiles.Size()/roundDivisor)
-		if c.isDiskFull() {
+		if c.IsDiskFull() {
 			roundBytes = 0
 		}
 		count := countWithinBudget(victims[:len(relocationsByFile)], roundBytes, func(f fileUsage) int64 { return f.liveBytes })
@@ -96,15 +97,16 @@ func (c *cleaning) runRound(victims []fileUsage, relocationsByFile map[valuefile
 		delete(relocationsByFile, victim.ID)
 	}
 	c.updateUrgency()
+	costFactor := computeCostFactor(victims, len(relocations))
 	writer := e.valueFiles.NewWriter()
-	if err := c.copyValues(relocations, writer); err != nil {
+	if err := c.copyValues(relocations, writer, costFactor); err != nil {
 		return errors.Join(err, writer.Abort())
 	}
 	defer writer.Release()
 	slices.SortFunc(relocations, func(a, b relocation) int { return bytes.Compare(a.key, b.key) })
 	for batch := range slices.Chunk(relocations, relocationsPerCommit) {
 		e.options.SimulateLatency()
-		e.options.Pace(c.urgency)
+		c.paceWork(costFactor * float64(len(batch)*relocationCost))
 		if err := e.replacePointers(batch); err != nil {
 			return err
 		}
@@ -118,12 +120,12 @@ func (c *cleaning) runRound(victims []fileUsage, relocationsByFile map[valuefile
 }
 
 // copyValues sets the destinations of relocations, and makes them durable.
-func (c *cleaning) copyValues(relocations []relocation, writer *valuefile.Writer) error {
+func (c *cleaning) copyValues(relocations []relocation, writer *valuefile.Writer, costFactor float64) error {
 	files := c.engine.valueFiles
 	var window valuefile.Extent
 	for index := range relocations {
-		c.engine.options.Pace(c.urgency)
 		from := relocations[index].from
+		c.paceWork(costFactor * float64(from.Length))
 		if from.File != window.File || from.Offset+int64(from.Length) > window.Offset+window.Length {
 			window = valuefile.Extent{File: from.File, Offset: from.Offset, Length: readAheadBytes}
 			files.Prefetch(window)

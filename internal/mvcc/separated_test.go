@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,8 +82,17 @@ func (f *fixture) sealSegments() {
 	f.truncateLog()
 }
 
+// makeCleanerHost returns a host that never sleeps.
+func makeCleanerHost(headroomBytes uint64) CleanerHost {
+	return CleanerHost{
+		IsDiskFull:      func() bool { return headroomBytes == 0 },
+		GetDiskHeadroom: func() uint64 { return headroomBytes },
+		Sleep:           func(context.Context, time.Duration) error { return nil },
+	}
+}
+
 func (f *fixture) runCleaner() (retiredCount int, err error) {
-	return f.CleanValues(context.Background(), func() bool { return false })
+	return f.CleanValues(context.Background(), makeCleanerHost(math.MaxUint64))
 }
 
 func (f *fixture) cleanValues() int {
@@ -93,7 +103,7 @@ func (f *fixture) cleanValues() int {
 }
 
 func (f *fixture) newCleaning() *cleaning {
-	return &cleaning{engine: f.Engine, ctx: context.Background(), isDiskFull: func() bool { return false }}
+	return &cleaning{CleanerHost: makeCleanerHost(math.MaxUint64), engine: f.Engine, ctx: context.Background()}
 }
 
 func (f *fixture) countSeparated() (count int) {

@@ -81,8 +81,10 @@ func (s *sweeper) scheduleCleaning() {
 }
 
 func (s *sweeper) cleanValues() {
-	s.engine.SetDiskHeadroom(s.store.config.GetDiskHeadroom())
-	retiredCount, err := s.engine.CleanValues(s.store.ctx, s.store.config.IsDiskFull)
+	config := &s.store.config
+	retiredCount, err := s.engine.CleanValues(s.store.ctx, mvcc.CleanerHost{
+		IsDiskFull: config.IsDiskFull, GetDiskHeadroom: config.GetDiskHeadroom, Sleep: config.Runtime.Sleep,
+	})
 	s.store.counters.valueFilesCleaned.Add(uint64(retiredCount))
 	if s.store.ctx.Err() == nil {
 		s.store.check(err)

@@ -27,6 +27,10 @@ var valueSafeguards = []safeguard{
 		edits: []edit{{relocateFile, "err == nil && current == next.from", "err == nil && current != next.from"}},
 	},
 	{
+		name: "cleaner-resumes-scan", guard: test{"internal/mvcc", "TestCleanerScansEachKeyOnceAcrossViews"}, expected: `missed or repeated a pointer`,
+		edits: []edit{{"internal/mvcc/cleaner.go", "remaining.start = bytes.Clone(key)", "remaining.start = appendPrefixEnd(nil, prefix)"}},
+	},
+	{
 		name: "cleaner-rechecks-pointers", guard: test{"internal/mvcc", "TestCleanerDoesNotRestoreARemovedVersion"}, expected: `removed values have returned`,
 		edits: []edit{{relocateFile, "if err := iterator.Error(); err != nil", "if err := batch.Set(next.key, next.to.AppendTo(nil), nil); err != nil"}},
 	},
