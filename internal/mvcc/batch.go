@@ -35,11 +35,11 @@ type RetryRecord struct {
 type Batch struct {
 	engine *Engine
 	// writes is nil until the first write.
-	writes  *pebble.Batch
-	garbage garbageBuilder
-	purged  []keyspace.Span
-	puts    prefixList
-	holds   valuefile.Holds
+	writes         *pebble.Batch
+	garbage        garbageBuilder
+	purged         []keyspace.Span
+	puts           prefixList
+	fileReferences valuefile.FileReferences
 	// dataBytes counts what Pebble stores of versions, and separatedBytes the values that it does not.
 	dataBytes, separatedBytes uint64
 	key, scratch              []byte
@@ -196,7 +196,7 @@ func (b *Batch) GetWriteDelay() time.Duration { return b.engine.getWriteDelay(b.
 
 func (b *Batch) release() {
 	b.garbage.reset()
-	b.holds.Release()
-	*b = Batch{garbage: b.garbage, puts: prefixList{b.puts.buffer[:0], b.puts.ends[:0]}, holds: b.holds, key: b.key, scratch: b.scratch}
+	b.fileReferences.Release()
+	*b = Batch{garbage: b.garbage, puts: prefixList{b.puts.buffer[:0], b.puts.ends[:0]}, fileReferences: b.fileReferences, key: b.key, scratch: b.scratch}
 	batchPool.Put(b)
 }

@@ -36,7 +36,7 @@ func (b *Batch) separateValue(version Version, location valuefile.Location) (sto
 	if !b.isWorthSeparating(version.Value) || location.Segment == nil {
 		return version.Value, 0
 	}
-	pointer, isLinked := b.holds.MakePointer(location, version.Value)
+	pointer, isLinked := b.fileReferences.MakePointer(location, version.Value)
 	if !isLinked {
 		return version.Value, 0
 	}

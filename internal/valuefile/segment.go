@@ -33,7 +33,7 @@ type Location struct {
 	Offset  int64
 }
 
-// LocatePart returns the location of part, given that data is at l. There is none unless part is a slice of data with its remaining capacity.
+// LocatePart returns the location of part, given that data is at l. There is none unless part is data[i:j], without a capacity limit.
 func (l Location) LocatePart(data, part []byte) Location {
 	offset := cap(data) - cap(part)
 	if len(part) == 0 || offset < 0 || offset+len(part) > len(data) || &data[offset] != &part[0] {
@@ -50,7 +50,9 @@ func (s *Store) CountCandidate(length int) float64 {
 
 // NewSegment offers the log's next file, whose size is final.
 func (s *Store) NewSegment(path string, size int64) *Segment {
-	s.candidatePercent.Store((3*s.candidatePercent.Load() + 100*s.candidateBytes.Swap(0)/size + 2) / 4)
+	const windowLength = 4 // of the moving average, in segments
+	lastPercent := 100 * s.candidateBytes.Swap(0) / size
+	s.candidatePercent.Store(((windowLength-1)*s.candidatePercent.Load() + lastPercent + windowLength/2) / windowLength)
 	return &Segment{store: s, path: path, size: size}
 }
 
@@ -72,15 +74,15 @@ func (s *Segment) Close(isRecyclable bool) (isLinked bool) {
 
 // MakePointer returns a pointer to value, a copy of which is at location, and holds its file. It reports false if the segment is
 // closed or cannot be linked, as on a file system without hard links. Config.FS is responsible for reporting a device error.
-func (h *Holds) MakePointer(location Location, value []byte) (Pointer, bool) {
-	link := h.holdSegment(location.Segment)
+func (r *FileReferences) MakePointer(location Location, value []byte) (Pointer, bool) {
+	link := r.holdSegment(location.Segment)
 	if link == nil {
 		return Pointer{}, false
 	}
 	return link.makePointer(location.Offset, value), true
 }
 
-func (h *Holds) holdSegment(s *Segment) *file {
+func (r *FileReferences) holdSegment(s *Segment) *file {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -96,9 +98,9 @@ func (h *Holds) holdSegment(s *Segment) *file {
 		s.store.addFile(link)
 		s.isLinked.Store(true)
 	}
-	if !slices.Contains(h.files, s.link) {
+	if !slices.Contains(r.files, s.link) {
 		s.link.holdCount.Add(1)
-		h.files = append(h.files, s.link)
+		r.files = append(r.files, s.link)
 	}
 	return s.link
 }

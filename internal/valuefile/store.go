@@ -164,13 +164,13 @@ func (s *Store) ListSealed() (sealed []SealedFile) {
 	return sealed
 }
 
-// Holds keeps files from being sealed while pointers to them are uncommitted. It is for one goroutine.
-type Holds struct{ files []*file }
+// FileReferences keeps files from being sealed while pointers to them are uncommitted. It is for one goroutine.
+type FileReferences struct{ files []*file }
 
 // Release is called once the pointers are committed or discarded.
-func (h *Holds) Release() {
-	for _, held := range h.files {
+func (r *FileReferences) Release() {
+	for _, held := range r.files {
 		held.holdCount.Add(-1)
 	}
-	h.files = slices.Delete(h.files, 0, len(h.files))
+	r.files = slices.Delete(r.files, 0, len(r.files))
 }

@@ -18,8 +18,8 @@ const (
 
 // Writer packs values into new files, for one goroutine at a time. It ends with Release or Abort.
 type Writer struct {
-	// Holds has the finished files.
-	Holds
+	// FileReferences has the finished files.
+	FileReferences
 	store *Store
 	// unfinished, if not nil, is in the staging directory. output is nil once it is closed.
 	unfinished *file
