@@ -48,7 +48,7 @@ type cluster struct {
 	hasChanged bool
 	// meanRate is the rate for each live node at that pass.
 	meanRate float64
-	// busyUntil is the end of the period of frequent reports and planning that follows a start or an action.
+	// busyUntil is the end of the period of frequent reports and planning.
 	busyUntil time.Time
 	// safePoint is committed, or nil.
 	safePoint *wire.SafePoint

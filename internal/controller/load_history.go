@@ -22,7 +22,8 @@ type loadHistory struct {
 
 func (h *loadHistory) observeRate(previous, current float64, now time.Time, burstDuration time.Duration) {
 	switch {
-	case current > rateJumpRatio*previous && (h.sustainedCount != 1 || !now.Before(h.burstUntil)):
+	// A load that starts within a measurement jumps in two consecutive ones.
+	case current > rateJumpRatio*previous && (!h.hasJustJumped() || !now.Before(h.burstUntil)):
 		*h = loadHistory{nodes: h.nodes, rateBeforeBurst: h.excludeBurst(previous, now), burstUntil: now.Add(burstDuration), sustainedCount: 1}
 	case rateJumpRatio*current < previous:
 		h.sustainedCount = 0
@@ -40,6 +41,8 @@ func (h *loadHistory) observeNodes(nodes replicaSetLoad, now time.Time) {
 		h.burstUntil = time.Time{}
 	}
 }
+
+func (h *loadHistory) hasJustJumped() bool { return h.sustainedCount == 1 }
 
 // excludeBurst returns rate without a burst, which would be over before a leader transfer could help.
 func (h *loadHistory) excludeBurst(rate float64, now time.Time) float64 {

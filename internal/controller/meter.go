@@ -118,7 +118,6 @@ func (m *meter) measureShards() {
 		if shard == nil || !shard.isValidFor(replica.Route) || replica.RequestCount < shard.requestCount {
 			m.shards[descriptor.ID()] = &shardMeter{
 				measurement: measurement{term: replica.Route.Term, endKey: descriptor.EndKey}, requestCount: replica.RequestCount, countedAt: now,
-				candidateKey: selectLoadSplitKey(m.listSamples(descriptor), nil), candidateSince: now,
 			}
 			continue
 		}
@@ -157,25 +156,23 @@ func (s *shardMeter) updateRate(requestCount uint64, now time.Time) {
 	s.current.rate, s.requestCount, s.countedAt = rate, requestCount, now
 }
 
-func (m *meter) listSamples(descriptor *wire.Descriptor) []keyspace.Key {
-	return slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
-		return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey()) || len(sample.UserKey()) > keyspace.MaxKeyBytes
-	})
-}
-
 func (m *meter) updateLoadSplitKey(shard *shardMeter, descriptor *wire.Descriptor, thresholds splitThresholds, now time.Time) {
 	var samples []keyspace.Key
 	if thresholds.rate > 0 && shard.current.rate >= thresholds.rate {
-		samples = m.listSamples(descriptor)
+		samples = slices.DeleteFunc(m.config.Store.SampleKeys(descriptor.ID()), func(sample keyspace.Key) bool {
+			return !descriptor.Span().Contains(sample.Tenant(), sample.UserKey()) || len(sample.UserKey()) > keyspace.MaxKeyBytes
+		})
+	}
+	key := selectLoadSplitKey(samples, shard.candidateKey)
+	if !bytes.Equal(key, shard.candidateKey) {
+		shard.candidateKey, shard.candidateSince = key, now
 	}
 	shard.current.loadSplitKey, shard.current.parts = nil, nil
-	if key := selectLoadSplitKey(samples, shard.candidateKey); key == nil || !bytes.Equal(key, shard.candidateKey) {
-		shard.candidateKey, shard.candidateSince = key, now
-		return
+	if key != nil {
+		shard.current.parts = divideSpan(descriptor.Span(), samples, m.config.Engine)
 	}
-	shard.current.parts = divideSpan(descriptor.Span(), samples, m.config.Engine)
 	if now.Sub(shard.candidateSince) >= steadySplitKeyDelay {
-		shard.current.loadSplitKey = shard.candidateKey
+		shard.current.loadSplitKey = key
 	}
 }
 

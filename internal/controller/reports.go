@@ -13,7 +13,7 @@ import (
 const (
 	// steadyReportInterval is the interval between a node's reports in a steady cluster of up to 250 nodes.
 	steadyReportInterval = time.Second
-	// busyInterval is the interval between reports and planning passes for busyPeriod after a start or an action.
+	// busyInterval is the interval between reports and planning passes for busyPeriod after a start, an action or the jump of a high rate.
 	busyInterval = 200 * time.Millisecond
 	busyPeriod   = 3 * time.Second
 	// reportSpacing limits all reports to 250 a second, unless a node's interval would exceed maxReportInterval.
@@ -115,6 +115,9 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		entry.servedTerms[route.Shard.ID()], c.hasChanged = route.Term, true
 		if served.Load != nil && shard.route.Term == route.Term && bytes.Equal(shard.route.Shard.EndKey, route.Shard.EndKey) {
 			shard.recordLoad(served.Load, now, c.policy.TransferCooldown)
+			if shard.history.hasJustJumped() && shard.load.rate > max(c.meanRate, c.policy.BusyRate) {
+				c.busyUntil = now.Add(busyPeriod)
+			}
 		}
 	}
 }

@@ -2066,7 +2066,7 @@ type ShardLoad struct {
 	SizeSplitKey []byte `protobuf:"bytes,3,opt,name=size_split_key,json=sizeSplitKey,proto3" json:"size_split_key,omitempty"`
 	// A keyspace.Key that has divided the requests for a while. Set only above ReportResponse.split_rate.
 	LoadSplitKey []byte `protobuf:"bytes,4,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
-	// The whole span, in key order. Set only above ReportResponse.split_rate, once a key has divided the requests twice.
+	// The whole span, in key order. Set only above ReportResponse.split_rate, while a key divides the requests.
 	Parts         []*LoadPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
