@@ -37,7 +37,7 @@ type Pacer struct {
 	origin         time.Time
 	coreCount      int
 	reader, writer *os.File
-	// Pace(0) returns at once for quantum from quantumStart, which is a time since origin.
+	// Pace returns at once for the scaled quantum from quantumStart, which is a time since origin.
 	quantumStart, quantum atomic.Int64
 	// turn holds a value while a call of Pace yields. Further calls queue
 	// behind it, so that the share of background work does not grow with the number of its tasks.
@@ -84,12 +84,18 @@ func (p *Pacer) Pace(urgency float64) {
 	start := time.Since(p.origin)
 	p.yieldToRequests()
 	end := time.Since(p.origin)
-	p.quantum.Store(int64(max(time.Duration(p.coreCount)*min((end-start)/waitDivisor, maxQuantum), minQuantum)))
+	p.quantum.Store(int64(time.Duration(p.coreCount) * min((end-start)/waitDivisor, maxQuantum)))
 	p.quantumStart.Store(int64(end))
 }
 
 func (p *Pacer) isInQuantum(urgency float64) bool {
-	return float64(int64(time.Since(p.origin))-p.quantumStart.Load()) < float64(p.quantum.Load())*math.Pow(maxUrgencyFactor, urgency)
+	return time.Since(p.origin)-time.Duration(p.quantumStart.Load()) < scaleQuantum(time.Duration(p.quantum.Load()), urgency)
+}
+
+// scaleQuantum does not multiply minQuantum. Beside few requests, background work has nearly all of the time anyway,
+// and a longer quantum would only delay them.
+func scaleQuantum(quantum time.Duration, urgency float64) time.Duration {
+	return max(time.Duration(float64(quantum)*math.Pow(maxUrgencyFactor, urgency)), minQuantum)
 }
 
 // yieldToRequests returns at once if a scheduler slot is idle, because that slot polls the network and runs the timers.

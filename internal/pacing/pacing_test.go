@@ -56,9 +56,15 @@ func TestPaceRunsAReadyReaderFirst(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	pacer := startPacer(t)
 	requireReaderRunsDuring(t, func() {
-		pacer.quantum.Store(0)
+		pacer.quantumStart.Add(-int64(maxQuantum))
 		pacer.Pace(0)
 	})
+}
+
+func TestUrgencyLengthensTheQuantumOnlyBesideManyRequests(t *testing.T) {
+	require.Equal(t, maxQuantum, scaleQuantum(maxQuantum, 0))
+	require.Equal(t, maxUrgencyFactor*maxQuantum, scaleQuantum(maxQuantum, 1))
+	require.Equal(t, minQuantum, scaleQuantum(time.Microsecond, 1))
 }
 
 func TestFSWritesAndSyncsAndReportsErrors(t *testing.T) {
