@@ -96,7 +96,7 @@ func (t *Table) MakeHeartbeat(node keyspace.NodeID, now hlc.Reading) *wire.Heart
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
-	heartbeat.IsBusy = peer.IsAlive() && now.Monotonic-peer.sendTimes.messagesAt < HeartbeatInterval
+	heartbeat.IsBusy = peer.IsAlive() && peer.sendTimes.hasSteadyMessages(now.Monotonic)
 	isFirstAnswer := peer.HeartbeatAt >= peer.sendTimes.heartbeatAt
 	peer.sendTimes.frameAt, peer.sendTimes.heartbeatAt, peer.sendTimes.isBusy = now.Monotonic, now.Monotonic, heartbeat.IsBusy
 	heartbeat.LinkDelay, heartbeat.CallDelay = int64(peer.delays.link.GetDelay(now.Monotonic)), int64(peer.delays.call.GetDelay(now.Monotonic))

@@ -143,3 +143,16 @@ func TestDemandThatTheClockCoversReturnsWithTheClock(t *testing.T) {
 	node.wallOffset = 0
 	require.Equal(t, uint64(node.read().Timestamp().Add(ceilingWindow)), node.send(peer).heartbeat.RequestedCeiling)
 }
+
+func TestOnlySteadyMessagesMakeALinkBusy(t *testing.T) {
+	network, sender, receiver := startPair()
+	sendMessagesAfter := func(delay time.Duration) (isBusy bool) {
+		network.elapsed += delay
+		sender.RecordMessages(receiver.id, sender.read())
+		return sender.MakeHeartbeat(receiver.id, sender.read()).IsBusy
+	}
+	require.False(t, sendMessagesAfter(0))
+	require.False(t, sendMessagesAfter(HeartbeatInterval/2))
+	require.True(t, sendMessagesAfter(HeartbeatInterval/2))
+	require.False(t, sendMessagesAfter(HeartbeatInterval))
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// A link that carries Raft messages is busy. Those frames then carry the heartbeats, and the sender
+// A link that keeps carrying Raft messages is busy. Those frames then carry the heartbeats, and the sender
 // promises some frame within busySilence. The receiver's timeout, which is also the lease that it
 // grants, follows the longest silence that it has seen on a busy link. An idle link keeps Period.
 
@@ -29,8 +29,15 @@ const (
 type sendTimes struct {
 	// These are the times of the last frame of any kind, of the last heartbeat, and of the last Raft messages.
 	frameAt, heartbeatAt, messagesAt time.Duration
+	// messagesSince <= messagesAt. No gap between Raft messages since then has reached HeartbeatInterval.
+	messagesSince time.Duration
 	// isBusy is what the last heartbeat said.
 	isBusy bool
+}
+
+// hasSteadyMessages is false for a single exchange, which ends before the long leases do and so gains nothing from renewals.
+func (s *sendTimes) hasSteadyMessages(now time.Duration) bool {
+	return now-s.messagesAt < HeartbeatInterval && s.messagesAt-s.messagesSince >= HeartbeatInterval
 }
 
 // receiveGaps tracks the longest interval between two frames from one peer.
@@ -70,6 +77,9 @@ func (t *Table) RecordMessages(node keyspace.NodeID, now hlc.Reading) (isHeartbe
 	defer t.mutex.Unlock()
 	peer := t.getPeer(node)
 	c := &peer.sendTimes
+	if now.Monotonic-c.messagesAt >= HeartbeatInterval {
+		c.messagesSince = now.Monotonic
+	}
 	c.frameAt, c.messagesAt = max(c.frameAt, now.Monotonic), now.Monotonic
 	return peer.IsAlive() && now.Monotonic-c.heartbeatAt >= RenewalInterval
 }
