@@ -48,7 +48,7 @@ func TestReadsStayExactDuringSweepsAndCompactions(t *testing.T) {
 	sweepStep := func() error {
 		sweep, err := f.PlanSweep(testShard, keyspace.FullSpan(), hlc.Timestamp(committedRound.Load()), nil)
 		if sweep != nil {
-			_, err = sweep.Commit()
+			_, err = sweep.Commit(runAlways)
 		}
 		return err
 	}

@@ -45,7 +45,7 @@ func isNeverHeld(key []byte) bool {
 func (s *Sweep) deleteUnlessHeld(key []byte, valueBytes int, newer hlc.Timestamp) (isHeld bool, err error) {
 	if len(s.holds) > 0 && key[0] == tagVersion {
 		if held := s.holds.findHighestBelow(keyspace.Key(key[1:]).Tenant(), newer); held != 0 && held >= decodeTimestamp(key) && !isNeverHeld(key) {
-			return true, s.deletions.Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)
+			return true, s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)
 		}
 	}
 	return false, s.deleteKey(key, valueBytes)
@@ -71,13 +71,19 @@ func (s *Sweep) sweepEntry(iterator *pebble.Iterator, walk *versionWalk) error {
 func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, stamp hlc.Timestamp) (resumeKey []byte, err error) {
 	var seekKeys [][]byte
 	iterator.SetBounds(keys.start, keys.end)
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if len(seekKeys) == maxSweepWrites {
+	for entryCount, isValid := 0, iterator.First(); isValid; entryCount, isValid = entryCount+1, iterator.Next() {
+		s.pace()
+		if !s.hasCapacity(entryCount) {
 			resumeKey = bytes.Clone(iterator.Key())
 			break
 		}
-		seekKeys = append(seekKeys, appendSeekSuffix(bytes.Clone(iterator.Key()[heldPrefixOffset:]), stamp))
-		if err := s.deleteEntry(iterator); err != nil {
+		prefix := iterator.Key()[heldPrefixOffset:]
+		// Holds with the same timestamp share their entries.
+		if s.holds.Covers(keyspace.Key(prefix[1:]).Tenant(), hlc.Timestamp(decodeMetadataField(iterator.Key(), 1))) {
+			continue
+		}
+		seekKeys = append(seekKeys, appendSeekSuffix(bytes.Clone(prefix), stamp))
+		if err := s.consumeIndexEntry(iterator); err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +93,7 @@ func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, stamp h
 	iterator.SetBounds(nil, nil)
 	owned := makeSpanRange(tagVersion, s.span)
 	for _, seekKey := range seekKeys {
-		s.engine.options.Pace(s.engine.getSweepUrgency())
+		s.pace()
 		if owned.contains(seekKey) && iterator.SeekPrefixGE(seekKey) {
 			err = s.deleteRemainingEntries(iterator)
 		} else {

@@ -106,8 +106,13 @@ func (f *fixture) planSweep(watermark hlc.Timestamp) *Sweep {
 	return sweep
 }
 
+func runAlways(function func()) bool {
+	function()
+	return true
+}
+
 func (f *fixture) commitSweep(sweep *Sweep) int {
-	removedCount, err := sweep.Commit()
+	removedCount, err := sweep.Commit(runAlways)
 	require.NoError(f.t, err)
 	return removedCount
 }

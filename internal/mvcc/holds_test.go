@@ -68,6 +68,21 @@ func TestReleaseVisitsOnlyTheKeysThatItsHoldKept(t *testing.T) {
 	require.Zero(t, f.EstimateBacklog(testShard), "the release took more than one step")
 }
 
+func TestVersionOfTwoHoldsWithOneTimestampGoesWithTheSecond(t *testing.T) {
+	t.Parallel()
+	for _, tenants := range [][2]keyspace.TenantID{{testTenant, AllTenants}, {AllTenants, testTenant}} {
+		f, span := newFixture(t, Options{}), keyspace.FullSpan()
+		first, second := Hold{tenants[0], 1}, Hold{tenants[1], 1}
+		f.put("key", 1, []byte("old"))
+		f.put("key", 2, []byte("new"))
+		require.Zero(t, f.sweepAll(testShard, span, 2, MakeHolds([]Hold{first, second})...))
+		f.write(func(batch *Batch) { batch.ReleaseHolds(testShard, Holds{first}, 3) })
+		require.Zero(t, f.sweepAll(testShard, span, 3, second))
+		f.write(func(batch *Batch) { batch.ReleaseHolds(testShard, Holds{second}, 4) })
+		require.Equal(t, 1, f.sweepAll(testShard, span, 4))
+	}
+}
+
 func TestRescanKeepsTheTombstoneOfAVersionThatAnEarlierStepKept(t *testing.T) {
 	t.Parallel()
 	const rightShard, stamp = testShard + 1, 2*maxRescanEntries + 100

@@ -57,11 +57,11 @@ func (s *Sweep) planRescan(iterator *pebble.Iterator, record garbageRecord) erro
 			return err
 		}
 		if resumeKey != nil {
-			return s.deletions.Set(recordKey, appendRescanRecord(nil, keyRange{resumeKey, keys.end}, record.highest), nil)
+			return s.indexUpdates.getOpenBatch(s.engine.db).Set(recordKey, appendRescanRecord(nil, keyRange{resumeKey, keys.end}, record.highest), nil)
 		}
 	}
 	s.newHead = decodeMetadataField(recordKey, 1) + 1
-	return s.deletions.Delete(recordKey, nil)
+	return s.indexUpdates.getOpenBatch(s.engine.db).Delete(recordKey, nil)
 }
 
 // rescanRange deletes the entries in keys that no read at a hold, or at or above stamp, needs. It returns the key
@@ -71,7 +71,7 @@ func (s *Sweep) rescanRange(iterator *pebble.Iterator, keys keyRange, stamp hlc.
 	var newest []byte
 	visitCount := 0
 	for iterator.First(); iterator.Valid(); visitCount++ {
-		s.engine.options.Pace(s.engine.getSweepUrgency())
+		s.pace()
 		prefix := getPrefix(iterator.Key())
 		if visitCount >= maxRescanEntries {
 			return bytes.Clone(prefix), nil

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,13 +10,14 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// maxSweepWrites ends a Sweep at the next record boundary. It bounds the time that Commit takes.
-const maxSweepWrites = 256
+// Either limit ends a Sweep at the next entry of its index. A Sweep visits its keys in order, so
+// the more it has, the more of its seeks share a block (journal/sweep-size.md).
+const maxSweepWrites, maxSweepIndexBytes = 4096, 512 << 10
 
 // maxPointTombstones is the most Pebble entries of a removed key that reads are left to step over.
 const maxPointTombstones = 1000
 
-// Sweep is one atomic step of garbage collection. It ends with one call of Commit or Discard.
+// Sweep is one step of garbage collection. It ends with one call of Commit or Discard.
 //
 // Sweeps consume a shard's garbage index in order, which maintains this invariant: a key keeps at
 // most one of the versions whose records were consumed, besides those in the held index. If a Sweep consumes n writes of a key, the
@@ -28,13 +28,17 @@ const maxPointTombstones = 1000
 // The seek is skipped if the index names the value that each of the n writes has overwritten.
 //
 // Safety does not depend on that invariant. A version is deleted only below one that is at or below
-// the watermark, and only if no hold sees it. A tombstone without such a successor goes only together with all older versions (G3).
+// the watermark, and only if no hold sees it. A tombstone without such a successor goes only after all older versions (G3).
+//
+// A step may stop after any of its deletions. It changes the indexes last, so they still name whatever garbage remains.
 type Sweep struct {
-	engine    *Engine
-	shard     keyspace.ShardID
-	span      keyspace.Span
-	holds     Holds
-	deletions *pebble.Batch
+	engine *Engine
+	shard  keyspace.ShardID
+	span   keyspace.Span
+	holds  Holds
+	// indexUpdates consume indexBytes of the garbage index or the held index.
+	deletions, indexUpdates batchSeries
+	indexBytes              int
 	// The sweep consumes the records of index in [head, newHead).
 	index         *garbageIndex
 	head, newHead uint64
@@ -57,22 +61,29 @@ func (e *Engine) PlanSweep(shard keyspace.ShardID, span keyspace.Span, watermark
 	if head >= tail {
 		return nil, nil
 	}
-	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), holds: holds, deletions: e.db.NewBatch(), index: index, head: head, newHead: head}
+	s := &Sweep{engine: e, shard: shard, span: cloneSpan(span), holds: holds, index: index, head: head, newHead: head}
 	records := keyRange{makeRecordKey(shard, head), makeRecordKey(shard, tail)}
 	err := e.withIterator(records.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
 		return s.planRecords(iterator, watermark)
 	})
-	if err != nil || s.deletions.Empty() {
+	if err != nil || len(s.indexUpdates) == 0 {
 		s.Discard()
 		return nil, err
 	}
 	return s, nil
 }
 
+func (s *Sweep) hasCapacity(writeCount int) bool {
+	return writeCount < maxSweepWrites && s.indexBytes < maxSweepIndexBytes
+}
+
+func (s *Sweep) pace() { s.engine.options.Pace(s.engine.getSweepUrgency()) }
+
 // planRecords consumes the first records that are wholly at or below watermark. A rescan record has steps of its own.
 func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) error {
 	var writes []indexedWrite
-	for isValid := iterator.First(); isValid && len(writes) < maxSweepWrites; isValid = iterator.Next() {
+	for isValid := iterator.First(); isValid && s.hasCapacity(len(writes)); isValid = iterator.Next() {
+		s.pace()
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return err
@@ -89,7 +100,7 @@ func (s *Sweep) planRecords(iterator *pebble.Iterator, watermark hlc.Timestamp) 
 		}
 		s.newHead = decodeMetadataField(iterator.Key(), 1) + uint64(len(record.writes)-len(writes))
 		writes = record.writes
-		if err := s.deleteEntry(iterator); err != nil {
+		if err := s.consumeIndexEntry(iterator); err != nil {
 			return err
 		}
 	}
@@ -105,7 +116,7 @@ func (s *Sweep) planKeys(iterator *pebble.Iterator, writes []indexedWrite) error
 	slices.SortFunc(writes, func(a, b indexedWrite) int { return bytes.Compare(a.seekKey, b.seekKey) })
 	ranges := makeDataRanges(s.span)
 	for len(writes) > 0 {
-		s.engine.options.Pace(s.engine.getSweepUrgency())
+		s.pace()
 		newest, writeCount := writes[0].seekKey, 1
 		for writeCount < len(writes) && bytes.Equal(getPrefix(writes[writeCount].seekKey), getPrefix(newest)) {
 			writeCount++
@@ -186,13 +197,14 @@ func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
 		return err
 	}
 	s.needsFlush = true
-	return s.deletions.DeleteRange(s.key, appendPrefixEnd(nil, getPrefix(s.key)), nil)
+	return s.deletions.getOpenBatch(s.engine.db).DeleteRange(s.key, appendPrefixEnd(nil, getPrefix(s.key)), nil)
 }
 
-// deleteEntry deletes the current entry without fetching its value.
-func (s *Sweep) deleteEntry(iterator *pebble.Iterator) error {
+// consumeIndexEntry deletes the current entry without fetching its value.
+func (s *Sweep) consumeIndexEntry(iterator *pebble.Iterator) error {
 	value := iterator.LazyValue()
-	return s.deleteKey(iterator.Key(), value.Len())
+	s.indexBytes += len(iterator.Key()) + value.Len()
+	return s.indexUpdates.getOpenBatch(s.engine.db).DeleteSized(iterator.Key(), uint32(value.Len()), nil)
 }
 
 func (s *Sweep) deleteKey(key []byte, valueBytes int) error {
@@ -202,37 +214,38 @@ func (s *Sweep) deleteKey(key []byte, valueBytes int) error {
 	separatedBytes := uint64(getSeparatedBytes(key))
 	s.removedBytes += uint64(len(key)+valueBytes) + separatedBytes
 	s.separatedBytes += separatedBytes
-	return s.deletions.DeleteSized(key, uint32(valueBytes), nil)
+	return s.deletions.getOpenBatch(s.engine.db).DeleteSized(key, uint32(valueBytes), nil)
 }
 
-// Commit applies the step, without a sync. It does nothing if an import, a removal or another sweep
-// has changed the shard since PlanSweep (G4).
-func (s *Sweep) Commit() (versionsRemoved int, err error) {
-	if s.deletions == nil {
-		return 0, errors.New("storage engine: Commit was called on a finished sweep")
+// Commit applies the step in small batches, without a sync. Each is committed within a call of runIfValid, and the step
+// stops once that returns false. It also stops if an import, a removal or another sweep has changed the shard since PlanSweep (G4).
+// Calls for one shard must not overlap.
+func (s *Sweep) Commit(runIfValid func(func()) bool) (versionsRemoved int, err error) {
+	defer s.Discard()
+	e := s.engine
+	for _, series := range []*batchSeries{&s.deletions, &s.indexUpdates} {
+		for len(*series) > 0 {
+			s.pace()
+			if e.garbage.find(s.shard) != s.index || s.index.head.Load() != s.head {
+				return 0, nil
+			}
+			if isValid := runIfValid(func() { err = e.commitRemoval(series.takeFirst()) }); !isValid || err != nil {
+				return 0, err
+			}
+		}
 	}
-	if s.engine.garbage.find(s.shard) != s.index || !s.index.head.CompareAndSwap(s.head, s.newHead) {
-		s.Discard()
-		return 0, nil
-	}
-	deletions := s.deletions
-	s.deletions = nil
-	if err := s.engine.commitRemoval(deletions); err != nil {
-		return 0, err
-	}
-	s.engine.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
-	s.engine.space.addGarbage(s.span, s.removedBytes)
-	s.engine.separated.removedBytes.Add(int64(s.separatedBytes))
+	s.index.head.Store(s.newHead)
+	e.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
+	e.space.addGarbage(s.span, s.removedBytes+uint64(s.indexBytes))
+	e.separated.removedBytes.Add(int64(s.separatedBytes))
 	if s.needsFlush {
-		s.engine.space.needsFlush.Store(true)
+		e.space.needsFlush.Store(true)
 	}
 	return s.versionCount, nil
 }
 
 // Discard drops the step. It does nothing after Commit.
 func (s *Sweep) Discard() {
-	if s.deletions != nil {
-		_ = s.deletions.Close() // Close fails only on a closed batch.
-		s.deletions = nil
-	}
+	s.deletions.discard()
+	s.indexUpdates.discard()
 }

@@ -119,6 +119,62 @@ func TestKeyWithManyVersionsIsSweptInBoundedStepsWithTombstoneLast(t *testing.T)
 	require.Equal(t, versionCount, totalCount)
 }
 
+func TestInterruptedSweepChangesNoReadAndLeaksNothing(t *testing.T) {
+	t.Parallel()
+	const keyCount, held, watermark = maxSeriesBatchEntries + 50, 2, 6
+	span, holds := keyspace.FullSpan(), Holds{{testTenant, held}}
+	for batchLimit, wasInterrupted := 1, true; wasInterrupted; batchLimit++ {
+		for _, restarts := range []bool{false, true} {
+			f := newFixture(t, Options{})
+			// Every second key ends with a tombstone, and every third has one in between.
+			getValue := func(index int, at hlc.Timestamp) []byte {
+				if (at == watermark && index%2 == 0) || (at == 4 && index%3 == 0) {
+					return nil
+				}
+				return fmt.Append(nil, index, at)
+			}
+			for index := range keyCount {
+				f.write(func(batch *Batch) {
+					for timestamp := hlc.Timestamp(1); timestamp <= watermark; timestamp++ {
+						putVersion(batch, fmt.Sprint(index), timestamp, getValue(index, timestamp))
+					}
+				})
+			}
+			wasInterrupted = false
+			interruptAndFinish := func(holds Holds, permitted ...hlc.Timestamp) {
+				sweep, err := f.PlanSweep(testShard, span, watermark, holds)
+				require.NoError(t, err)
+				batchCount := 0
+				_, err = sweep.Commit(func(commit func()) bool {
+					batchCount++
+					return batchCount <= batchLimit && runAlways(commit)
+				})
+				require.NoError(t, err)
+				wasInterrupted = wasInterrupted || batchCount > batchLimit
+				if restarts {
+					f.restart()
+				}
+				for range 2 {
+					for index := range keyCount {
+						for _, at := range permitted {
+							require.Equal(t, getValue(index, at), f.get(fmt.Sprint(index), at))
+						}
+					}
+					f.sweepAll(testShard, span, watermark, holds...)
+				}
+			}
+			interruptAndFinish(holds, held, watermark)
+			require.Equal(t, 2*keyCount, f.countKeys(makeTagRange(tagVersion)), "after %d batches", batchLimit)
+			f.write(func(batch *Batch) { batch.ReleaseHolds(testShard, holds, watermark) })
+			interruptAndFinish(nil, watermark)
+			require.Equal(t, keyCount/2, f.countKeys(makeTagRange(tagVersion)), "after %d batches", batchLimit)
+			require.Zero(t, f.countKeys(makeTagRange(tagHeld))+f.countKeys(makeTagRange(tagGarbage)))
+			require.Zero(t, f.EstimateBacklog(testShard))
+		}
+		require.True(t, wasInterrupted || batchLimit > 4, "the sweep has only %d batches", batchLimit)
+	}
+}
+
 func TestSweepDoesNotStepOverItsEarlierDeletions(t *testing.T) {
 	t.Parallel()
 	for _, newestValue := range [][]byte{testValue, nil} {

@@ -57,15 +57,9 @@ func (s *sweeper) sweepBatch(status *shard.Status) bool {
 	if !s.store.check(err) || sweep == nil {
 		return false
 	}
-	isCommitted := view.RunIfValid(func() {
-		removedCount, err := sweep.Commit()
-		s.store.check(err)
-		s.store.counters.versionsRemoved.Add(uint64(removedCount))
-	})
-	if !isCommitted {
-		sweep.Discard()
-	}
-	return isCommitted
+	removedCount, err := sweep.Commit(view.RunIfValid)
+	s.store.counters.versionsRemoved.Add(uint64(removedCount))
+	return s.store.check(err) && view.IsValid()
 }
 
 func (s *sweeper) reclaimSpace() {

@@ -52,7 +52,7 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "G6-release-removes-versions", guard: holdReshapeGuard, expected: leakedVersions,
-		edits: []edit{{"internal/mvcc/held_index.go", "s.deletions.Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)", "nil"}},
+		edits: []edit{{"internal/mvcc/held_index.go", "s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)", "nil"}},
 	},
 	{
 		name: "N4-purge-respects-holds", guard: holdPurgeGuard, expected: wrongRead,

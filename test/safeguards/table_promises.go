@@ -52,7 +52,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "tombstone-order", guard: inSimulation("TestSweptTombstoneExposesNoOlderVersion"), expected: wrongRead,
-		edits: []edit{{"internal/mvcc/sweep.go", "return s.deleteRemainingEntries(iterator)", "return s.deleteEntry(iterator)"}},
+		edits: []edit{{"internal/mvcc/sweep.go", "return s.deleteRemainingEntries(iterator)", "return s.deleteKey(iterator.Key(), 0)"}},
 	},
 	{
 		name: "retry-deduplication", guard: inSimulation("TestRetryAfterALostResponseReturnsTheFirstTimestamp"),

@@ -244,6 +244,6 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "G4-stale-sweep", guard: test{"internal/mvcc", "TestSweepPlannedBeforeImportIsDropped"}, expected: `Should be zero, but was`,
-		edits: []edit{{"internal/mvcc/sweep.go", "s.engine.garbage.find(s.shard) != s.index || ", ""}},
+		edits: []edit{{"internal/mvcc/sweep.go", "e.garbage.find(s.shard) != s.index || ", ""}},
 	},
 }
