@@ -148,3 +148,11 @@ snapshots 6%. It stays near the limits after the repair too, so this rig has no 
 
 The longer quantum had a flaw that this case exposed. With several background tasks, one's quantum counted as the next one's wait, and they lengthened
 each other without any queue of requests. Only the time that requests took now counts.
+
+## Recovery took 7 s
+
+After [the pacer's change](tail-latency.md), latency stayed high for 7 to 8 s after an overload. One cause was that urgency multiplied the shortest quantum too: an urgent backlog then
+ran for 4 ms at a time beside a handful of requests, although it had nearly the whole core anyway. Urgency now multiplies only the part that follows the requests' own time.
+
+In one pair of runs on a busy host, the median of the samples 1 to 7 s after the load fell from 3.2 to 2.1 ms, and their usual 95th percentile from about 9 to 5.5 ms. Single groups of samples still exceeded the limits
+there, so the figure stayed at 5 to 8 s. A trace attributed those to syncs of up to 11 ms on the shared disk, stolen CPU time, and 26 to 36 ms for freeing a memtable, which now has huge pages.

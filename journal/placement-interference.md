@@ -53,7 +53,21 @@ An idle node made 900 context switches a second, and over half of its CPU time w
 | And no link counts as busy, as the catalog's write each second makes it. Not kept | 3.9 | Not run |
 
 `GOMAXPROCS` of 1 in place of 4 saved a further fifth. Switching it at run time was not built: a cold start would begin on one core.
-What remains is ten heartbeats a second to and from each peer, and twelve syncs. Reaching 2% probably needs longer leases on idle links, and so a slower failover.
+What remains is ten heartbeats a second to and from each peer, and twelve syncs. 
+A second series ran the clusters side by side, with 16 shards on four cores of a busy host. Each cell is the mean node over three periods of 8 s, against the first row of its series.
+
+| Change | Percent of a core | Context switches a second | Kept |
+| --- | --- | --- | --- |
+| None | 6.2, 5.7, 5.4 | 560 | |
+| Keepalives an eighth as often, and the other timers on the heartbeats' ticks | 6.3, 5.7, 5.3 | 527 | No |
+| Pebble's scheduler without its ticker of 100 ms | 5.9, 4.8, 4.6 | 489 | No: only Pebble's tests may construct it |
+| Heartbeats and leases three times as long | 6.5, 5.8, 5.7 | 516 | No |
+| None | 6.9, 7.9, 7.4 | 532 | |
+| A single exchange of Raft messages does not make a link busy | 6.1, 6.7, 6.1 | 465 | Yes |
+| And without Pebble's ticker | 5.7, 6.0, 5.7 | 384 | No |
+| And leases three times as long | 4.4, 4.6, 4.2 | 298 | No |
+
+The guess that longer leases would reach 2% was wrong: with every change together, the cost falls by only 40%. The kernel takes 70% of the time, and the runtime's monitor thread makes half of the context switches.
 
 ## Moving and bursty load
 
