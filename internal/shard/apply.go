@@ -97,13 +97,13 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	return nil
 }
 
-func (r *Replica) applyMutation(mutation *wire.Mutation, ceiling uint64, location valuefile.Location) error {
-	if err := r.checkMutation(mutation, ceiling); err != nil {
+func (d *shardData) applyMutation(mutation *wire.Mutation, ceiling uint64, location valuefile.Location) error {
+	if err := d.checkMutation(mutation, ceiling); err != nil {
 		return err
 	}
-	r.state.Stamp = mutation.Timestamp
-	r.cleanup.recordGarbage(mutation.Timestamp)
-	batch, shard, tenant := r.host.Batch(), r.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
+	d.state.Stamp = mutation.Timestamp
+	d.recordGarbage(mutation.Timestamp)
+	batch, shard, tenant := d.host.Batch(), d.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
 	var request keyspace.RequestID
 	copy(request[:], mutation.RequestId)
 	if mutation.RecordRetry {
@@ -123,38 +123,38 @@ func makeVersion(mutation *wire.Mutation) mvcc.Version {
 	}
 }
 
-func (r *Replica) putFence(fence *wire.Fence) {
-	r.cleanup.recordGarbage(fence.DeletedAt)
-	r.fences[keyspace.TenantID(fence.TenantId)] = fence
-	r.host.Batch().PutFence(r.state.Shard.ID(), fence)
+func (d *shardData) putFence(fence *wire.Fence) {
+	d.recordGarbage(fence.DeletedAt)
+	d.fences[keyspace.TenantID(fence.TenantId)] = fence
+	d.host.Batch().PutFence(d.state.Shard.ID(), fence)
 }
 
-func (r *Replica) applyFence(fence *wire.Fence) {
-	r.putFence(fence)
-	if isPurgeable(fence, r.state.Watermark, r.holds) {
-		r.host.Batch().PurgeTenant(r.view.Span, keyspace.TenantID(fence.TenantId))
+func (d *shardData) applyFence(fence *wire.Fence) {
+	d.putFence(fence)
+	if isPurgeable(fence, d.state.Watermark, d.holds) {
+		d.host.Batch().PurgeTenant(d.view.Span, keyspace.TenantID(fence.TenantId))
 	}
 }
 
-func (r *Replica) applyWatermark(watermark uint64, change *wire.HoldChange) {
-	if previous, previousHolds := r.state.Watermark, r.holds; watermark > previous || change != nil {
-		r.applyHoldChange(change)
-		r.state.Watermark = max(previous, watermark)
-		r.view.watermark.Store(r.state.Watermark)
-		r.purgeTenants(previous, previousHolds)
+func (d *shardData) applyWatermark(watermark uint64, change *wire.HoldChange) {
+	if previous, previousHolds := d.state.Watermark, d.holds; watermark > previous || change != nil {
+		d.applyHoldChange(change)
+		d.state.Watermark = max(previous, watermark)
+		d.view.watermark.Store(d.state.Watermark)
+		d.purgeTenants(previous, previousHolds)
 	}
 }
 
 // purgeTenants removes the tenants that have become purgeable since the shard had previousWatermark and previousHolds (N4).
-func (r *Replica) purgeTenants(previousWatermark uint64, previousHolds mvcc.Holds) {
+func (d *shardData) purgeTenants(previousWatermark uint64, previousHolds mvcc.Holds) {
 	var passed []keyspace.TenantID
-	for tenant, fence := range r.fences {
-		if !isPurgeable(fence, previousWatermark, previousHolds) && isPurgeable(fence, r.state.Watermark, r.holds) {
+	for tenant, fence := range d.fences {
+		if !isPurgeable(fence, previousWatermark, previousHolds) && isPurgeable(fence, d.state.Watermark, d.holds) {
 			passed = append(passed, tenant)
 		}
 	}
 	slices.Sort(passed)
 	for _, tenant := range passed {
-		r.host.Batch().PurgeTenant(r.view.Span, tenant)
+		d.host.Batch().PurgeTenant(d.view.Span, tenant)
 	}
 }

@@ -11,15 +11,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // evaluateSteps checks all conditions against the state before call. If they hold, it adds the writes to p.
-func (r *Replica) evaluateSteps(call *Call, p *proposal, timestamp hlc.Timestamp) (*wire.Response, error) {
+func (e *evaluator) evaluateSteps(call *Call, p *proposal, timestamp hlc.Timestamp) (*wire.Response, error) {
 	for index, step := range call.Request.Steps {
-		refusal, err := r.checkCondition(call.tenant(), step.Key, step.Condition, step.ExpectedTimestamp)
+		refusal, err := e.checkCondition(call.tenant(), step.Key, step.Condition, step.ExpectedTimestamp)
 		if err != nil {
 			return nil, err
 		}
@@ -29,7 +28,7 @@ func (r *Replica) evaluateSteps(call *Call, p *proposal, timestamp hlc.Timestamp
 	}
 	for _, step := range call.Request.Steps {
 		if step.Operation != wire.Operation_OPERATION_GET {
-			r.leader.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))
+			e.pending.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))
 		}
 	}
 	return &wire.Response{Timestamp: uint64(timestamp)}, nil
@@ -47,8 +46,8 @@ func describeFailedStep(refusal *wire.Response, index int, step *wire.Transactio
 	return refusal
 }
 
-func (r *Replica) evaluateTransaction(call *Call, p *proposal, timestamp hlc.Timestamp) error {
-	response, err := r.evaluateSteps(call, p, timestamp)
+func (e *evaluator) evaluateTransaction(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	response, err := e.evaluateSteps(call, p, timestamp)
 	if err == nil {
 		p.addResult(call, response)
 	}
@@ -57,9 +56,9 @@ func (r *Replica) evaluateTransaction(call *Call, p *proposal, timestamp hlc.Tim
 
 // evaluateAtomicBatch is evaluateTransaction with a retry record (T11). The record's key is the group's
 // prefix, so it stays with the group through splits and merges, whichever keys the batch has.
-func (r *Replica) evaluateAtomicBatch(call *Call, p *proposal, timestamp hlc.Timestamp) error {
-	l, request := r.leader, call.Request
-	response, err := r.evaluateSteps(call, p, timestamp)
+func (e *evaluator) evaluateAtomicBatch(call *Call, p *proposal, timestamp hlc.Timestamp) error {
+	request := call.Request
+	response, err := e.evaluateSteps(call, p, timestamp)
 	if err != nil {
 		return err
 	}
@@ -77,15 +76,15 @@ func (r *Replica) evaluateAtomicBatch(call *Call, p *proposal, timestamp hlc.Tim
 		record.mutation.ContentHash = hashFailure(hashSteps(request.Steps, true), request.Steps[response.FailedStep])
 	}
 	if !request.IsFirstAttempt {
-		l.retryHighWater = timestamp
+		e.retryHighWater = timestamp
 	}
-	l.addStep(p, record)
+	e.pending.addStep(p, record)
 	return nil
 }
 
 // repeatBatchResult returns the response of the attempt that left record, which is above the watermark.
 // As for a single write, the conditions count as content only if one failed.
-func (r *Replica) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wire.Response, error) {
+func (e *evaluator) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wire.Response, error) {
 	steps := call.Request.Steps
 	stepsHash := hashSteps(steps, record.ConditionFailed)
 	if !record.ConditionFailed && record.ContentHash == stepsHash {
@@ -95,7 +94,7 @@ func (r *Replica) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wire.
 		if !record.ConditionFailed || record.ContentHash != hashFailure(stepsHash, step) {
 			continue
 		}
-		version, err := r.findVersionAt(call.tenant(), step.Key, record.Timestamp)
+		version, err := e.findVersionAt(call.tenant(), step.Key, record.Timestamp)
 		if err != nil {
 			return nil, err
 		}
@@ -105,21 +104,6 @@ func (r *Replica) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wire.
 	}
 	return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
 		"the idempotency key was already used in key group %.128q at timestamp %s, for other items; each batch needs its own", call.Request.Key, record.Timestamp), nil
-}
-
-// findVersionAt is findCurrentVersion for the state at timestamp at.
-func (r *Replica) findVersionAt(tenant keyspace.TenantID, key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
-	for write := range r.leader.visitWrites(tenant, key) {
-		switch version := makeVersion(&write.mutation); {
-		case !write.mutation.StoresVersion() || version.Timestamp > at:
-		case version.Deleted:
-			return 0, nil
-		default:
-			return version.Timestamp, nil
-		}
-	}
-	version, _, _, err := r.host.Reader().GetBounded(tenant, key, at, 1)
-	return version.Timestamp, err
 }
 
 // hashSteps hashes the writes of steps, in any order. The hash is stored, so it must not change.

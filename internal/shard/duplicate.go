@@ -13,22 +13,23 @@ import (
 )
 
 // answerDuplicate returns the response to a write whose request ID already has a result on its key, or nil (T11).
-func (r *Replica) answerDuplicate(call *Call) (*wire.Response, error) {
-	record, isFound, err := r.findEarlierAttempt(call)
+func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
+	record, isFound, err := e.findEarlierAttempt(call)
 	// At or below the watermark, the sweep may or may not have removed the record and its version (G5).
-	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(r.state.Watermark) {
+	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(e.state.Watermark) {
 		return nil, err
 	}
 	if call.Request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
-		return r.repeatBatchResult(call, record)
+		return e.repeatBatchResult(call, record)
 	}
 	response := &wire.Response{}
-	switch isRepeat, err := r.hasSameContent(call, record); {
+	switch isRepeat, err := e.hasSameContent(call, record); {
 	case err != nil:
 		return nil, err
 	case !isRepeat:
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
-			"the idempotency key was already used on this key at timestamp %s, for another operation, value or condition; each write needs its own", record.Timestamp), nil
+			"the idempotency key was already used on this key at timestamp %s, for another operation, value or condition; each write needs its own",
+			record.Timestamp), nil
 	case record.ConditionFailed:
 		response = wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
 			"the condition failed at timestamp %s, in an earlier attempt of this request", record.Timestamp)
@@ -38,18 +39,18 @@ func (r *Replica) answerDuplicate(call *Call) (*wire.Response, error) {
 }
 
 // findEarlierAttempt looks for the result of another write with call's key and request ID.
-func (r *Replica) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
-	l, request := r.leader, call.Request
+func (e *evaluator) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
+	request := call.Request
 	// Any other attempt is a retry, and was stamped above FirstAttempt. Without such a retry there is nothing to read.
-	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater {
+	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater {
 		return mvcc.RetryRecord{}, false, nil
 	}
-	for write := range l.visitWrites(call.tenant(), request.Key) {
+	for write := range e.pending.visitWrites(call.tenant(), request.Key) {
 		if bytes.Equal(write.mutation.RequestId, request.RequestId) {
 			return makeRetryRecord(&write.mutation), true, nil
 		}
 	}
-	return r.host.Reader().FindRequest(call.tenant(), request.Key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
+	return e.host.Reader().FindRequest(call.tenant(), request.Key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
 }
 
 func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
@@ -62,26 +63,16 @@ func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
 
 // hasSameContent reports whether call has the operation and the value of the write that left record, which is above the watermark.
 // The condition counts only if it failed: a caller may have read the key again before it repeats a write that was applied.
-func (r *Replica) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, error) {
+func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, error) {
 	request := call.Request
 	if record.ConditionFailed {
 		return record.ContentHash == 0 || record.ContentHash == hashContent(request), nil
 	}
-	version, isPut, err := r.findVersion(call.tenant(), request.Key, record.Timestamp)
+	version, isPut, err := e.findVersion(call.tenant(), request.Key, record.Timestamp)
 	if request.Operation == wire.Operation_OPERATION_DELETE {
 		return !isPut, err
 	}
 	return isPut && bytes.Equal(version.Value, request.Value), err
-}
-
-// findVersion returns the pending or applied version that was written at timestamp, and false if it is a tombstone.
-func (r *Replica) findVersion(tenant keyspace.TenantID, key []byte, timestamp hlc.Timestamp) (mvcc.Version, bool, error) {
-	for write := range r.leader.visitWrites(tenant, key) {
-		if version := makeVersion(&write.mutation); version.Timestamp == timestamp {
-			return version, !version.Deleted, nil
-		}
-	}
-	return r.host.Reader().Get(tenant, key, timestamp)
 }
 
 // hashContent returns a nonzero hash of a write's operation, condition and value. It is stored, so it must not change.

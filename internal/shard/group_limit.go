@@ -77,8 +77,8 @@ func isSampled(timestamp hlc.Timestamp, byteCount int) bool {
 }
 
 // admitToGroup refuses a write that puts a key in an oversized group, and then returns false.
-func (r *Replica) admitToGroup(call *Call, timestamp hlc.Timestamp) bool {
-	l, putBytes := r.leader, measurePuts(call.Request)
+func (l *leadership) admitToGroup(call *Call, timestamp hlc.Timestamp) bool {
+	putBytes := measurePuts(call.Request)
 	needsMeasurement := isSampled(timestamp, putBytes)
 	if !needsMeasurement && len(l.groups.oversized) == 0 {
 		return true

@@ -19,35 +19,23 @@ func (l *leadership) hasPendingWatermark() bool {
 
 // planHoldChange returns the change after which the shard has the holds of span that are below watermark.
 // It returns nil if the host's safe point is older than minVersion. No other change may be pending.
-func (r *Replica) planHoldChange(span keyspace.Span, watermark hlc.Timestamp, minVersion uint64) *wire.HoldChange {
-	holds, version := r.host.ListHolds(span)
+func (d *shardData) planHoldChange(span keyspace.Span, watermark hlc.Timestamp, minVersion uint64) *wire.HoldChange {
+	holds, version := d.host.ListHolds(span)
 	if version < minVersion {
 		return nil
 	}
 	holds = holds.Filter(func(hold mvcc.Hold) bool { return hold.Timestamp < watermark })
-	return &wire.HoldChange{SafePointVersion: version, Added: holds.Subtract(r.holds).Encode(), Released: r.holds.Subtract(holds).Encode()}
-}
-
-// hasEndedHold reports whether the host's safe point lacks one of the shard's holds. It compares them once for each version.
-func (r *Replica) hasEndedHold() bool {
-	c := &r.cleanup
-	if len(r.holds) > 0 && r.host.GetSafePointVersion() > max(c.comparedVersion, r.state.SafePointVersion) {
-		var holds mvcc.Holds
-		if holds, c.comparedVersion = r.host.ListHolds(r.view.Span); len(r.holds.Subtract(holds)) > 0 {
-			c.endedHoldVersion = c.comparedVersion
-		}
-	}
-	return c.endedHoldVersion > r.state.SafePointVersion
+	return &wire.HoldChange{SafePointVersion: version, Added: holds.Subtract(d.holds).Encode(), Released: d.holds.Subtract(holds).Encode()}
 }
 
 // applyHoldChange precedes the watermark of the same entry.
-func (r *Replica) applyHoldChange(change *wire.HoldChange) {
+func (d *shardData) applyHoldChange(change *wire.HoldChange) {
 	if change == nil {
 		return
 	}
-	r.state.SafePointVersion = change.SafePointVersion
+	d.state.SafePointVersion = change.SafePointVersion
 	if len(change.Added)+len(change.Released) > 0 {
-		r.replaceHolds(mvcc.MakeHolds(append(r.holds.Subtract(mvcc.DecodeHolds(change.Released)), mvcc.DecodeHolds(change.Added)...)), r.view.Span)
+		d.replaceHolds(mvcc.MakeHolds(append(d.holds.Subtract(mvcc.DecodeHolds(change.Released)), mvcc.DecodeHolds(change.Added)...)), d.view.Span)
 	}
 }
 
@@ -57,7 +45,7 @@ func canTakeHold(hold mvcc.Hold, span keyspace.Span, watermark hlc.Timestamp, ho
 }
 
 // wouldMergeDropHold reports whether this shard or left cannot take a hold of their merged span, as after a rebuild (S8).
-func (r *Replica) wouldMergeDropHold(left *Status, span keyspace.Span) bool {
+func (r *reshaper) wouldMergeDropHold(left *Status, span keyspace.Span) bool {
 	holds, _ := r.host.ListHolds(span)
 	return slices.ContainsFunc(holds, func(hold mvcc.Hold) bool {
 		return !canTakeHold(hold, left.Descriptor.Span(), left.Watermark, *left.Holds) || !canTakeHold(hold, r.view.Span, hlc.Timestamp(r.state.Watermark), r.holds)
@@ -66,17 +54,17 @@ func (r *Replica) wouldMergeDropHold(left *Status, span keyspace.Span) bool {
 
 // replaceHolds precedes a rise of the watermark. span is the one that the present watermark and holds apply to.
 // A hold that they do not permit is dropped, because its versions may be gone. That happens after a rebuild (S8).
-func (r *Replica) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
-	batch, shard, watermark := r.host.Batch(), r.state.Shard.ID(), hlc.Timestamp(r.state.Watermark)
-	holds = holds.Filter(func(hold mvcc.Hold) bool { return canTakeHold(hold, span, watermark, r.holds) })
-	batch.AddHolds(shard, holds.Subtract(r.holds))
-	if released := r.holds.Subtract(holds); len(released) > 0 {
-		stamp := max(hlc.Timestamp(r.state.Stamp), watermark+1)
+func (d *shardData) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
+	batch, shard, watermark := d.host.Batch(), d.state.Shard.ID(), hlc.Timestamp(d.state.Watermark)
+	holds = holds.Filter(func(hold mvcc.Hold) bool { return canTakeHold(hold, span, watermark, d.holds) })
+	batch.AddHolds(shard, holds.Subtract(d.holds))
+	if released := d.holds.Subtract(holds); len(released) > 0 {
+		stamp := max(hlc.Timestamp(d.state.Stamp), watermark+1)
 		batch.ReleaseHolds(shard, released, stamp)
-		r.cleanup.recordGarbage(uint64(stamp))
+		d.recordGarbage(uint64(stamp))
 	}
-	r.holds = holds
-	r.view.holds.Store(&holds)
+	d.holds = holds
+	d.view.holds.Store(&holds)
 }
 
 // isPurgeable reports whether neither watermark nor holds permit a read of fence's tenant before its deletion (N4).
@@ -103,7 +91,7 @@ func (read Read) isRefused() bool {
 
 // isPermittedEverywhere reports whether the host knows that no replica of the shard refuses read (T10).
 // Only the tenant's own snapshots count, because the shard may have split from the other tenants.
-func (r *Replica) isPermittedEverywhere(read Read) bool {
-	bound, holds := r.host.GetWatermarkBound(keyspace.TenantSpan(read.Call.tenant()))
+func (d *shardData) isPermittedEverywhere(read Read) bool {
+	bound, holds := d.host.GetWatermarkBound(keyspace.TenantSpan(read.Call.tenant()))
 	return hlc.Timestamp(read.getOldestTimestamp()) >= bound || read.isHeld(bound, holds)
 }

@@ -23,16 +23,16 @@ func (h *holdHost) ListHolds(span keyspace.Span) (mvcc.Holds, uint64) {
 	return h.holds.SelectSpan(span), 1
 }
 
-func newReplicaWithHolds(t *testing.T, holds []mvcc.Hold) (*Replica, *holdHost) {
+func newDataWithHolds(t *testing.T, holds []mvcc.Hold) (*shardData, *holdHost) {
 	host := &holdHost{batch: openTestEngine(t).NewBatch(), holds: mvcc.MakeHolds(holds)}
 	t.Cleanup(func() { require.NoError(t, host.batch.Commit()) })
 	state := &wire.ShardState{Shard: &wire.Descriptor{ShardId: 2, StartKey: keyspace.FullSpan().Start}}
-	return &Replica{host: host, state: state, view: newView(state, nil)}, host
+	return newShardData(nil, host, mvcc.StoredShard{State: state}), host
 }
 
-func raiseWatermark(r *Replica, watermark hlc.Timestamp) *wire.HoldChange {
-	change := r.planHoldChange(r.view.Span, watermark, 0)
-	r.applyWatermark(uint64(watermark), change)
+func raiseWatermark(data *shardData, watermark hlc.Timestamp) *wire.HoldChange {
+	change := data.planHoldChange(data.view.Span, watermark, 0)
+	data.applyWatermark(uint64(watermark), change)
 	return change
 }
 
@@ -42,20 +42,20 @@ func TestEntryAndStateDoNotGrowWithUnchangedHolds(t *testing.T) {
 	for tenant := range keyspace.TenantID(tenantCount) {
 		holds = append(holds, mvcc.Hold{Tenant: tenant + 1, Timestamp: hlc.Timestamp(tenant + 1)})
 	}
-	replica, host := newReplicaWithHolds(t, holds)
-	raiseWatermark(replica, tenantCount)
+	data, host := newDataWithHolds(t, holds)
+	raiseWatermark(data, tenantCount)
 	host.holds = host.holds[1:]
-	change := raiseWatermark(replica, tenantCount+1)
-	require.Equal(t, host.holds, replica.holds)
+	change := raiseWatermark(data, tenantCount+1)
+	require.Equal(t, host.holds, data.holds)
 	require.Less(t, change.SizeVT(), maxBytes)
-	require.Less(t, replica.state.SizeVT(), maxBytes)
+	require.Less(t, data.state.SizeVT(), maxBytes)
 }
 
 func TestHoldIsNotAddedBelowTheWatermark(t *testing.T) {
-	replica, host := newReplicaWithHolds(t, []mvcc.Hold{{Tenant: mvcc.AllTenants, Timestamp: 5}})
-	raiseWatermark(replica, 10)
+	data, host := newDataWithHolds(t, []mvcc.Hold{{Tenant: mvcc.AllTenants, Timestamp: 5}})
+	raiseWatermark(data, 10)
 	renewal := mvcc.Hold{Tenant: 1, Timestamp: 5}
 	host.holds = mvcc.Holds{renewal, {Tenant: 1, Timestamp: 6}}
-	raiseWatermark(replica, 11)
-	require.Equal(t, mvcc.Holds{renewal}, replica.holds)
+	raiseWatermark(data, 11)
+	require.Equal(t, mvcc.Holds{renewal}, data.holds)
 }

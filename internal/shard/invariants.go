@@ -45,16 +45,16 @@ func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardSta
 }
 
 // checkMutation requires that the state includes the earlier mutations of the command.
-func (r *Replica) checkMutation(mutation *wire.Mutation, ceiling uint64) error {
-	tenant, stamp := keyspace.TenantID(mutation.TenantId), r.state.Stamp
+func (d *shardData) checkMutation(mutation *wire.Mutation, ceiling uint64) error {
+	tenant, stamp := keyspace.TenantID(mutation.TenantId), d.state.Stamp
 	switch isOrdered := mutation.Timestamp > stamp || (mutation.ContinuesTransaction && mutation.Timestamp == stamp); {
 	case mutation.Kind < wire.MutationKind_MUTATION_KIND_PUT || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT || hasUnknownFields(mutation):
 		return fmt.Errorf("a mutation of kind %d has a kind or a field that this build does not know", mutation.Kind)
 	case !isOrdered || mutation.Timestamp > ceiling:
 		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, stamp, ceiling)
-	case !r.view.Span.Contains(tenant, mutation.Key):
+	case !d.view.Span.Contains(tenant, mutation.Key):
 		return fmt.Errorf("the write at timestamp %d is outside the shard's span (S1)", mutation.Timestamp)
-	case r.fences[tenant] != nil:
+	case d.fences[tenant] != nil:
 		return fmt.Errorf("the write at timestamp %d follows the fence of tenant %d (N2)", mutation.Timestamp, tenant)
 	}
 	return nil

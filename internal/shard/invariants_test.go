@@ -90,14 +90,7 @@ func TestInvalidCommandStopsTheNode(t *testing.T) {
 			state := &wire.ShardState{
 				Shard: &wire.Descriptor{ShardId: 2, Generation: generation, StartKey: span.Start, EndKey: span.End}, Stamp: stamp,
 			}
-			replica := &Replica{
-				Member: &consensus.Member{},
-				host:   host,
-				log:    &raftlog.Group{},
-				state:  state,
-				view:   newView(state, nil),
-				fences: map[keyspace.TenantID]*wire.Fence{},
-			}
+			replica := &Replica{Member: &consensus.Member{}, log: &raftlog.Group{}, shardData: newShardData(nil, host, mvcc.StoredShard{State: state})}
 			mutation := &wire.Mutation{Kind: wire.MutationKind_MUTATION_KIND_PUT, TenantId: tenant, Key: []byte("key"), Timestamp: stamp + 1}
 			command := &wire.Command{Generation: generation, Ceiling: ceiling, Mutations: []*wire.Mutation{mutation}}
 			test.modify(input{replica, command, mutation})

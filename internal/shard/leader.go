@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/consensus"
-	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -14,32 +13,36 @@ import (
 // leadership holds the requests of one term as leader.
 type leadership struct {
 	*consensus.Leader
-	// retryHighWater is at or above the timestamp of every write that was not a first attempt.
-	retryHighWater hlc.Timestamp
-
-	cacheOwner cacheOwner
-	groups     groupLimiter
+	stamper   stamper
+	evaluator evaluator
+	reshaper  reshaper
+	groups    groupLimiter
 
 	// writes wait to be evaluated and proposed, in arrival order.
 	writes []*Call
-	// blocked calls wait for the ceiling, the clock or a split-off shard.
-	blocked []blockedCall
 	pipeline
 	readQueue
+}
+
+func newLeadership(data *shardData, member *consensus.Member, leader *consensus.Leader) *leadership {
+	l := &leadership{Leader: leader, stamper: stamper{shardData: data, member: member, leader: leader}}
+	l.evaluator = evaluator{shardData: data, pending: &l.pipeline, cacheOwner: data.host.Cache().newOwner()}
+	l.reshaper = reshaper{shardData: data, member: member, leader: l}
+	return l
 }
 
 // isServing is false for a nil leadership.
 func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
-	return len(l.writes)+len(l.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
+	return len(l.writes)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
 func (r *Replica) endLeadership(successor keyspace.NodeID) {
 	l := r.leader
 	r.leader = nil
-	route := r.currentRoute()
+	route := r.makeRoute()
 	route.LeaderNodeId = cmp.Or(route.LeaderNodeId, uint64(successor))
 	for _, proposal := range l.proposals {
 		for _, result := range proposal.results {
@@ -58,7 +61,7 @@ func (r *Replica) endLeadership(successor keyspace.NodeID) {
 // removeWaitingCalls deletes the calls that remove selects from every queue of unproposed calls.
 func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 	l.writes = slices.DeleteFunc(l.writes, remove)
-	l.blocked = slices.DeleteFunc(l.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })
+	l.stamper.blocked = slices.DeleteFunc(l.stamper.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, remove)
 	l.admissible = slices.DeleteFunc(l.admissible, remove)
 	for _, round := range l.rounds {
@@ -76,11 +79,11 @@ func (r *Replica) tickLeader() {
 	switch {
 	case !l.Tick():
 	case l.isServing():
-		r.proposeWatermark()
-		r.continueMembershipChange()
+		r.cleanup.proposeWatermark(l)
+		l.reshaper.continueMembershipChange()
 		r.decideMerge()
 		r.measureGroups()
-		r.handOverIfNeighbourIsMissing()
+		l.reshaper.handOverIfNeighbourIsMissing()
 	default:
 		r.proposeFloor()
 	}
@@ -95,23 +98,13 @@ func (r *Replica) expireCalls() {
 	if !r.state.Shard.HasQuorum(r.Member.IsAlive) { // The others may have elected a leader that the callers can reach.
 		now = math.MaxInt64
 	}
-	l.blocked = slices.DeleteFunc(l.blocked, func(blocked blockedCall) bool {
-		if blocked.call.Deadline > now {
-			return false
-		}
-		if blocked.awaitsSplitOffShard {
-			blocked.call.Finish(r.describeSplitOffWait())
-		} else {
-			blocked.call.Finish(r.describeBlockage(blocked.timestamp))
-		}
-		return true
-	})
+	l.stamper.expireBlockedCalls(now)
 	l.removeWaitingCalls(func(call *Call) bool {
 		if call.Deadline > now {
 			return false
 		}
-		if clock := r.readClock(); len(l.proposals) > 0 && clock > r.getTimestampLimit() {
-			call.Finish(r.describeBlockage(clock))
+		if clock := r.readClock(); len(l.proposals) > 0 && clock > l.stamper.getTimestampLimit() {
+			call.Finish(l.stamper.describeBlockage(clock))
 		} else {
 			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
 				"the leader of shard %d got no answer from a majority of replicas before the deadline", r.state.Shard.ShardId))
@@ -126,4 +119,22 @@ func (r *Replica) expireCalls() {
 			}
 		}
 	}
+}
+
+// proposeFloor proposes the first entry of a term (T4), if it is due.
+func (r *Replica) proposeFloor() {
+	l := r.leader
+	if !l.RaiseToFloor() {
+		return
+	}
+	l.evaluator.retryHighWater = l.HighWater
+	r.host.DemandCeiling(l.HighWater+1, true)
+	l.propose(&proposal{})
+}
+
+// isPaused reports whether the leader must hold all requests: from the proposal of a reshape
+// until it is applied, and while frozen. The entry carries highWater, so whichever shard owns a
+// key afterwards starts above every timestamp that was used for it (S1, S2).
+func (r *Replica) isPaused() bool {
+	return r.state.Merge.IsFrozen() || slices.ContainsFunc(r.leader.proposals, func(p *proposal) bool { return p.command.Reshape != nil })
 }

@@ -17,12 +17,6 @@ import (
 //  4. The departing replica is removed. Removing it in step 3 would let it
 //     destroy itself while voters that have not learned of that commit still need its vote.
 
-func (r *Replica) cloneForChange() *wire.Descriptor {
-	next := r.state.Shard.CloneVT()
-	next.Generation++
-	return next
-}
-
 func removeMember(descriptor *wire.Descriptor, member *wire.Replica) {
 	descriptor.Replicas = slices.DeleteFunc(descriptor.Replicas, func(other *wire.Replica) bool { return other == member })
 }
@@ -31,17 +25,7 @@ func (l *leadership) hasPendingDescriptor() bool {
 	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.changesDescriptor() })
 }
 
-func (r *Replica) evaluateMembershipChange(call *Call, p *proposal) {
-	next, problem := r.planMembershipChange(call.Request)
-	if problem != "" {
-		r.refuseChange(call, problem)
-		return
-	}
-	p.command.Generation, p.command.NewDescriptor = r.state.Shard.Generation, next
-	p.addResult(call, &wire.Response{})
-}
-
-func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
+func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
 	if problem := r.findChangeProblem(request.Generation); problem != "" {
 		return nil, problem
 	}
@@ -58,7 +42,7 @@ func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descri
 		return nil, "another change is in progress"
 	case added == 0:
 		removed.Role = wire.Role_ROLE_OUTGOING
-		if !next.HasQuorum(r.Member.IsAlive) {
+		if !next.HasQuorum(r.member.IsAlive) {
 			return nil, "the remaining voters have no live majority"
 		}
 	case next.FindByNode(added) != nil:
@@ -73,12 +57,12 @@ func (r *Replica) planMembershipChange(request *wire.Request) (next *wire.Descri
 }
 
 // continueMembershipChange proposes the next of steps 2 to 4, if one is due.
-func (r *Replica) continueMembershipChange() {
+func (r *reshaper) continueMembershipChange() {
 	current := r.state.Shard
 	if current.IsStable() || r.leader.hasPendingDescriptor() {
 		return
 	}
-	if current.FindByID(r.Member.ID()).Role == wire.Role_ROLE_OUTGOING {
+	if current.FindByID(r.member.ID()).Role == wire.Role_ROLE_OUTGOING {
 		r.leader.HandOverIfPossible("it is being replaced")
 		return
 	}
@@ -100,10 +84,10 @@ func (r *Replica) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.Member.IsAlive) {
+		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.member.IsAlive) {
 			return
 		}
 		memberRuns = r.leader.ListMemberRuns()
 	}
-	r.propose(&proposal{command: wire.Command{Generation: current.Generation, NewDescriptor: next, MemberRuns: memberRuns}})
+	r.leader.propose(&proposal{command: wire.Command{Generation: current.Generation, NewDescriptor: next, MemberRuns: memberRuns}})
 }

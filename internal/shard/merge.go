@@ -42,14 +42,14 @@ type MergeOutcome struct {
 	Sealed *mvcc.StoredShard
 }
 
-func (r *Replica) findMergeProblem(right *wire.Descriptor) string {
+func (r *reshaper) findMergeProblem(right *wire.Descriptor) string {
 	left := r.state.Shard
 	switch {
 	case right == nil || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey):
 		return "other_shard_id is not its right neighbour on this node"
 	case !right.IsStable() || len(left.Replicas) != len(right.Replicas) ||
 		slices.ContainsFunc(left.Replicas, func(member *wire.Replica) bool {
-			return right.FindByNode(member.Node()) == nil || !r.Member.IsAlive(member)
+			return right.FindByNode(member.Node()) == nil || !r.member.IsAlive(member)
 		}):
 		return "the two shards are not on the same live nodes"
 	}
@@ -61,16 +61,16 @@ func (r *Replica) mayProposeReshape() bool {
 	return l.isServing() && !l.hasPendingDescriptor()
 }
 
-func (r *Replica) proposeReshape(reshape *wire.Reshape) {
-	r.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: reshape}})
+func (r *reshaper) proposeReshape(reshape *wire.Reshape) {
+	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: reshape}})
 }
 
-func (r *Replica) proposeMergePhase(phase wire.MergePhase, left *wire.Descriptor) {
+func (r *reshaper) proposeMergePhase(phase wire.MergePhase, left *wire.Descriptor) {
 	r.proposeReshape(&wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: phase, Partner: left}})
 }
 
 // proposeMergeEnd aborts a right shard, or unlocks a left one.
-func (r *Replica) proposeMergeEnd() { r.proposeReshape(&wire.Reshape{Shard: r.cloneForChange()}) }
+func (r *reshaper) proposeMergeEnd() { r.proposeReshape(&wire.Reshape{Shard: r.cloneForChange()}) }
 
 // ObserveLock tells a right replica that this node's replica of the left shard has locked for it at generation.
 func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
@@ -91,14 +91,14 @@ func (r *Replica) ObserveLock(locked *Status, generation uint64) MergeOutcome {
 	case merge != nil:
 		// This shard is locked for its own right neighbour. That merge ends by raising the generation.
 	case r.mayProposeReshape() && !r.leader.hasPendingWatermark():
-		r.proposeFreeze(locked)
+		r.leader.reshaper.proposeFreeze(locked)
 	}
 	return MergeOutcome{}
 }
 
 // proposeFreeze freezes the right shard, or aborts. The merged shard takes the higher watermark, which no ordinary snapshot
 // of either side may be below. The freeze gives this shard the holds that the merged one needs below that watermark.
-func (r *Replica) proposeFreeze(left *Status) {
+func (r *reshaper) proposeFreeze(left *Status) {
 	span, own := keyspace.Span{Start: left.Descriptor.StartKey, End: r.state.Shard.EndKey}, hlc.Timestamp(r.state.Watermark)
 	watermark := max(own, left.Watermark)
 	isPermitted := own == left.Watermark || watermark <= r.host.GetWatermarkLimit(span)
@@ -109,7 +109,7 @@ func (r *Replica) proposeFreeze(left *Status) {
 		return
 	}
 	freeze := &wire.Reshape{Shard: r.state.Shard, Merge: &wire.Merge{Phase: wire.MergePhase_MERGE_PHASE_FROZEN, Partner: left.Descriptor}}
-	r.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: freeze, HoldChange: change}})
+	r.leader.propose(&proposal{command: wire.Command{Generation: r.state.Shard.Generation, Reshape: freeze, HoldChange: change}})
 }
 
 // ReportFlush completes Host.FlushEngine, which was called at generation.
@@ -134,9 +134,9 @@ func (r *Replica) decideMerge() {
 	}
 	switch {
 	case isComplete:
-		r.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
+		r.leader.reshaper.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
 	case r.now() >= r.merge.abortAt:
-		r.proposeMergeEnd()
+		r.leader.reshaper.proposeMergeEnd()
 	}
 }
 
@@ -145,17 +145,11 @@ func (r *Replica) ObserveMergeOutcome(generation uint64, outcome MergeOutcome) {
 	switch {
 	case generation != r.state.Shard.Generation || !r.mayProposeReshape():
 	case outcome.IsAborted:
-		r.proposeMergeEnd()
+		r.leader.reshaper.proposeMergeEnd()
 	case outcome.Sealed != nil:
 		right, merged := outcome.Sealed.State, r.cloneForChange()
 		merged.EndKey, merged.Generation = right.Shard.EndKey, max(generation, right.Shard.Generation)+1
 		r.leader.HighWater = max(r.leader.HighWater, hlc.Timestamp(right.Stamp)) + 1
-		r.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
+		r.leader.reshaper.proposeReshape(&wire.Reshape{Shard: merged, Absorbed: right, AbsorbedFences: outcome.Sealed.Fences, AbsorbedHolds: outcome.Sealed.Holds.Encode()})
 	}
-}
-
-// HasDataOf reports whether the replica is frozen with the same data as state. Its span may belong to
-// the left shard by now, so a snapshot must then replace only the state.
-func (r *Replica) HasDataOf(state *wire.ShardState) bool {
-	return r.state.Merge.IsFrozen() && state.Merge.IsFrozen() && state.Shard.Generation == r.state.Shard.Generation
 }

@@ -112,8 +112,7 @@ func (p *pipeline) findPendingFence(tenant keyspace.TenantID) *proposal {
 }
 
 // propose appends p to the log. The entry records highWater, which lets any replica that applies it read up to there.
-func (r *Replica) propose(p *proposal) {
-	l := r.leader
+func (l *leadership) propose(p *proposal) {
 	l.lastSequence++
 	p.command.Sequence, p.command.Stamp = l.lastSequence, uint64(l.HighWater)
 	l.proposals = append(l.proposals, p)
@@ -132,7 +131,7 @@ func (r *Replica) finishProposals() {
 		for _, write := range p.writes {
 			write.previous = nil
 			if mutation := &write.mutation; mutation.StoresVersion() {
-				r.host.Cache().put(l.cacheOwner, write.keyHash, keyspace.TenantID(mutation.TenantId), mutation.Key, makeVersion(mutation))
+				r.host.Cache().put(l.evaluator.cacheOwner, write.keyHash, keyspace.TenantID(mutation.TenantId), mutation.Key, makeVersion(mutation))
 			}
 			if l.newestWrites[write.keyHash] == write {
 				delete(l.newestWrites, write.keyHash)
@@ -140,7 +139,7 @@ func (r *Replica) finishProposals() {
 		}
 		for _, result := range p.results {
 			if p.changesDescriptor() {
-				result.response.Route = r.currentRoute()
+				result.response.Route = r.makeRoute()
 			}
 			result.call.Finish(result.response)
 		}

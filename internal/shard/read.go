@@ -95,9 +95,9 @@ func (r *Replica) admitRead(call *Call) {
 	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
 	if request.At == 0 {
 		given = hlc.Timestamp(request.After)
-		timestamp = max(r.readClockFor(call), l.HighWater, given+1)
+		timestamp = max(l.stamper.readClockFor(call), l.HighWater, given+1)
 	}
-	if !r.acquire(call, given, timestamp) {
+	if !l.stamper.acquire(call, given, timestamp) {
 		return
 	}
 	read := r.newRead(call, timestamp)
@@ -109,8 +109,8 @@ func (r *Replica) admitRead(call *Call) {
 }
 
 // newRead fixes the view with the timestamp, so a reshape that follows invalidates the read.
-func (r *Replica) newRead(call *Call, timestamp hlc.Timestamp) Read {
-	return Read{Call: call, Timestamp: timestamp, view: r.view}
+func (d *shardData) newRead(call *Call, timestamp hlc.Timestamp) Read {
+	return Read{Call: call, Timestamp: timestamp, view: d.view}
 }
 
 // findAwaitedProposal returns the newest proposal that could change read's
@@ -174,34 +174,37 @@ func (r *Replica) startRead(read Read) {
 	call := read.Call
 	fence := r.fences[call.tenant()]
 	r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
+	var implicitRefusal *wire.Response
+	if r.leader != nil {
+		implicitRefusal = r.cleanup.checkImplicitWatermark(read)
+	}
 	switch operation := call.Request.Operation; {
 	case read.view != r.view:
 		r.host.Redirect(call)
 	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
-		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.currentRoute()})
+		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute()})
 	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
 		call.Finish(describeFence(fence))
 	case read.isRefused():
 		call.Finish(read.describeWatermark(read.view.watermark.Load(), read.view.getHolds()))
-	case r.isBelowImplicitWatermark(read):
-		watermark, holds := r.getImplicitWatermark()
-		call.Finish(read.describeWatermark(uint64(watermark), holds))
+	case implicitRefusal != nil:
+		call.Finish(implicitRefusal)
 	case operation == wire.Operation_OPERATION_CHECKSUM:
-		read.route, read.fences = r.currentRoute(), r.listFences(read.view.Span)
+		read.route, read.fences = r.makeRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)
 	case operation == wire.Operation_OPERATION_GET && r.leader.isServing():
 		r.startCachedGet(read)
 	default:
 		if operation == wire.Operation_OPERATION_SCAN && (call.Request.At == 0 || call.Request.Reverse) {
-			read.route = r.currentRoute() // Shows whether this shard alone made the timestamp fresh (T9), and holds the end of the scan.
+			read.route = r.makeRoute() // Shows whether this shard alone made the timestamp fresh (T9), and holds the end of the scan.
 		}
 		r.host.StartRead(read)
 	}
 }
 
 func (r *Replica) startCachedGet(read Read) {
-	cache, owner, tenant, key := r.host.Cache(), r.leader.cacheOwner, read.Call.tenant(), read.Call.Request.Key
+	cache, owner, tenant, key := r.host.Cache(), r.leader.evaluator.cacheOwner, read.Call.tenant(), read.Call.Request.Key
 	if version, isCached := cache.get(owner, tenant, key, read.Timestamp); isCached {
 		read.Call.Finish(read.describeVersion(version))
 		return

@@ -2,29 +2,20 @@ package shard
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/consensus"
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// Replica holds one shard's data on one node.
+// Replica is one shard on one node. It passes calls and entries between its data, its Member and its leadership.
 type Replica struct {
 	// Member is its part in the shard's consensus. The host passes messages to it directly.
 	Member *consensus.Member
 
-	config *Config
-	host   Host
-	log    *raftlog.Group
-
-	// state, fences and holds equal the engine's, except between Advance and Finish, when they include the open batch.
-	state  *wire.ShardState
-	fences map[keyspace.TenantID]*wire.Fence
-	holds  mvcc.Holds
-	view   *View
+	*shardData
+	log *raftlog.Group
 
 	// leader is non-nil exactly while Member leads.
 	leader  *leadership
@@ -39,29 +30,14 @@ type Replica struct {
 
 // Open starts the replica that stored describes. log is its group in the node's Raft log.
 func Open(config *Config, host Host, stored mvcc.StoredShard, log *raftlog.Group, promise *consensus.Promise) (r *Replica, err error) {
-	r = &Replica{
-		config: config, host: host, log: log, state: stored.State, holds: stored.Holds, view: newView(stored.State, stored.Holds),
-		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)),
-	}
-	for _, fence := range stored.Fences {
-		r.fences[keyspace.TenantID(fence.TenantId)] = fence
-		r.cleanup.recordGarbage(fence.DeletedAt)
-	}
+	data := newShardData(config, host, stored)
+	r = &Replica{shardData: data, log: log, cleanup: cleanup{shardData: data}}
 	if r.Member, err = consensus.Open(&config.Config, host, stateMachine{r}, r.state, log, promise); err != nil {
 		return nil, err
 	}
-	r.scheduleWatermark(host.RandomDuration(config.GCInterval))
-	r.cleanup.recordGarbage(r.state.Stamp)
+	r.cleanup.scheduleWatermark(host.RandomDuration(config.GCInterval))
 	r.publishStatus()
 	return r, nil
-}
-
-// State returns the applied state, which the caller must neither keep nor modify.
-func (r *Replica) State() *wire.ShardState { return r.state }
-
-// CloneStored returns the applied state, fences and holds, from which Open can reopen the replica.
-func (r *Replica) CloneStored() mvcc.StoredShard {
-	return mvcc.StoredShard{State: r.state.CloneVT(), Fences: r.listFences(r.state.Shard.Span()), Holds: r.holds}
 }
 
 // IsRemoved reports whether the host must now close and destroy the replica. One that learns of its
@@ -77,8 +53,6 @@ func (r *Replica) ObserveDescriptor(descriptor *wire.Descriptor) {
 	}
 }
 
-func (r *Replica) now() time.Duration { return r.host.Conditions().Now.Monotonic }
-
 // Tick runs timers. It reports whether the replica now needs a cycle.
 func (r *Replica) Tick() bool {
 	r.resubmitParked()
@@ -90,7 +64,7 @@ func (r *Replica) Tick() bool {
 			r.tickLeader()
 		}
 	}
-	return r.HasWork() || r.currentStatus() != *r.status.Load()
+	return r.HasWork() || r.makeStatus() != *r.status.Load()
 }
 
 // IsIdle reports whether the replica needs no tick until it gets input, its node's Conditions

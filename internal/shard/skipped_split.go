@@ -30,20 +30,20 @@ const (
 	EstablishmentComplete
 )
 
-func (r *Replica) getSplitOffEstablishment() Establishment {
-	if r.state.SplitOffShardId == 0 {
+func (d *shardData) getSplitOffEstablishment() Establishment {
+	if d.state.SplitOffShardId == 0 {
 		return EstablishmentComplete
 	}
-	return r.host.GetEstablishment(keyspace.ShardID(r.state.SplitOffShardId))
+	return d.host.GetEstablishment(keyspace.ShardID(d.state.SplitOffShardId))
 }
 
-func (r *Replica) awaitsSplitOffShard() bool {
-	return r.getSplitOffEstablishment() != EstablishmentComplete
+func (d *shardData) awaitsSplitOffShard() bool {
+	return d.getSplitOffEstablishment() != EstablishmentComplete
 }
 
-func (r *Replica) describeSplitOffWait() *wire.Response {
+func (d *shardData) describeSplitOffWait() *wire.Response {
 	return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d cannot change before shard %d, which it split off, has committed an entry",
-		r.state.Shard.ShardId, r.state.SplitOffShardId)
+		d.state.Shard.ShardId, d.state.SplitOffShardId)
 }
 
 // dependsOnSplitOffShard reports whether call must wait while awaitsSplitOffShard holds.
@@ -53,7 +53,7 @@ func dependsOnSplitOffShard(call *Call) bool {
 
 // handOverIfNeighbourIsMissing covers a leader that skipped a split by a snapshot, and may never get the right half.
 // It can learn neither that this half is established, nor how it decided a merge.
-func (r *Replica) handOverIfNeighbourIsMissing() {
+func (r *reshaper) handOverIfNeighbourIsMissing() {
 	awaitsSplit := r.getSplitOffEstablishment() == EstablishmentUnknown && slices.ContainsFunc(r.leader.writes, dependsOnSplitOffShard)
 	merge := r.state.Merge
 	awaitsMerge := merge != nil && !merge.IsFrozen() && r.host.GetEstablishment(merge.Partner.ID()) == EstablishmentUnknown
@@ -63,9 +63,9 @@ func (r *Replica) handOverIfNeighbourIsMissing() {
 }
 
 // recordSplit allocates a new slice, because copies of the state may share the previous one.
-func (r *Replica) recordSplit(entry *raftpb.Entry) {
-	retained := r.state.Splits[max(0, len(r.state.Splits)-maxRecordedSplits+1):]
-	r.state.Splits = slices.Concat(retained, []*wire.EntryID{{Index: entry.GetIndex(), Term: entry.GetTerm()}})
+func (d *shardData) recordSplit(entry *raftpb.Entry) {
+	retained := d.state.Splits[max(0, len(d.state.Splits)-maxRecordedSplits+1):]
+	d.state.Splits = slices.Concat(retained, []*wire.EntryID{{Index: entry.GetIndex(), Term: entry.GetTerm()}})
 }
 
 // FindUnappliedSplit returns the index of the last split in the committed state that the replica has logged

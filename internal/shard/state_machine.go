@@ -17,7 +17,7 @@ func (s stateMachine) ApplyEntries(entries []*raftpb.Entry) { s.replica.applyEnt
 func (s stateMachine) FinishProposals() { s.replica.finishProposals() }
 
 func (s stateMachine) BeginLeadership(leader *consensus.Leader) {
-	s.replica.leader = &leadership{Leader: leader, cacheOwner: s.replica.host.Cache().newOwner()}
+	s.replica.leader = newLeadership(s.replica.shardData, s.replica.Member, leader)
 }
 
 func (s stateMachine) EndLeadership(successor keyspace.NodeID) { s.replica.endLeadership(successor) }

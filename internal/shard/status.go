@@ -42,24 +42,24 @@ func (r *Replica) Status() *Status { return r.status.Load() }
 // GetLoggedTerm returns a term at or above that of every leader whose commits the engine holds. Any task may call it.
 func (r *Replica) GetLoggedTerm() uint64 { return r.log.HardState().Term }
 
-func (r *Replica) currentStatus() Status {
+func (r *Replica) makeStatus() Status {
 	return Status{
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
 		Holds: r.view.holds.Load(), SafePointVersion: r.state.SafePointVersion,
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
-		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.cleanup.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
+		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
 }
 
 func (r *Replica) publishStatus() {
-	status := r.currentStatus()
+	status := r.makeStatus()
 	if published := r.status.Load(); published == nil || *published != status {
 		r.status.Store(new(status))
 	}
 }
 
-func (r *Replica) currentRoute() *wire.Route {
-	status := r.currentStatus()
+func (r *Replica) makeRoute() *wire.Route {
+	status := r.makeStatus()
 	return status.Route()
 }
 

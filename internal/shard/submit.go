@@ -24,10 +24,6 @@ func (r *Replica) Submit(call *Call) {
 	}
 }
 
-func (r *Replica) holdsKey(call *Call) bool {
-	return r.view.Span.Contains(call.tenant(), call.Request.Key)
-}
-
 func (r *Replica) submitToLeader(call *Call) {
 	l := r.leader
 	r.load.record(call)
@@ -46,7 +42,7 @@ func (r *Replica) submitToLeader(call *Call) {
 
 func (r *Replica) transferOnRequest(call *Call) {
 	if node := keyspace.NodeID(call.Request.AddNodeId); node == r.config.Node || r.leader.HandOverTo(r.state.Shard.FindByNode(node)) {
-		call.Finish(&wire.Response{Route: r.currentRoute()})
+		call.Finish(&wire.Response{Route: r.makeRoute()})
 	} else {
 		call.Finish(wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
 			"shard %d cannot hand over to node %d now: it needs a serving leader and a healthy voter there that has caught up and is not overloaded",
@@ -56,7 +52,7 @@ func (r *Replica) transferOnRequest(call *Call) {
 
 func (r *Replica) redirect(call *Call) {
 	r.Member.CheckLeader()
-	call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT, Route: r.currentRoute()})
+	call.Finish(&wire.Response{Code: wire.Code_CODE_REDIRECT, Route: r.makeRoute()})
 }
 
 // parkOrRedirect holds call briefly while there is no leader, so that it is served as soon as one is elected.

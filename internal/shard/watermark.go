@@ -14,57 +14,63 @@ const implicitDelay = 30 * time.Second
 
 // cleanup schedules a shard's watermark entries.
 type cleanup struct {
+	*shardData
 	// nextAt is the earliest time for the next entry.
 	nextAt time.Duration
-	// garbageUntil is at or above every timestamp that the watermark must reach to free something.
-	garbageUntil hlc.Timestamp
 	// isWatched is set by a read that depends on the watermark, until the next entry.
 	isWatched bool
 	// comparedVersion is the last safe point whose holds were compared with the shard's, and endedHoldVersion the last that lacked one.
 	comparedVersion, endedHoldVersion uint64
 }
 
-func (c *cleanup) recordGarbage(timestamp uint64) {
-	c.garbageUntil = max(c.garbageUntil, hlc.Timestamp(timestamp))
+func (c *cleanup) scheduleWatermark(delay time.Duration) {
+	c.nextAt = c.now() + delay
+	c.isWatched = false
 }
 
-func (r *Replica) scheduleWatermark(delay time.Duration) {
-	r.cleanup.nextAt = r.now() + delay
-	r.cleanup.isWatched = false
-}
-
-// isBelowImplicitWatermark reports whether the leader must refuse read, although the versions that it needs are still stored.
-func (r *Replica) isBelowImplicitWatermark(read Read) bool {
-	if r.leader == nil || r.now() < r.cleanup.nextAt+implicitDelay || read.Call.Request.Operation == wire.Operation_OPERATION_CHECKSUM ||
-		hlc.Timestamp(read.getOldestTimestamp()) >= r.host.GetWatermarkLimit(r.view.Span) {
-		return false
+// checkImplicitWatermark returns the leader's refusal of read, although the versions that it needs are still stored, or nil.
+func (c *cleanup) checkImplicitWatermark(read Read) *wire.Response {
+	if c.now() < c.nextAt+implicitDelay || read.Call.Request.Operation == wire.Operation_OPERATION_CHECKSUM {
+		return nil
 	}
-	return !read.isHeld(r.getImplicitWatermark())
-}
-
-// getImplicitWatermark returns the watermark and the holds that an entry would set now.
-func (r *Replica) getImplicitWatermark() (hlc.Timestamp, mvcc.Holds) {
-	watermark := r.host.GetWatermarkLimit(r.view.Span)
-	holds, _ := r.host.ListHolds(r.view.Span)
-	return watermark, holds
+	watermark := c.host.GetWatermarkLimit(c.view.Span)
+	if hlc.Timestamp(read.getOldestTimestamp()) >= watermark {
+		return nil
+	}
+	holds, _ := c.host.ListHolds(c.view.Span)
+	if read.isHeld(watermark, holds) {
+		return nil
+	}
+	return read.describeWatermark(uint64(watermark), holds)
 }
 
 // proposeWatermark raises the watermark toward the safe point, at most once per GC interval (G2).
-func (r *Replica) proposeWatermark() {
-	c, current := &r.cleanup, hlc.Timestamp(r.state.Watermark)
-	isDue := r.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched || r.hasEndedHold())
-	if !isDue || !r.leader.hasCapacity() || r.state.Merge != nil || r.leader.hasPendingDescriptor() {
+func (c *cleanup) proposeWatermark(l *leadership) {
+	current := hlc.Timestamp(c.state.Watermark)
+	isDue := c.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched || c.hasEndedHold())
+	if !isDue || !l.hasCapacity() || c.state.Merge != nil || l.hasPendingDescriptor() {
 		return
 	}
-	watermark := min(r.host.GetWatermarkLimit(r.state.Shard.Span()), r.readClock())
-	if watermark <= current || r.leader.hasPendingWatermark() {
+	watermark := min(c.host.GetWatermarkLimit(c.state.Shard.Span()), c.readClock())
+	if watermark <= current || l.hasPendingWatermark() {
 		return
 	}
-	change := r.planHoldChange(r.view.Span, watermark, r.state.SafePointVersion)
+	change := c.planHoldChange(c.view.Span, watermark, c.state.SafePointVersion)
 	if change == nil {
 		return
 	}
-	r.scheduleWatermark(r.config.GCInterval)
-	r.leader.HighWater = max(r.leader.HighWater, watermark)
-	r.propose(&proposal{command: wire.Command{Watermark: uint64(watermark), HoldChange: change, Generation: r.state.Shard.Generation}})
+	c.scheduleWatermark(c.config.GCInterval)
+	l.HighWater = max(l.HighWater, watermark)
+	l.propose(&proposal{command: wire.Command{Watermark: uint64(watermark), HoldChange: change, Generation: c.state.Shard.Generation}})
+}
+
+// hasEndedHold reports whether the host's safe point lacks one of the shard's holds. It compares them once for each version.
+func (c *cleanup) hasEndedHold() bool {
+	if len(c.holds) > 0 && c.host.GetSafePointVersion() > max(c.comparedVersion, c.state.SafePointVersion) {
+		var holds mvcc.Holds
+		if holds, c.comparedVersion = c.host.ListHolds(c.view.Span); len(c.holds.Subtract(holds)) > 0 {
+			c.endedHoldVersion = c.comparedVersion
+		}
+	}
+	return c.endedHoldVersion > c.state.SafePointVersion
 }

@@ -30,7 +30,7 @@ func (r *Replica) proposeWrites() {
 		l.writes = slices.Delete(l.writes, 0, count)
 		if len(p.results) > 0 || len(p.reads) > 0 {
 			p.command.Ceiling = uint64(r.leader.GetCeiling())
-			r.propose(p)
+			l.propose(p)
 		}
 	}
 }
@@ -55,34 +55,31 @@ func (l *leadership) promoteLightTenants() {
 
 // evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.
 func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
-	request := call.Request
+	l, request := r.leader, call.Request
 	switch {
 	case !r.holdsKey(call):
 		r.host.Redirect(call)
 		return nil
 	case dependsOnSplitOffShard(call) && r.awaitsSplitOffShard():
-		r.leader.blocked = append(r.leader.blocked, blockedCall{call: call, awaitsSplitOffShard: true})
+		l.stamper.blocked = append(l.stamper.blocked, blockedCall{call: call, awaitsSplitOffShard: true})
 		return nil
-	case request.Operation == wire.Operation_OPERATION_CHANGE_REPLICAS:
-		r.evaluateMembershipChange(call, p)
-		return nil
-	case request.Operation == wire.Operation_OPERATION_SPLIT || request.Operation == wire.Operation_OPERATION_MERGE:
-		r.evaluateReshape(call, p)
+	case isDescriptorChange(request.Operation):
+		r.evaluateDescriptorChange(call, p)
 		return nil
 	case isReplicaRead(request):
 		// The entry's stamp lets followers answer the next read at this timestamp.
-		if at := hlc.Timestamp(request.At); r.acquire(call, at, at) {
+		if at := hlc.Timestamp(request.At); l.stamper.acquire(call, at, at) {
 			p.reads = append(p.reads, r.newRead(call, at))
 		}
 		return nil
 	}
-	timestamp, ok := r.issueTimestamp(call)
+	timestamp, ok := l.stamper.issueTimestamp(call)
 	if !ok {
 		return nil
 	}
 	switch request.Operation {
 	case wire.Operation_OPERATION_TRANSACTION:
-		return r.evaluateTransaction(call, p, timestamp)
+		return l.evaluator.evaluateTransaction(call, p, timestamp)
 	case wire.Operation_OPERATION_FENCE:
 		r.evaluateFence(call, p, timestamp)
 	default:
@@ -91,11 +88,26 @@ func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
 	return nil
 }
 
+func isDescriptorChange(operation wire.Operation) bool {
+	return operation == wire.Operation_OPERATION_CHANGE_REPLICAS || operation == wire.Operation_OPERATION_SPLIT || operation == wire.Operation_OPERATION_MERGE
+}
+
+func (r *Replica) evaluateDescriptorChange(call *Call, p *proposal) {
+	err := keyspace.MakeKey(call.tenant(), call.Request.Key).CheckBoundary()
+	if err != nil && call.Request.Operation == wire.Operation_OPERATION_SPLIT {
+		call.Finish(wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
+	} else if problem := r.leader.reshaper.evaluateChange(call, p); problem != "" {
+		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "cannot change shard %d: %s", r.state.Shard.ShardId, problem)
+		response.Route = r.makeRoute()
+		call.Finish(response)
+	}
+}
+
 // evaluateWrite checks duplicates, then fences, then the condition (T12).
 func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, isDiskFull bool) error {
 	l, request := r.leader, call.Request
-	duplicate, err := r.answerDuplicate(call)
-	fence := r.findFence(call.tenant())
+	duplicate, err := l.evaluator.answerDuplicate(call)
+	fence := l.evaluator.findFence(call.tenant())
 	switch {
 	case err != nil:
 		return err
@@ -115,12 +127,12 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 		call.Finish(wire.Refusef(wire.Code_CODE_DISK_FULL,
 			"the disk of a replica of shard %d is nearly full; reads and deletes still work", r.state.Shard.ShardId))
 		return nil
-	case call.tenant().HasGroups() && !r.admitToGroup(call, timestamp):
+	case call.tenant().HasGroups() && !l.admitToGroup(call, timestamp):
 		return nil
 	case request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH:
-		return r.evaluateAtomicBatch(call, p, timestamp)
+		return l.evaluator.evaluateAtomicBatch(call, p, timestamp)
 	}
-	refusal, err := r.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)
+	refusal, err := l.evaluator.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)
 	if err != nil {
 		return err
 	}
@@ -135,7 +147,7 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 		write.mutation.ContentHash = hashContent(request)
 	}
 	if !request.IsFirstAttempt {
-		l.retryHighWater = timestamp
+		l.evaluator.retryHighWater = timestamp
 	}
 	if refusal == nil || !request.IsFirstAttempt {
 		l.addWrite(p, write)
@@ -153,72 +165,15 @@ func newPendingWrite(operation wire.Operation, tenant keyspace.TenantID, key, va
 	return write
 }
 
-// checkCondition returns a refusal if the key's newest version, pending or applied, fails the condition.
-func (r *Replica) checkCondition(tenant keyspace.TenantID, key []byte, condition wire.Condition, expected uint64) (*wire.Response, error) {
-	if condition == wire.Condition_CONDITION_NONE {
-		return nil, nil
-	}
-	current, err := r.findCurrentVersion(tenant, key)
-	if err != nil {
-		return nil, err
-	}
-	return evaluateCondition(condition, expected, current), nil
-}
-
-// evaluateCondition returns a refusal if current, which is 0 for an absent key, fails the condition.
-func evaluateCondition(condition wire.Condition, expected uint64, current hlc.Timestamp) (refusal *wire.Response) {
-	switch {
-	case condition == wire.Condition_CONDITION_ABSENT && current != 0:
-		refusal = wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected the key to be absent, but it has version %s", current)
-	case condition == wire.Condition_CONDITION_MATCH && current == 0:
-		refusal = wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key is absent", expected)
-	case condition == wire.Condition_CONDITION_MATCH && uint64(current) != expected:
-		refusal = wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "expected version %d, but the key has version %s", expected, current)
-	default:
-		return nil
-	}
-	refusal.VersionTimestamp = uint64(current)
-	return refusal
-}
-
-// findCurrentVersion returns the timestamp of key's value, or 0 if it has none.
-func (r *Replica) findCurrentVersion(tenant keyspace.TenantID, key []byte) (hlc.Timestamp, error) {
-	for write := range r.leader.visitWrites(tenant, key) {
-		switch write.mutation.Kind {
-		case wire.MutationKind_MUTATION_KIND_PUT:
-			return hlc.Timestamp(write.mutation.Timestamp), nil
-		case wire.MutationKind_MUTATION_KIND_DELETE:
-			return 0, nil
-		case wire.MutationKind_MUTATION_KIND_REJECTED, wire.MutationKind_MUTATION_KIND_BATCH_RESULT:
-		}
-	}
-	switch version, isCached := r.host.Cache().get(r.leader.cacheOwner, tenant, key, hlc.Max); {
-	case !isCached:
-		return r.host.Reader().GetTimestamp(tenant, key)
-	case version.Deleted:
-		return 0, nil
-	default:
-		return version.Timestamp, nil
-	}
-}
-
 // evaluateFence keeps the timestamp of an existing fence, so repeating the request changes nothing (N2).
 func (r *Replica) evaluateFence(call *Call, p *proposal, timestamp hlc.Timestamp) {
 	fence := &wire.Fence{TenantId: call.Request.TenantId, Timestamp: uint64(timestamp), DeletedAt: call.Request.DeletedAt, CreatedAt: call.Request.Since}
-	if existing := r.findFence(call.tenant()); existing != nil {
+	if existing := r.leader.evaluator.findFence(call.tenant()); existing != nil {
 		fence.Timestamp, fence.DeletedAt = existing.Timestamp, max(existing.DeletedAt, fence.DeletedAt)
 		fence.CreatedAt = max(existing.CreatedAt, fence.CreatedAt)
 	}
 	p.command.Fence = fence
-	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp, Route: r.currentRoute()})
-}
-
-// findFence returns tenant's fence, pending or applied, or nil.
-func (r *Replica) findFence(tenant keyspace.TenantID) *wire.Fence {
-	if pending := r.leader.findPendingFence(tenant); pending != nil {
-		return pending.command.Fence
-	}
-	return r.fences[tenant]
+	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp, Route: r.makeRoute()})
 }
 
 func describeFence(fence *wire.Fence) *wire.Response {

@@ -21,11 +21,11 @@ var applySafeguards = []safeguard{
 	},
 	{
 		name: "apply-span", guard: test{"internal/shard", "TestInvalidCommandStopsTheNode/outside_span"}, expected: missingError,
-		edits: []edit{{invariantsFile, "!r.view.Span.Contains(tenant, mutation.Key)", "false"}},
+		edits: []edit{{invariantsFile, "!d.view.Span.Contains(tenant, mutation.Key)", "false"}},
 	},
 	{
 		name: "apply-fence", guard: test{"internal/shard", "TestInvalidCommandStopsTheNode/after_fence"}, expected: missingError,
-		edits: []edit{{invariantsFile, "r.fences[tenant] != nil", "false"}},
+		edits: []edit{{invariantsFile, "d.fences[tenant] != nil", "false"}},
 	},
 	{
 		name: "apply-watermark", guard: test{"internal/shard", "TestInvalidCommandStopsTheNode/watermark_above_stamp"}, expected: missingError,

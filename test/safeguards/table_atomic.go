@@ -22,7 +22,7 @@ var atomicSafeguards = []safeguard{
 	},
 	{
 		name: "A2-split-request", guard: inSimulation("TestSplitInsideAKeyGroupIsRefused"), expected: `entry \d+: a split at key "g/b" would divide key group`,
-		edits: []edit{{"internal/shard/reshape.go", ".CheckBoundary(); err != nil &&", ".CheckBoundary(); false &&"}},
+		edits: []edit{{"internal/shard/write.go", "if err != nil && call.Request.Operation", "if false && call.Request.Operation"}},
 	},
 	{
 		name: "A2-size-split", guard: inSimulation("TestAutomaticSplitsFallBetweenKeyGroups/size"), expected: `no split has separated the groups`,

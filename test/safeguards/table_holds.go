@@ -48,7 +48,7 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "G6-idle-shard-releases", guard: holdGuard, expected: `versions outlasted their hold`,
-		edits: []edit{{holdsFile, "return c.endedHoldVersion > r.state.SafePointVersion", "return false"}},
+		edits: []edit{{"internal/shard/watermark.go", "return c.endedHoldVersion > c.state.SafePointVersion", "return false"}},
 	},
 	{
 		name: "G6-release-removes-versions", guard: holdReshapeGuard, expected: leakedVersions,
@@ -60,11 +60,11 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/shard/reshape.go", "r.holds.SelectSpan(created.Span())", "nil"}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "d.holds.SelectSpan(created.Span())", "nil"}},
 	},
 	{
 		name: "S1-split-stores-holds", guard: holdReshapeGuard, expected: lostHold,
-		edits: []edit{{"internal/shard/reshape.go", "batch.AddHolds(created.ID(), right.Holds)", ""}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "batch.AddHolds(created.ID(), right.Holds)", ""}},
 	},
 	{
 		name: "S2-merge-adds-holds", guard: inSimulation("TestMergeAddsTheHoldsThatItsWatermarkPasses"), expected: lostHold,

@@ -5,7 +5,7 @@ var promiseSafeguards = []safeguard{
 	{
 		name: "ceiling-check", guard: inSimulation("TestIsolatedLeaderServesNoReadAboveItsCeiling"), expected: wrongRead,
 		edits: []edit{
-			{"internal/shard/ceiling.go", "isBlocked := timestamp > r.getTimestampLimit()", "isBlocked := false"},
+			{"internal/shard/ceiling.go", "isBlocked := timestamp > s.getTimestampLimit()", "isBlocked := false"},
 			{"internal/shard/invariants.go", " || mutation.Timestamp > ceiling", ""},
 		},
 	},
@@ -34,7 +34,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,
-		edits: []edit{{"internal/shard/write.go", "case fence != nil:", "case false:"}, {invariantsFile, "r.fences[tenant] != nil", "false"}},
+		edits: []edit{{"internal/shard/write.go", "case fence != nil:", "case false:"}, {invariantsFile, "d.fences[tenant] != nil", "false"}},
 	},
 	{
 		name: "tenant-delete-id", guard: inSimulation("TestLateTenantDeleteKeepsTheSuccessor"), expected: `cleanup violated: a tenant was not found`,
@@ -57,7 +57,7 @@ var promiseSafeguards = []safeguard{
 	{
 		name: "retry-deduplication", guard: inSimulation("TestRetryAfterALostResponseReturnsTheFirstTimestamp"),
 		expected: `durability violated.*its write also has timestamp`,
-		edits:    []edit{{"internal/shard/duplicate.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= l.retryHighWater", "true"}},
+		edits:    []edit{{"internal/shard/duplicate.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater", "true"}},
 	},
 	{
 		name: "old-disk-detection", guard: inSimulation("TestRolledBackDiskDoesNotHideAnAcknowledgedWrite"), expected: wrongRead,

@@ -30,7 +30,7 @@ var regressionSafeguards = []safeguard{
 	},
 	{
 		name: "fix-unverified-demand", guard: inSimulation("TestUnverifiedClockLeavesNoCeilingDemand"), expected: wrongTimestamp,
-		edits: []edit{{"internal/shard/ceiling.go", "!isBlocked || r.state.Shard.HasQuorum(r.Member.AgreesWithClock)", "true"}, demandFilter, skipClusterClockCheck},
+		edits: []edit{{"internal/shard/ceiling.go", "!isBlocked || s.state.Shard.HasQuorum(s.member.AgreesWithClock)", "true"}, demandFilter, skipClusterClockCheck},
 	},
 	{
 		name: "fix-demand-from-clock", guard: inSimulation("TestSuccessiveClockStepsLeaveNoDemand"), expected: `clock-bound violated|expected within .* a new tenant takes a put`,

@@ -4,8 +4,8 @@ package main
 var ruleSafeguards = []safeguard{
 	{
 		name: "T3-read-raises-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/same_leader"), expected: wrongRead,
-		edits: []edit{{"internal/shard/read.go", "if !r.acquire(call, given, timestamp) {",
-			"defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nif !r.acquire(call, given, timestamp) {"}},
+		edits: []edit{{"internal/shard/read.go", "if !l.stamper.acquire(call, given, timestamp) {",
+			"defer func(previous hlc.Timestamp) { l.HighWater = previous }(l.HighWater)\nif !l.stamper.acquire(call, given, timestamp) {"}},
 	},
 	{
 		name: "T5-release-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/handoff"), expected: wrongRead,
@@ -17,7 +17,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "T7-future-timestamp", guard: inSimulation("TestFutureReadDoesNotRaiseLaterTimestamps"), expected: wrongTimestamp,
-		edits: []edit{{"internal/shard/ceiling.go", "if timestamp <= r.leader.HighWater {", "if true {"}},
+		edits: []edit{{"internal/shard/ceiling.go", "if timestamp <= s.leader.HighWater {", "if true {"}},
 	},
 	{
 		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
@@ -34,7 +34,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "T12-pending-condition", guard: inSimulation("TestConditionIncludesPendingWrites"), expected: `a condition was judged wrongly`,
-		edits: []edit{{"internal/shard/write.go", "r.leader.visitWrites(tenant, key)", "r.leader.visitWrites(tenant, nil)"}},
+		edits: []edit{{"internal/shard/evaluator.go", "(tenant, key) {\n\t\tswitch write.mutation.Kind", "(tenant, nil) {\nswitch write.mutation.Kind"}},
 	},
 	{
 		name: "B1-durable-grant", guard: test{"internal/lease", "TestDiskStallStopsTheCeilingButNotTheLease"}, expected: `is not less than or equal to`,
@@ -58,11 +58,11 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-high-water", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/split"), expected: wrongRead,
-		edits: []edit{{"internal/shard/reshape.go", "right.State.Stamp, right.State.Watermark = r.state.Stamp,", "right.State.Watermark ="}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "right.State.Stamp, right.State.Watermark = d.state.Stamp,", "right.State.Watermark ="}},
 	},
 	{
 		name: "S1-pause-during-split", guard: inSimulation("TestReadWaitsForAPendingSplit"), expected: wrongRead,
-		edits: []edit{{"internal/shard/reshape.go", "return p.command.Reshape != nil", "return false"}},
+		edits: []edit{{"internal/shard/leader.go", "return p.command.Reshape != nil", "return false"}},
 	},
 	{
 		name: "S1-split-before-snapshot", guard: inSimulation("TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss"), expected: lostRightHalf,
@@ -70,7 +70,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-wait-for-right-half", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasOnlyLoggedTheSplit"), expected: lostRightHalf,
-		edits: []edit{{"internal/shard/skipped_split.go", "r.getSplitOffEstablishment() != EstablishmentComplete", "false"}},
+		edits: []edit{{"internal/shard/skipped_split.go", "d.getSplitOffEstablishment() != EstablishmentComplete", "false"}},
 	},
 	{
 		name: "S1-replay-before-removal", guard: inSimulation("TestRightHalfSurvivesRemovalOfAReplicaThatHasNotFlushedTheSplit/removed"), expected: lostRightHalf,
@@ -90,11 +90,11 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S1-split-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the split`,
-		edits: []edit{{"internal/shard/reshape.go", ", Fences: r.listFences(created.Span())", ""}},
+		edits: []edit{{"internal/shard/apply_reshape.go", ", Fences: d.listFences(created.Span())", ""}},
 	},
 	{
 		name: "S1-split-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the split`,
-		edits: []edit{{"internal/shard/reshape.go", "= r.state.Stamp, r.state.Watermark", "= r.state.Stamp, 0"}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "= d.state.Stamp, d.state.Watermark", "= d.state.Stamp, 0"}},
 	},
 	{
 		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `the cluster settles: .* is merging`,
@@ -106,15 +106,15 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-merge-carries-fences", guard: inSimulation("TestFenceSurvivesSplitAndMerge"), expected: `the fence is missing after the merge`,
-		edits: []edit{{"internal/shard/reshape.go", "r.putFence(fence)", ""}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "d.putFence(fence)", ""}},
 	},
 	{
 		name: "S2-merge-carries-watermark", guard: inSimulation("TestWatermarkSurvivesSplitAndMerge"), expected: `the watermark fell in the merge`,
-		edits: []edit{{"internal/shard/reshape.go", "r.state.Watermark = max(r.state.Watermark, right.Watermark)", ""}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "d.state.Watermark = max(d.state.Watermark, right.Watermark)", ""}},
 	},
 	{
 		name: "S2-one-sided-fence", guard: inSimulation("TestMergeRaisesAFenceThatOnlyOneShardHad"), expected: `the fence is below a write`,
-		edits: []edit{{"internal/shard/reshape.go", "Timestamp: r.state.Stamp}", "Timestamp: shared[0].Timestamp}"}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "Timestamp: d.state.Stamp}", "Timestamp: shared[0].Timestamp}"}},
 	},
 	{
 		name: "S2-merge-respects-snapshots", guard: inSimulation("TestMergeRaisesNoWatermarkAboveASnapshot"), expected: `the snapshot is not readable`,
@@ -122,11 +122,11 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-merge-resets-cache", guard: inSimulation("TestLeaderCacheMissesNoWriteBetweenASplitAndAMerge"), expected: wrongRead,
-		edits: []edit{{"internal/shard/reshape.go", "r.host.Cache().newOwner()", "l.cacheOwner"}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "r.host.Cache().newOwner()", "l.evaluator.cacheOwner"}},
 	},
 	{
 		name: "S2-merge-carries-retries", guard: inSimulation("TestFirstAttemptAfterAMergeFindsItsRetry"), expected: `the request was applied twice`,
-		edits: []edit{{"internal/shard/reshape.go", "l.retryHighWater = l.HighWater", ""}},
+		edits: []edit{{"internal/shard/apply_reshape.go", "l.evaluator.retryHighWater = l.HighWater", ""}},
 	},
 	{
 		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
@@ -194,7 +194,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,
-		edits: []edit{{"internal/shard/apply.go", "if isPurgeable(fence, r.state.Watermark, r.holds)", "if fence.DeletedAt != 0"}},
+		edits: []edit{{"internal/shard/apply.go", "if isPurgeable(fence, d.state.Watermark, d.holds)", "if fence.DeletedAt != 0"}},
 	},
 	{
 		name: "G1-snapshot-hold", guard: inSimulation("TestTenantSnapshotOutlastsTheRetention"), expected: `cleanup violated.*snapshot`,
@@ -231,7 +231,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "G5-retry-record-expiry", guard: inSimulation("TestIdempotencyKeyExpiresAtTheWatermarkBeforeTheSweep"), expected: `the key outlasted the watermark`,
-		edits: []edit{{"internal/shard/duplicate.go", " || record.Timestamp <= hlc.Timestamp(r.state.Watermark)", ""}},
+		edits: []edit{{"internal/shard/duplicate.go", " || record.Timestamp <= hlc.Timestamp(e.state.Watermark)", ""}},
 	},
 	{
 		name: "S6-no-background-retry", guard: test{"internal/mvcc", "TestDiskErrorInBackgroundWorkIsFatalAndNamesTheFile/pebble-memtable-flush_sync-sst"},
