@@ -104,10 +104,15 @@ func TestAutomaticSplitsFallBetweenKeyGroups(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, Config{Placement: policy, FlushInterval: time.Second}, func(c *Cluster) {
 				client, tenant, _ := createGroup(c)
+				drawKey := func() string { return drawElement(c.random, "g/", "g/", "h/") + strconv.Itoa(c.random.IntN(1000)) }
 				// A node that is not busy confirms a split key for 20 s.
 				for deadline := c.now + 30*time.Second; ; {
 					require.Less(c, c.now, deadline, "no split has separated the groups")
-					client.Write(tenant, drawElement(c.random, "g/", "g/", "h/")+strconv.Itoa(c.random.IntN(1000)), Write{PaddingBytes: 100})
+					client.Write(tenant, drawKey(), Write{PaddingBytes: 100})
+					// The writes alone take 8 s to give the fewest samples for a split key, and among so few, noise can restart the 20 s.
+					for range 4 {
+						c.Go(func() { client.clone().Get(tenant, drawKey(), Read{}) })
+					}
 					c.Sleep(5 * time.Millisecond)
 					if descriptor, _ := c.Locate(tenant.ID, "h/"); descriptor.Span().Start.Compare(tenant.ID, []byte("h/")) == 0 {
 						return
