@@ -95,7 +95,8 @@ func (f *fixture) getNode(node *localcluster.Node) client.NodeStatus {
 // startWriters writes and reads back keys all over each tenant. The returned function stops that, requires
 // that no request failed, and checks every key's last value.
 func (f *fixture) startWriters(writerCount int, tenants ...*client.Tenant) (stopAndCheck func()) {
-	const keysPerWriter = 50
+	const keysPerWriter, maxWriteRate = 50, 3200
+	writeInterval := max(10*time.Millisecond, time.Duration(writerCount)*time.Second/maxWriteRate)
 	ctx := context.WithoutCancel(f.Context())
 	var isStopped atomic.Bool
 	var group sync.WaitGroup
@@ -120,7 +121,7 @@ func (f *fixture) startWriters(writerCount int, tenants ...*client.Tenant) (stop
 				if _, err = tenant.Put(ctx, []byte(key), []byte(expected[key])); err == nil {
 					err = checkKey(key)
 				}
-				time.Sleep(10 * time.Millisecond)
+				time.Sleep(writeInterval)
 			}
 			for key := range expected {
 				if err == nil {

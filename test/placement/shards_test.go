@@ -42,7 +42,8 @@ func TestStatusAfterASplitShowsNoUnavailableShard(t *testing.T) {
 
 func TestHotShardSplitsAndItsLeadersSpread(t *testing.T) {
 	f := startFixture(t, 3, 1)
-	stopAndCheck := f.startWriters(32, f.createTenant("acme"))
+	// A split needs 500 requests a second on one leader. With this many writers, the rate hardly depends on the latency.
+	stopAndCheck := f.startWriters(256, f.createTenant("acme"))
 	f.waitUntil("every node leads a part of the load", func() bool {
 		leaders := map[uint64]bool{}
 		for _, shard := range f.listShards()[1:] {
