@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 func encodeBase64(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
@@ -307,7 +308,11 @@ func testHTTPCluster(t *testing.T, api *httpClient) {
 	require.ElementsMatch(t, api.cluster.Endpoints(), location["replicas"])
 	require.Contains(t, location["replicas"], location["leader"])
 
-	status := api.send(t, "GET", "/v1/status", "").requireJSON(t, 200)
+	var status object
+	harness.WaitUntil(t, "no shard is changing its leader", func() bool {
+		status = api.send(t, "GET", "/v1/status", "").requireJSON(t, 200)
+		return status["unavailable_shard_count"] == 0.0
+	})
 	require.Subset(t, status, object{"shard_count": 4.0, "unavailable_shard_count": 0.0, "under_replicated_shard_count": 0.0})
 	require.Len(t, status.getList(t, "nodes"), 3)
 	for _, node := range status.getList(t, "nodes") {

@@ -106,5 +106,6 @@ func TestColdClientsDoNotOverloadTheCatalog(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d cold clients took %v", clientCount, time.Since(startedAt))
-	require.Zero(t, f.getStatus().UnavailableShardCount)
+	// The count includes shards that are changing their leader.
+	f.waitUntil("no shard is unavailable", func() bool { return f.getStatus().UnavailableShardCount == 0 })
 }
