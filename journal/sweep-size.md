@@ -23,6 +23,11 @@ Each row is one run, unless it lists two.
 | That, with blocks of 16 KiB | 61.8 | 6.2 | 10.4 | 5.2 | 5.9 | No |
 | Or with a threshold of 12 | 64.7 | 8.1 | 8.2 | 6.3 | 5.1 | No |
 
+Separating values from 256 bytes on was tried again with the new cleaner: 63.1 and 67.1 µs around a run of 59.6 without. The cleaner took 16%, and sweeps fell only to 5%.
+
+A series meant to compare thresholds on six one-core nodes ran the same build six times by mistake. It shows the noise: 82 to 92 µs, sweeps at 6.4 to 8.1%, and compactions at 8.8 to 13.6%.
+The gain of the larger step exceeds that; the differences between the rows that were not kept may not.
+
 ## Decision
 
 A step has up to 4,096 writes. One commit of that size would delay the workers' commits for milliseconds, so a step is no longer atomic. It deletes
@@ -33,4 +38,4 @@ With index entries deleted last, the entry was lost. The model test had passed; 
 
 Huge pages took 1.2 to 1.5 points off the workers' commits, which the total does not show. [An earlier attempt](tail-latency.md) gave them to all of `malloc`, whose resident size then became unpredictable.
 
-The higher threshold saves about 4% net, but slows reads that miss the cache and [keeps more garbage](storage-write-cost.md). Larger blocks had one good run, and make a cold get read four times the bytes.
+The higher threshold may save 4% net, but slows reads that miss the cache and [keeps more garbage](storage-write-cost.md). Larger blocks had one good run, and make a cold get read four times the bytes.

@@ -16,8 +16,8 @@ const (
 	sampleSize = 12
 	// minDecidingCount keeps two nodes that are alone in their zones from deciding for a larger cluster.
 	minDecidingCount = 3
-	// zoneWeight is divisible by every number up to sampleSize.
-	zoneWeight = 27720
+	// weightPerZone is divisible by every number up to sampleSize.
+	weightPerZone = 27720
 )
 
 type checkResult int
@@ -36,7 +36,7 @@ type measurement struct {
 
 type sampledNode struct {
 	id keyspace.NodeID
-	// The weights of one zone's nodes add up to zoneWeight.
+	// The weights of one zone's nodes add up to weightPerZone.
 	weight int
 	// zoneSize counts the nodes of its zone, sampled or not.
 	zoneSize int
@@ -81,7 +81,7 @@ func (s *sample) drawNodes(self keyspace.NodeID, members []*wire.Node) (others [
 		sampledCounts[member.Zone] = ranks[member.Id] + 1
 	}
 	for _, member := range members {
-		s.nodes = append(s.nodes, sampledNode{id: keyspace.NodeID(member.Id), weight: zoneWeight / sampledCounts[member.Zone], zoneSize: zoneSizes[member.Zone]})
+		s.nodes = append(s.nodes, sampledNode{id: keyspace.NodeID(member.Id), weight: weightPerZone / sampledCounts[member.Zone], zoneSize: zoneSizes[member.Zone]})
 		others = append(others, keyspace.NodeID(member.Id))
 	}
 	return others[1:]

@@ -40,17 +40,10 @@ func (r *Router) RelayControl(ctx context.Context, index uint64, request *wire.C
 }
 
 func exchangeControl(request *wire.ControlRequest, send func(*wire.Request) *wire.Response) (*wire.ControlResponse, error) {
-	payload, err := request.MarshalVT()
-	if err != nil {
-		return nil, wire.InvalidArgumentf("encoding the control request: %v", err)
-	}
-	response := send(&wire.Request{Operation: wire.Operation_OPERATION_CONTROL, TenantId: uint64(keyspace.CatalogTenant), Value: payload})
-	if err := response.Err(); err != nil {
-		return nil, err
-	}
+	response := send(&wire.Request{Operation: wire.Operation_OPERATION_CONTROL, TenantId: uint64(keyspace.CatalogTenant), Value: wire.Marshal(request)})
 	result := &wire.ControlResponse{}
-	if err := result.UnmarshalVT(response.Value); err != nil {
-		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "decoding the control response: %v", err)
+	if err := response.DecodeResult(result); err != nil {
+		return nil, err
 	}
 	return result, nil
 }

@@ -32,7 +32,7 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
-		edits: []edit{{clockSampleFile, "zoneWeight / sampledCounts[member.Zone]", "1"}},
+		edits: []edit{{clockSampleFile, "weightPerZone / sampledCounts[member.Zone]", "1"}},
 	},
 	{
 		name: "T6-drift", guard: test{"internal/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
