@@ -6,7 +6,7 @@ var atomicSafeguards = []safeguard{
 	{
 		name: "A1-conditions-before-writes", guard: inSimulation("TestFailedConditionAppliesNoItem"), expected: `durability violated.*but its write was refused`,
 		edits: []edit{{atomicBatchFile, "return describeFailedStep(refusal, index, step, timestamp), nil", `for _, step := range call.Request.Steps[:index] {
-				r.leader.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))
+				e.pending.addStep(p, newPendingWrite(step.Operation, call.tenant(), step.Key, step.Value, timestamp))
 			}
 			return describeFailedStep(refusal, index, step, timestamp), nil`}},
 	},

@@ -28,7 +28,7 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "G2-follower-hold", guard: inSimulation("TestFollowerAnswersAtAHoldOnlyWhileTheCatalogConfirmsIt"), expected: `a follower answered below`,
-		edits: []edit{{holdsFile, "read.isHeld(bound, holds)", "read.isHeld(bound, holds) || read.isHeld(bound, r.holds)"}},
+		edits: []edit{{holdsFile, "read.isHeld(bound, holds)", "read.isHeld(bound, holds) || read.isHeld(bound, d.holds)"}},
 	},
 	{
 		name: "G3-held-version", guard: holdGuard, expected: wrongRead,

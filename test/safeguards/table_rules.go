@@ -214,7 +214,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "G2-follower-bound-by-tenant", guard: inSimulation("TestFollowerWithAnOutdatedSpanAnswersNoReadBelowTheWatermark"), expected: `a follower answered below`,
-		edits: []edit{{holdsFile, "keyspace.TenantSpan(read.Call.tenant())", "keyspace.Span(r.view.Span)"}},
+		edits: []edit{{holdsFile, "keyspace.TenantSpan(read.Call.tenant())", "keyspace.Span(d.view.Span)"}},
 	},
 	{
 		name: "G3-rescan-tombstone-order", guard: test{"internal/mvcc", "TestRescanResumesAfterRestartAndRemovesTombstoneLast"}, expected: `Expected nil, but got`,
