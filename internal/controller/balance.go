@@ -41,7 +41,7 @@ const (
 // tolerances holds the share of the mean by which a node's total may differ from it.
 var tolerances = weights{metricSize: 0.12, metricRate: 0.06}
 
-func (p *planner) weighReplica(shard *shardView) weights {
+func (p *planner) computeWeights(shard *shardView) weights {
 	base := max(float64(p.policy.SplitBytes)/baseSizeDivisor, minBaseSize)
 	if shard.isCatalog() { // Only its leader has its load.
 		return weights{metricSize: base}
@@ -141,13 +141,13 @@ func (b *balancer) planMove(node *nodeLoad) bool {
 // isHotOn reports whether moving the shard would reduce the load of node. One with far fewer requests than its others would only compete with their copies.
 func (p *planner) isHotOn(shard *shardView, node *nodeLoad) bool {
 	return shard.isWorthMoving() && node.totals[metricRate] >= max(shard.nodes.relievedRate, p.policy.getLowLoadRate()) &&
-		2*p.weighReplica(shard)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)
+		2*p.computeWeights(shard)[metricRate] >= node.totals[metricRate]/float64(node.replicaCount)
 }
 
 // shiftsExcessLoad reports whether a move for size would call for another for load.
 func (b *balancer) shiftsExcessLoad(shard *shardView, giver, receiver *nodeLoad) bool {
 	return b.metric == metricSize && b.isHotOn(shard, giver) &&
-		receiver.totals[metricRate]+b.weighReplica(shard)[metricRate] > giver.totals[metricRate]
+		receiver.totals[metricRate]+b.computeWeights(shard)[metricRate] > giver.totals[metricRate]
 }
 
 // shouldMove reports whether the benefit of moving shard from source to target exceeds the cost.
@@ -174,7 +174,7 @@ func (b *balancer) listMovableShards(source, target *nodeLoad) (shards []*shardV
 		}
 	}
 	slices.SortStableFunc(shards, func(x, y *shardView) int {
-		return cmp.Compare(b.weighReplica(y)[b.metric], b.weighReplica(x)[b.metric])
+		return cmp.Compare(b.computeWeights(y)[b.metric], b.computeWeights(x)[b.metric])
 	})
 	return shards
 }
@@ -245,7 +245,7 @@ func (b *balancer) listLowestNodes(target *nodeLoad) []*nodeLoad {
 
 // considerMove replaces b.best if moving shard to members, which include target, is permitted and scores higher.
 func (b *balancer) considerMove(shard *shardView, source, target *nodeLoad, members []*nodeLoad) {
-	weight := b.weighReplica(shard)[b.metric]
+	weight := b.computeWeights(shard)[b.metric]
 	gain := computeGain(weight, source.totals[b.metric]-target.totals[b.metric])
 	if gain <= 0 || len(members) != len(shard.members) || slices.Contains(members, source) ||
 		b.countVoters(shard.descriptor, target.zone, source.id) > b.countVoters(shard.descriptor, source.zone, source.id) {

@@ -58,8 +58,8 @@ func (p *planner) balanceLeaders() {
 	}
 	if p.meanRate < p.policy.getLowLoadRate() {
 		// Returning shards to their first replica comes first, which restores the layout of the bootstrap plan.
-		p.visitReadyShards(func(shard *shardView) { p.evenLeaderCount(shard, shard.members[:1]) })
-		p.visitReadyShards(func(shard *shardView) { p.evenLeaderCount(shard, shard.members) })
+		p.visitReadyShards(func(shard *shardView) { p.balanceLeaderCount(shard, shard.members[:1]) })
+		p.visitReadyShards(func(shard *shardView) { p.balanceLeaderCount(shard, shard.members) })
 	}
 }
 
@@ -140,7 +140,7 @@ func (s *shardView) isTransferableFrom(node *nodeLoad) bool {
 	return s.isReady && s.leader == node.id && !s.wasTransferred && !s.isCatalog()
 }
 
-func (p *planner) evenLeaderCount(shard *shardView, candidates []*nodeLoad) {
+func (p *planner) balanceLeaderCount(shard *shardView, candidates []*nodeLoad) {
 	if shard.isCatalog() {
 		return
 	}

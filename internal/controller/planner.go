@@ -283,7 +283,7 @@ func (p *planner) projectMembers(shard *shardView) []*nodeLoad {
 
 // setMembers moves the shard's replica weights to members.
 func (p *planner) setMembers(shard *shardView, members []*nodeLoad) {
-	weight := p.weighReplica(shard)
+	weight := p.computeWeights(shard)
 	for _, node := range shard.members {
 		node.replicaCount--
 		node.storedBytes -= shard.load.sizeBytes

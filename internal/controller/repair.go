@@ -24,7 +24,7 @@ type zoneFilter func(zone *zoneNodes, voterCount int) bool
 // planRepairs restores the number of replicas first, and then their spread over zones.
 func (p *planner) planRepairs() {
 	for _, stage := range []func(*shardView){
-		p.removeLostLearner, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones, p.vacateReservedNode,
+		p.removeLostLearner, p.removeSurplusVoter, p.replaceLostVoter, p.addMissingVoter, p.replaceLeavingVoter, p.spreadOverZones, p.drainReservedNode,
 	} {
 		p.visitReadyShards(stage)
 	}

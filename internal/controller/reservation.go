@@ -67,8 +67,8 @@ func (p *planner) reserveCatalogNodes() {
 	}
 }
 
-// vacateReservedNode moves a data replica off a node that joined the catalog, or whose cluster has become large.
-func (p *planner) vacateReservedNode(shard *shardView) {
+// drainReservedNode moves a data replica off a node that joined the catalog, or whose cluster has become large.
+func (p *planner) drainReservedNode(shard *shardView) {
 	for _, node := range shard.members {
 		if node.isReserved && !shard.isCatalog() && shard.destination == nil && p.moveCount < maxClusterOptionalMoves &&
 			p.moveReplica(shard, node, p.makeSpreadFilter(shard, node)) {

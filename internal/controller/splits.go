@@ -45,8 +45,9 @@ func (p *planner) selectLoadSplitKey(shard *shardView) keyspace.Key {
 	if load.rate < p.policy.getSplitRate(meanRate) || (!isLeaderHot && load.rate < p.policy.SplitRate) {
 		return nil
 	}
-	// A shard with less load can wait for a steady key.
-	if key := load.findMiddleKey(); key != nil && load.rate >= min(meanRate*2/3, p.policy.SplitRate) {
+	// A smaller excess waits for a steady key, or a drifting range would split faster than its cold parts merge.
+	isUrgent := leader.leaderRate > hotRateRatio*meanRate && 2*load.rate > hotRateRatio*meanRate
+	if key := load.findMiddleKey(); key != nil && (isUrgent || load.rate >= p.policy.SplitRate) {
 		return key
 	}
 	if key := load.findColdEndKey(p.policy.getCheapCopyBytes()); key != nil && mayMove {
