@@ -3,8 +3,11 @@ package e2e
 import (
 	"fmt"
 	"maps"
+	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
@@ -20,6 +23,11 @@ func TestSnapshotKeepsItsVersionsThroughCleanup(t *testing.T) {
 	overwritten := held.PutKeys(t, node, "key-", keyCount, 64)
 	expected := held.PutKeys(t, node, "key-", keyCount, 64)
 	snapshot := held.CreateSnapshot(t, node)
+	// A sweep takes the writes that a replica has applied together only once the watermark has passed them all.
+	// The check waits until every replica has applied the puts, so that no delete is applied with them.
+	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
+		"cluster", "check", "--endpoints", node.Address, "--timeout", harness.WaitTimeout.String()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	held.DeleteKeys(t, node, expected)
 
 	other.WaitForWatermark(t, node, other.MakeDelete("absent").RequireSuccess(t, node).Timestamp)
