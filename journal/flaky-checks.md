@@ -1,0 +1,48 @@
+# Checks that failed now and then
+
+`.ci/run` failed in another test each time, mostly under the race detector. The runs below used 4 to 10 cores of a busy virtual machine, with up to 30% steal time.
+
+## A product fault: other programs' retransmissions
+
+The loss measure read the counters of the network namespace, so a node called itself `slow_network` because of other clusters. It now reads `TCP_INFO` on its own
+streams to live peers, less the retransmissions that the peer reports as duplicates. The worst link does not count. With a plain sum, two healthy nodes
+would each have half the loss of the third, which is then never twice as slow as they are.
+
+Three nodes in network namespaces served 4,000 requests a second, and nftables dropped 5% of one node's packets for 12 s.
+
+| Loss | Runs | Result |
+| --- | --- | --- |
+| Both directions | 3 | That node handed over after 7, 8 and 10 s. Its peers had delays of 14 to 17 ms |
+| Outgoing | 3 | After 2 s, with peers at 6 ms. Not at all with peers at 17 and 30 ms, although its delay was 21 to 25 ms above theirs |
+| None | 1 | No node handed over |
+
+Three earlier runs, one of each kind, moved nothing. Their cores were saturated, and their delays were not recorded. 5% loss reads as about 20 ms, or 2.5%.
+Loss between a node and its clients alone no longer counts.
+
+## Starved nodes
+
+Four packages ran at once, each with a cluster for each core, beside the simulator. `.ci/test` now gives each package eight cores, and each cluster two under the detector.
+
+- With the detector, 4,000 shards did not serve within 90 s of a rolling restart while they shared 10 cores with another package. Leaders stepped down repeatedly for lack of live voters.
+  Alone, that test passed in 200 s on 8 cores and 269 s on 6, where its longest wait was 54 s. It now runs alone. Its timeouts are unchanged.
+- The detector remaps its shadow memory for each large allocation. `clear_shadow_mmap_threshold` took one test with large values from 130 to 85 CPU seconds, in one run of each.
+
+## Tests that were wrong
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| A replica catches up by snapshot and leads | It asked at its end who led | The node itself must answer each page as leader |
+| Row 14, a stalled leader | Balancing moved a leadership during the wait before the second stall, in 18 of 18 trials. Waiting until none moves therefore timed out | Both shards are transferred again after a move |
+| Others that choose a leader, or count unavailable shards | A handoff can come at any time | They transfer, check or wait just before the step that needs it |
+| Black box | Value files need about six segments of mostly large values, and 0.5 MB/s got through | The burst gains writers. The cleaner ran after 30 s, on 4 cores with the detector |
+| Idle connections | The flood's ML-KEM handshakes starved the healthy client in the same process. Longer deadlines, the first guess, let one scenario run for over 8 minutes | The flood uses P-256: 31 s |
+| Frames in order | A receiver that is blocked for 1 s loses its stream | The test sets that timeout |
+| A hot shard splits | 32 closed-loop writers stayed below the split rate | 256, at the same maximum rate |
+| A snapshot keeps its versions | A follower applied puts and later deletes in one batch, whose garbage record stays above the snapshot. It swept 47 to 82 of 100 versions, in 6 of 13 runs | Every replica applies the puts first: 0 of 30 |
+| Short chaos run | None of six merges completed between the faults | A second run with fewer kinds of fault must then complete one |
+
+## Slow, but no fault
+
+- In the failed black-box record, 68% of the large puts failed without a fault. The test draws timeouts of 3 ms to 1 s, three quarters of them at most 200 ms, and the puts that succeeded took 189 ms at the median.
+- Of 39 merges with the detector on 4 cores, 16 aborted because the replicas had not all flushed within 2 s, and 2 on a precondition. The controller repeats them about every 5 s.
+- Row 12 once waited 61 s for a split beside an isolated node. That is the repair delay, so a learner on that node is the likely cause. It was not traced.
