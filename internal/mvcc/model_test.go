@@ -133,12 +133,17 @@ func (m *modelMachine) addWrites(t *rapid.T, node *modelNode, batch *Batch) {
 	}
 }
 
-func (m *modelMachine) planSweep(t *rapid.T) {
-	node, shard := m.drawShard(t)
+func (m *modelMachine) planSweepAtNewWatermark(t *rapid.T, node *modelNode, shard int) *Sweep {
 	state := &node.current[shard]
 	state.watermark = hlc.Timestamp(rapid.Uint64Range(uint64(state.watermark), uint64(m.clock)).Draw(t, "watermark"))
 	sweep, err := node.PlanSweep(keyspace.ShardID(shard), state.span, state.watermark, state.holds)
 	require.NoError(t, err)
+	return sweep
+}
+
+func (m *modelMachine) planSweep(t *rapid.T) {
+	node, shard := m.drawShard(t)
+	sweep := m.planSweepAtNewWatermark(t, node, shard)
 	if previous := node.plannedSweeps[shard]; previous != nil {
 		node.commitSweep(previous)
 	}
@@ -182,6 +187,12 @@ func (m *modelMachine) compact(t *rapid.T) {
 	node.flush()
 	keys := makeSpanRange(tagVersion, node.current[shard].span)
 	require.NoError(t, node.db.Compact(context.Background(), keys.start, keys.end, false))
+}
+
+func (m *modelMachine) cleanValues(t *rapid.T) {
+	node, _ := m.drawShard(t)
+	node.cleanValues()
+	node.flush()
 }
 
 func formatItem(key []byte, version Version) string {
@@ -323,10 +334,11 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			"":                 m.check,
 			"addBatch":         m.writeBatch,
 			"addBatches":       func(t *rapid.T) { m.writeBatch(t); m.writeBatch(t); m.writeBatch(t) },
+			"addPartialSweep":  m.interleaveSweep,
 			"beginSweep":       m.planSweep,
 			"changeHolds":      m.changeHolds,
 			"addHoldsAndSweep": func(t *rapid.T) { m.changeHolds(t); m.writeBatch(t); m.planSweep(t); m.commitSweeps(t) },
-			"cleanValues":      func(t *rapid.T) { node, _ := m.drawShard(t); node.cleanValues(); node.flush() },
+			"cleanValues":      m.cleanValues,
 			"commitSweeps":     m.commitSweeps,
 			"compact":          m.compact,
 			"crash":            func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },
