@@ -328,3 +328,19 @@ func TestCleanerScansEachKeyOnceAcrossViews(t *testing.T) {
 	})
 	require.Equal(t, keyCount, f.countSeparated(), "the scan has missed or repeated a pointer")
 }
+
+func TestCleanerFreesTheValuesOfAnInterruptedSweep(t *testing.T) {
+	const keyCount = 10 * valuesPerSegment
+	f := newFixture(t, eagerOptions)
+	deletedAt := f.writeSegments(keyCount/valuesPerSegment, func(int) bool { return false }) + 1
+	f.measureSealedFiles()
+	for index := range keyCount {
+		f.put(formatTestKey(index), deletedAt, nil)
+	}
+	sweep := f.planSweep(deletedAt)
+	removedCount, err := sweep.Commit(func(commit func()) bool { return len(sweep.deletions) > 0 && runAlways(commit) })
+	require.NoError(t, err)
+	removedCount += f.sweepAll(testShard, keyspace.FullSpan(), deletedAt)
+	require.Positive(t, f.cleanValues())
+	require.Equal(t, 2*keyCount, removedCount)
+}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,12 +43,9 @@ type Sweep struct {
 	// The sweep consumes the records of index in [head, newHead).
 	index         *garbageIndex
 	head, newHead uint64
-	versionCount  int
-	// removedBytes includes separatedBytes.
-	removedBytes, separatedBytes uint64
-	// needsFlush is set if deletions has a range deletion.
-	needsFlush bool
-	key        []byte
+	// versionCount counts the committed deletions of versions.
+	versionCount int
+	key          []byte
 }
 
 // PlanSweep reads the next bounded step of shard's sweep at watermark, and changes nothing. It
@@ -196,7 +194,6 @@ func (s *Sweep) deleteRemainingEntries(iterator *pebble.Iterator) error {
 	if err := s.deleteKey(s.key, valueBytes); err != nil || iterator.Stats().InternalStats.PointCount <= maxPointTombstones {
 		return err
 	}
-	s.needsFlush = true
 	return s.deletions.getOpenBatch(s.engine.db).DeleteRange(s.key, appendPrefixEnd(nil, getPrefix(s.key)), nil)
 }
 
@@ -208,12 +205,6 @@ func (s *Sweep) consumeIndexEntry(iterator *pebble.Iterator) error {
 }
 
 func (s *Sweep) deleteKey(key []byte, valueBytes int) error {
-	if key[0] == tagVersion {
-		s.versionCount++
-	}
-	separatedBytes := uint64(getSeparatedBytes(key))
-	s.removedBytes += uint64(len(key)+valueBytes) + separatedBytes
-	s.separatedBytes += separatedBytes
 	return s.deletions.getOpenBatch(s.engine.db).DeleteSized(key, uint32(valueBytes), nil)
 }
 
@@ -227,21 +218,44 @@ func (s *Sweep) Commit(runIfValid func(func()) bool) (versionsRemoved int, err e
 		for len(*series) > 0 {
 			s.pace()
 			if e.garbage.find(s.shard) != s.index || s.index.head.Load() != s.head {
-				return 0, nil
+				return s.versionCount, nil
 			}
-			if isValid := runIfValid(func() { err = e.commitRemoval(series.takeFirst()) }); !isValid || err != nil {
-				return 0, err
+			if isValid := runIfValid(func() { err = s.commitBatch(series.takeFirst()) }); !isValid || err != nil {
+				return s.versionCount, err
 			}
 		}
 	}
 	s.index.head.Store(s.newHead)
 	e.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
-	e.space.addGarbage(s.span, s.removedBytes+uint64(s.indexBytes))
-	e.separated.removedBytes.Add(int64(s.separatedBytes))
-	if s.needsFlush {
+	return s.versionCount, nil
+}
+
+// commitBatch also records what batch frees, because a step that is repeated does not find those entries again.
+func (s *Sweep) commitBatch(batch *pebble.Batch) error {
+	var storedBytes, separatedBytes uint64
+	var hasRangeDeletion bool
+	reader := batch.Reader()
+	// The commit reports a malformed batch.
+	for kind, key, value, isValid, _ := reader.Next(); isValid; kind, key, value, isValid, _ = reader.Next() {
+		hasRangeDeletion = hasRangeDeletion || kind == pebble.InternalKeyKindRangeDelete
+		if kind == pebble.InternalKeyKindDeleteSized {
+			entryBytes, _ := binary.Uvarint(value)
+			storedBytes, separatedBytes = storedBytes+entryBytes, separatedBytes+uint64(getSeparatedBytes(key))
+			if key[0] == tagVersion {
+				s.versionCount++
+			}
+		}
+	}
+	e := s.engine
+	if err := e.commitRemoval(batch); err != nil {
+		return err
+	}
+	e.space.addGarbage(s.span, storedBytes+separatedBytes)
+	e.separated.removedBytes.Add(int64(separatedBytes))
+	if hasRangeDeletion {
 		e.space.needsFlush.Store(true)
 	}
-	return s.versionCount, nil
+	return nil
 }
 
 // Discard drops the step. It does nothing after Commit.
