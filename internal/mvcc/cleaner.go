@@ -82,10 +82,10 @@ func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCoun
 	return c.retiredCount, err
 }
 
-// freeRetired reports false while open views keep retired files on a full disk, where more copies would use up the reserve.
+// freeRetired reports false while open views keep more retired files than the disk has headroom, so that further copies could fill it.
 func (c *cleaning) freeRetired() (mayCopy bool, err error) {
-	hasPinnedFiles, err := c.engine.valueFiles.FreeRetired(c.chooseKeepBytes())
-	return !hasPinnedFiles || !c.IsDiskFull(), c.engine.fail(err)
+	pinnedBytes, err := c.engine.valueFiles.FreeRetired(c.chooseKeepBytes())
+	return pinnedBytes == 0 || (!c.IsDiskFull() && uint64(pinnedBytes) < c.GetDiskHeadroom()), c.engine.fail(err)
 }
 
 // visitPointers calls visit for each pointer that exists throughout the call, and counts all versions. key is valid only during visit.

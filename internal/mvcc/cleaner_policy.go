@@ -22,14 +22,14 @@ const (
 	supersededWeight = 4
 )
 
-// computeShortage returns the share of the headroom that is missing. It counts the free files, which the log overwrites before it takes more space.
+// computeShortage returns the share of the headroom that is missing. It counts the emptied files, whose space returns without further copies.
 func (c *cleaning) computeShortage() float64 {
 	files := c.engine.valueFiles
-	return max(1-(float64(c.GetDiskHeadroom())+float64(files.CountFreeBytes()))*headroomDivisor/float64(max(files.Size(), 1)), 0)
+	return max(1-(float64(c.GetDiskHeadroom())+float64(files.CountEmptiedBytes()))*headroomDivisor/float64(max(files.Size(), 1)), 0)
 }
 
 // isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
-func (c *cleaning) isThorough() bool { return c.engine.space.isIdle.Load() || c.IsDiskFull() }
+func (c *cleaning) isThorough() bool { return c.engine.space.isIdle() || c.IsDiskFull() }
 
 func (c *cleaning) isDue(sealed []valuefile.SealedFile) bool {
 	if c.isThorough() || c.computeShortage() > 0 {

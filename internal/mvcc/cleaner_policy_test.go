@@ -35,10 +35,28 @@ func (f *fixture) measureSealedFiles() []fileUsage {
 	return files
 }
 
+func (f *fixture) markIdle() {
+	f.space.writtenBytes.Store(0)
+	f.space.wasIdle.Store(true)
+}
+
+// makeLimitedHost returns the host of a disk that has capacityBytes for value files.
+func (f *fixture) makeLimitedHost(capacityBytes int64) CleanerHost {
+	host := makeCleanerHost(1)
+	host.GetDiskHeadroom = func() uint64 { return uint64(max(capacityBytes-f.valueFiles.Size(), 1)) }
+	return host
+}
+
 func (f *fixture) cleanWithHost(host CleanerHost) (retiredCount int) {
 	retiredCount, err := f.CleanValues(context.Background(), host)
 	require.NoError(f.t, err)
 	return retiredCount
+}
+
+func (f *fixture) cleanRepeatedly(host CleanerHost) {
+	for retiredCount := 1; retiredCount > 0; {
+		retiredCount = f.cleanWithHost(host)
+	}
 }
 
 func TestCleanerDefersFilesOfSupersededVersions(t *testing.T) {
@@ -58,11 +76,7 @@ func TestCleanerFreesOnlyTheMissingHeadroom(t *testing.T) {
 	f.writeSegments(100, func(index int) bool { return index%5 == 0 })
 	initialBytes, _ := sumUsage(f.measureSealedFiles())
 	cleanWithCapacity := func(capacityBytes int64) (garbageRatio float64) {
-		host := makeCleanerHost(1)
-		host.GetDiskHeadroom = func() uint64 { return uint64(max(capacityBytes-f.valueFiles.Size(), 1)) }
-		for retiredCount := 1; retiredCount > 0; {
-			retiredCount = f.cleanWithHost(host)
-		}
+		f.cleanRepeatedly(f.makeLimitedHost(capacityBytes))
 		totalBytes, garbageBytes := sumUsage(f.measureSealedFiles())
 		return float64(garbageBytes) / float64(totalBytes)
 	}
@@ -71,9 +85,22 @@ func TestCleanerFreesOnlyTheMissingHeadroom(t *testing.T) {
 	ratio := cleanWithCapacity(initialBytes * 11 / 10)
 	require.Less(t, ratio, initialRatio)
 	require.Greater(t, ratio, idleStartRatio)
-	require.Positive(t, f.valueFiles.CountFreeBytes())
+	require.Positive(t, f.valueFiles.CountEmptiedBytes())
 	require.LessOrEqual(t, cleanWithCapacity(initialBytes/2), idleStartRatio)
-	require.Zero(t, f.valueFiles.CountFreeBytes())
+	require.Zero(t, f.valueFiles.CountEmptiedBytes())
+}
+
+func TestCleanerDoesNotFillTheDiskWhileAReaderPinsItsVictims(t *testing.T) {
+	f := newFixture(t, eagerOptions)
+	f.writeSegments(100, func(index int) bool { return index%2 == 0 })
+	initialBytes := f.valueFiles.Size()
+	capacityBytes := initialBytes * 5 / 4
+	f.read(func(*Reader) {
+		f.cleanRepeatedly(f.makeLimitedHost(capacityBytes))
+		require.Less(t, f.valueFiles.Size(), capacityBytes)
+	})
+	f.cleanRepeatedly(f.makeLimitedHost(capacityBytes))
+	require.Less(t, f.valueFiles.Size(), initialBytes*3/4)
 }
 
 func TestCleanerWorksInProportionToTheWrites(t *testing.T) {
@@ -99,8 +126,8 @@ func TestCleanerWorksInProportionToTheWrites(t *testing.T) {
 func TestThoroughCycleEndsWhenWritesResume(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	f.writeSegments(40, func(index int) bool { return index%5 == 0 })
-	f.space.isIdle.Store(true)
-	f.options.SimulateLatency = func() { f.space.isIdle.Store(false) }
+	f.markIdle()
+	f.options.SimulateLatency = func() { f.space.writtenBytes.Add(idleWriteBytes + 1) }
 	require.Positive(t, f.cleanValues())
 	require.Zero(t, f.cleanValues())
 	totalBytes, garbageBytes := sumUsage(f.measureSealedFiles())

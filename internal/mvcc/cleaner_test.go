@@ -156,7 +156,7 @@ func TestCleanerDoesNotRestoreARemovedVersion(t *testing.T) {
 func TestOpenReaderKeepsRetiredFiles(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	f.writeSparseFiles()
-	f.space.isIdle.Store(true)
+	f.markIdle()
 	initialBytes := f.valueFiles.Size()
 	f.read(func(reader *Reader) {
 		require.Positive(t, f.cleanValues())
@@ -215,7 +215,7 @@ func TestCleanerFindsValuesThatWerePurgedBeforeTheirFlush(t *testing.T) {
 		f.putLogged(formatTestKey(index), hlc.Timestamp(index))
 	}
 	f.write(func(batch *Batch) { batch.PurgeTenant(keyspace.FullSpan(), testTenant) })
-	f.space.isIdle.Store(true)
+	f.markIdle()
 	require.Positive(t, f.cleanValues())
 	require.Empty(t, f.listValueFiles())
 }

@@ -143,7 +143,7 @@ func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{
 		Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio,
 	}
-	if e.space.isIdle.Load() {
+	if e.space.isIdle() {
 		policy.TargetGarbageRatio = idleGarbageRatio
 	}
 	return policy

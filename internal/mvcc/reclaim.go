@@ -28,7 +28,8 @@ const (
 type spaceTracker struct {
 	// writtenBytes counts the data committed since the last ReclaimSpace.
 	writtenBytes atomic.Uint64
-	isIdle       atomic.Bool
+	// wasIdle refers to the interval before that call.
+	wasIdle atomic.Bool
 	// totalWrittenBytes counts the data committed since Open.
 	totalWrittenBytes atomic.Int64
 	// unflushedBytes counts the garbage deleted since the last flush began.
@@ -47,6 +48,11 @@ type spaceTracker struct {
 type garbageSpan struct {
 	span      keyspace.Span
 	byteCount uint64
+}
+
+// isIdle becomes false as soon as writes resume, even while ReclaimSpace waits for a compaction.
+func (t *spaceTracker) isIdle() bool {
+	return t.wasIdle.Load() && t.writtenBytes.Load() <= idleWriteBytes
 }
 
 // addGarbage merges span with the spans that it overlaps. It keeps span.
@@ -90,7 +96,7 @@ func (e *Engine) recordRemovedSpan(span keyspace.Span) error {
 // deletions that cover much of the disk space. On an idle node it compacts the spans with garbage.
 func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	isIdle := e.space.writtenBytes.Swap(0) <= idleWriteBytes
-	e.space.isIdle.Store(isIdle)
+	e.space.wasIdle.Store(isIdle)
 	metrics := e.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
 	if e.space.needsFlush.Swap(false) || isReclaimable(e.space.unflushedBytes.Load(), diskBytes+uint64(e.valueFiles.Size())) {
@@ -129,7 +135,7 @@ func estimateGarbage(metrics *pebble.Metrics, diskBytes uint64) uint64 {
 func (e *Engine) compactGarbage(ctx context.Context) error {
 	hasCompacted := false
 	for _, garbage := range e.space.listSpans() {
-		if e.space.writtenBytes.Load() > idleWriteBytes {
+		if !e.space.isIdle() {
 			return nil
 		}
 		if garbage.byteCount < minReclaimBytes {

@@ -37,9 +37,9 @@ func (s *Store) Retire(ids []ID) {
 	}
 }
 
-// FreeRetired frees the retired files that no view has pinned, and reports whether any remain.
+// FreeRetired frees the retired files that no view has pinned, and returns the size of the others.
 // It keeps up to keepBytes of free files for the log, and deletes the others.
-func (s *Store) FreeRetired(keepBytes int64) (hasPinnedFiles bool, err error) {
+func (s *Store) FreeRetired(keepBytes int64) (pinnedBytes int64, err error) {
 	s.mutex.Lock()
 	oldestPin := s.epoch
 	for epoch := range s.pinCounts {
@@ -50,7 +50,7 @@ func (s *Store) FreeRetired(keepBytes int64) (hasPinnedFiles bool, err error) {
 		freed = append(freed, s.retired[0])
 		delete(s.files, s.retired[0].id)
 	}
-	hasPinnedFiles = len(s.retired) > 0
+	pinnedBytes = sumSizes(s.retired)
 	s.free = slices.DeleteFunc(append(s.free, freed...), func(f *file) bool {
 		if f.isRecyclable.Load() && f.size <= keepBytes {
 			keepBytes -= f.size
@@ -66,14 +66,18 @@ func (s *Store) FreeRetired(keepBytes int64) (hasPinnedFiles bool, err error) {
 	for _, f := range deleted {
 		err = errors.Join(err, s.deleteFile(f))
 	}
-	return hasPinnedFiles, err
+	return pinnedBytes, err
 }
 
-// CountFreeBytes returns the size of the files that wait for Recycle.
-func (s *Store) CountFreeBytes() (byteCount int64) {
+// CountEmptiedBytes returns the size of the retired and the free files.
+func (s *Store) CountEmptiedBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, f := range s.free {
+	return sumSizes(s.retired) + sumSizes(s.free)
+}
+
+func sumSizes(files []*file) (byteCount int64) {
+	for _, f := range files {
 		byteCount += f.size
 	}
 	return byteCount
