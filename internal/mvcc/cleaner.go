@@ -71,13 +71,13 @@ func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCoun
 		return 0, err
 	}
 	sealed := e.valueFiles.ListSealed()
-	if !c.isDue(sealed) {
+	if e.estimateGarbageRatio(sealed, c.isThorough()) <= c.computeStartRatio() {
 		return 0, nil
 	}
 	files, err := c.measureFiles(sealed)
 	if err == nil {
 		c.startedThoroughly = c.isThorough()
-		err = c.cleanFiles(chooseVictims(files, c.chooseEndRatio(files)))
+		err = c.cleanFiles(chooseVictims(files, c.computeEndRatio()))
 	}
 	return c.retiredCount, err
 }

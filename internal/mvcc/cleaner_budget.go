@@ -43,7 +43,7 @@ func (c *cleaning) paceWork(cost float64) {
 		}
 		totalBytes := c.engine.space.totalWrittenBytes.Load()
 		b.credit += max(minCreditPerPause, creditPerWrittenByte*float64(totalBytes-b.creditedBytes))
-		b.creditedBytes = totalBytes
+		b.creditedBytes, c.urgency = totalBytes, max(c.urgency, c.computeDiskUrgency())
 	}
 	c.engine.options.Pace(c.urgency)
 }

@@ -16,8 +16,9 @@ const (
 	// all keys, so it must free freedBytesPerKey for each.
 	minStepRatio, maxStepRatio = 0.03, 0.1
 	freedBytesPerKey           = 256
-	// The cleaner keeps a headroom of 1/headroomDivisor of the value files on the disk.
-	headroomDivisor = 8
+	// The disk should have a headroom of 1/headroomDivisor of the value files. Once urgentShortage of that is missing,
+	// cycles start at idleStartRatio, and their urgency rises.
+	headroomDivisor, urgentShortage = 8, 0.5
 	// supersededWeight is the extra cost of copying a superseded version, whose space a sweep frees by itself.
 	supersededWeight = 4
 )
@@ -31,28 +32,23 @@ func (c *cleaning) computeShortage() float64 {
 // isThorough reports that few puts arrive, so the log needs no free file and the disk has time for copies.
 func (c *cleaning) isThorough() bool { return c.engine.space.isIdle() || c.IsDiskFull() }
 
-func (c *cleaning) isDue(sealed []valuefile.SealedFile) bool {
-	if c.isThorough() || c.computeShortage() > 0 {
-		return c.engine.estimateGarbageRatio(sealed, true) > idleStartRatio
+// computeStartRatio falls gradually as the disk fills, because each further byte of space costs more copies.
+func (c *cleaning) computeStartRatio() float64 {
+	if c.isThorough() {
+		return idleStartRatio
 	}
-	return c.engine.estimateGarbageRatio(sealed, false) > busyStartRatio
+	return busyStartRatio - (busyStartRatio-idleStartRatio)*min(c.computeShortage()/urgentShortage, 1)
 }
 
 func (e *Engine) computeStepRatio() float64 {
 	return min(max(float64(e.measuredKeyCount*freedBytesPerKey)/float64(max(e.valueFiles.Size(), 1)), minStepRatio), maxStepRatio)
 }
 
-// chooseEndRatio returns the share of garbage to leave in files. While headroom is missing, each cycle takes one more step.
-func (c *cleaning) chooseEndRatio(files []fileUsage) float64 {
+func (c *cleaning) computeEndRatio() float64 {
 	if c.startedThoroughly {
 		return idleEndRatio
 	}
-	ratio := busyStartRatio
-	if c.computeShortage() > 0 {
-		totalBytes, garbageBytes := sumUsage(files)
-		ratio = min(ratio, float64(garbageBytes)/float64(max(totalBytes, 1)))
-	}
-	return max(ratio-c.engine.computeStepRatio(), idleEndRatio)
+	return max(c.computeStartRatio()-c.engine.computeStepRatio(), idleEndRatio)
 }
 
 // chooseKeepBytes returns the size of the free files to keep for the log. The log takes about that much before the
@@ -85,10 +81,14 @@ func (e *Engine) estimateGarbageRatio(sealed []valuefile.SealedFile, isThorough 
 	return float64(min(max(garbageBytes, unmeasuredBytes), totalBytes)) / float64(max(totalBytes, 1))
 }
 
+func (c *cleaning) computeDiskUrgency() float64 {
+	return computeUrgency(c.computeShortage(), urgentShortage, 1)
+}
+
 // updateUrgency rises to 1 when the garbage is twice what starts a cycle, or the disk has no headroom.
 func (c *cleaning) updateUrgency() {
 	garbageRatio := c.engine.estimateGarbageRatio(c.engine.valueFiles.ListSealed(), false)
-	c.urgency = max(computeUrgency(garbageRatio, busyStartRatio, 2*busyStartRatio), c.computeShortage())
+	c.urgency = max(computeUrgency(garbageRatio, busyStartRatio, 2*busyStartRatio), c.computeDiskUrgency())
 }
 
 func sumUsage(files []fileUsage) (totalBytes, garbageBytes int64) {
