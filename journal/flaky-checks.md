@@ -35,11 +35,14 @@ Four packages ran at once, each with a cluster for each core, beside the simulat
 | Row 14, a stalled leader | Balancing moved a leadership during the wait before the second stall, in 18 of 18 trials. Waiting until none moves therefore timed out | Both shards are transferred again after a move |
 | Others that choose a leader, or count unavailable shards | A handoff can come at any time | They transfer, check or wait just before the step that needs it |
 | Black box | Value files need about six segments of mostly large values, and 0.5 MB/s got through | The burst gains writers. The cleaner ran after 30 s, on 4 cores with the detector |
-| Idle connections | The flood's ML-KEM handshakes starved the healthy client in the same process. Longer deadlines, the first guess, let one scenario run for over 8 minutes | The flood uses P-256: 31 s |
+| Idle connections | With the detector, the flood of TLS handshakes saturates 5 or 8 cores. Reads exceeded 5 s, and in one run no status request succeeded for 90 s | A deadline for each request, P-256 for the flood, and the whole machine. Not yet run that way |
 | Frames in order | A receiver that is blocked for 1 s loses its stream | The test sets that timeout |
 | A hot shard splits | 32 closed-loop writers stayed below the split rate | 256, at the same maximum rate |
 | A snapshot keeps its versions | A follower applied puts and later deletes in one batch, whose garbage record stays above the snapshot. It swept 47 to 82 of 100 versions, in 6 of 13 runs | Every replica applies the puts first: 0 of 30 |
 | Short chaos run | None of six merges completed between the faults | A second run with fewer kinds of fault must then complete one |
+
+P-256 seemed to take the scenario without a token from 312 to 31 s, as its commit says. That run had `-race` outside `GOFLAGS`, so its nodes lacked the detector, and the gain
+is unmeasured. Slowing the flood while its own timers are late did not help (179 s on 5 cores), and was dropped.
 
 ## Slow, but no fault
 

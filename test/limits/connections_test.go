@@ -41,7 +41,7 @@ func requireService(t *testing.T, cluster *localcluster.Cluster, credentials aut
 	for _, node := range nodes {
 		// On a starved machine, a handshake can be evicted with the idle ones from the same address.
 		require.NoError(t, localcluster.PollUntilNil(makeContext(t), func(ctx context.Context) error {
-			status, byteCount, err := sendHTTP(ctx, credentials, node, http.MethodGet, "/v1/tenants/healthy/keys/0", nil)
+			status, byteCount, err := sendHTTP(ctx, credentials, node, http.MethodGet, "/v1/tenants/healthy/keys/0?timeout=1m", nil)
 			if err == nil && (status != http.StatusOK || byteCount != int64(len(value))) {
 				err = fmt.Errorf("%s answered with status %d and %d bytes", node.Name, status, byteCount)
 			}
@@ -69,7 +69,7 @@ func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
 				leaking = createTenantCredentials(t, admin, anonymous, "leaking")
 			}
 			if scenario.isSecure {
-				// The default key exchange is pure Go. With the race detector it starves the healthy client, which shares this process.
+				// The default key exchange is pure Go. It takes CPU time from the healthy client, which shares this process.
 				leaking.TLS = leaking.TLS.Clone()
 				leaking.TLS.CurvePreferences = []tls.CurveID{tls.CurveP256}
 			}
