@@ -57,8 +57,10 @@ func (r *reshaper) loseNodesTogether() (lost []*Node) {
 	if r.drawBool(0.5) {
 		r.Partition(r.lagging)
 		r.forceChanges(r.random.IntN(4), r.splitShard, r.replaceFollower, r.transferLeader)
+		r.interruptAnyChange()
+	} else {
+		drawElement(r.random, r.interruptAnyChange, r.interruptMerge)()
 	}
-	r.interruptAnyChange()
 	for _, route := range r.ListRoutes() {
 		if len(lost) == 0 || !route.Shard.IsStable() || r.drawBool(0.7) {
 			lost = r.listFollowers(route.Shard, r.lagging)
@@ -100,6 +102,19 @@ func (r *reshaper) interruptAnyChange() {
 	// The first steps of a merge change no generation.
 	r.Go(changeDuringWrites)
 	r.Sleep(r.drawDuration(0, 20*(r.config.NetworkLatency+r.config.SyncLatency)+2*r.config.EngineLatency))
+}
+
+// interruptMerge returns once the lagging node has applied a step of a merge, which a random delay rarely meets.
+func (r *reshaper) interruptMerge() {
+	r.forceChanges(1, r.splitShard)
+	r.Go(r.mergeShards)
+	for deadline := r.now + 2*time.Second; r.now < deadline; r.Sleep(max(r.config.NetworkLatency/4, 200*time.Microsecond)) {
+		for _, replica := range r.lagging.ListReplicas() {
+			if replica.IsMerging && r.drawBool(0.2) {
+				return
+			}
+		}
+	}
 }
 
 // rebuildWithout repeats the command until it succeeds. A surviving node may crash before or during it.
