@@ -4,7 +4,7 @@
 
 [The first run](fleet-peak.md#large-values-tls-and-default-settings) with 6.5 KiB values, TLS and default settings had twice the baseline's p99, wrote 3.7 to 5.5 bytes
 for each user byte, and failed requests on a full disk and in a rolling restart. The goals are 1.25 times the baseline, 1.8 bytes, and a disk use of 1.5 times the live and retained data.
-**The failures are gone. Latency and bytes still miss, and so does space on a busy node.**
+**The last build failed no request. Latency and bytes still miss, and so does space on a busy node.**
 
 ## Method
 
