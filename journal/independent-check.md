@@ -363,9 +363,54 @@ Each row is one short round with six kinds of faults. `key_group` is shown to fa
 | `c170d2c`: a split has 30 s instead of 3,000 writes | No. Those took 26 to 28 s, and the split by load now needs 3,204. Both `A2` removals are still caught |
 | `1adf413`: the clock's test sets the sole voter itself | No. Without the store's call of `SetSoleVoter`, the simulation and the node's tests passed, but a restarted sole voter refused writes. `5cdd9c4` adds that test |
 
+## The seventh check
+
+Another model read the changes to storage, leases, replicas, exports and tests from `2a158c4` to `257e93e`, and compared the rewritten manual's promises with the checks.
+It found no new promise. It wrote none of the product except the fix below, and did not review the controller's planning.
+
+### Sweeps that stop between batches
+
+No random test had interrupted a sweep step. The engine's model test now gives each write of a step its own batch, reads after each, runs another operation in between,
+and stops at any of them. It passed 800 sequences. It failed in four runs of four with the index updated first, and likewise with the deletions in reverse order.
+
+**An interrupted step leaked disk space.** It counted none of its deletions, and its repetition no longer found them, so the cleaner did not learn of that garbage. `b0fd01b` counts each batch.
+
+A temporary build of the simulation also had one write in each batch, and the engine's latency before each. Of 360 seeds, 120 failed, all with a backlog at the final deadline,
+because one deletion took up to 1.5 s. With that latency removed from the final wait alone, the same 360 passed. They interrupted 544 steps after a deletion.
+
+### Recorded runs
+
+All are of `257e93e`, on six cores shared with the simulation and other tests. All 45 checks had evidence in each run.
+
+| Seed | Nodes | Seconds | Operations | Splits, merges, moves | Cleanings | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1101 | 3 | 309 | 1,943,085 | 80, 10, 385 | 79 | None |
+| 1102 | 6 | 328 | 1,085,575 | 158, 43, 869 | 86 | None |
+| 1103 | 3 | 331 | 1,167,590 | 79, 11, 353 | 87 | None |
+| 1104 | 6 | 301 | 949,124 | 122, 39, 632 | 51 | None |
+
+An export of 5,000 records went from `11d02b0` to the new build and back unchanged. Without one of its middle lines, a new export was refused.
+
+### Changed tests
+
+These verdicts come from reading. The weaker tests were not restored, because what they lost depends on the machine's speed or on a leadership.
+
+| Change | As strict as before? |
+| --- | --- |
+| `48a1017`: the chaos test may complete its merge in a second run with fewer faults | **No**, in coverage. Both runs must pass every check. `TestReshapeSeeds` and long black-box runs still require merges |
+| `6bdf7d4`, `257e93e`: beside idle connections, each put has 90 s instead of all together, and a read 60 s instead of 5 | **No.** A failed put or a stopped node still fails it, but a severe slowdown does not |
+| `e4dfac8`: two tests wait until no shard is unavailable | **No**, slightly. A brief outage after the cold clients passes, though none of their requests may fail |
+| `454b599`: three tests of placement are deleted with their mechanisms, and two have other inputs | Not comparable, since the policy changed. None guarded a promise |
+| `74ccd07`, `8c3cadc`: more writers, and added reads, for splits by load | The same assertions and deadlines, with an easier load |
+| `eb8e3a7`: tests establish their leadership | Yes. Several are stricter |
+| `8f408d1`: the black-box burst's timeout applies to each segment | Yes for every promise, and it reads more. The cleaner has more time to start |
+| `bdcbd94`: a quarter of the rebuild seeds wait for a merge | Yes. The former seeds had failed only the coverage assertion, which is unchanged |
+| `b627b7e`, `2869d61`: transport tests with a blocked receiver, and the division of cores | Yes. Every test still runs, and each failure reaches the exit status |
+| The tests and safeguard edits that followed changes of the sweep, cleaner, pacer, health, replica, controller types, messages and export format | Yes |
+
 ## Not checked
 
-- Any commit after `2040203`.
+- Any change of the product after `257e93e`.
 - With real processes: a system suspend, and a drain while the controller is paused. The status and shard list of a deposed controller, which can be outdated.
 - Loss of unsynced writes in a power failure, block-level rollbacks, damaged files and full disks.
 - A frozen monotonic clock, and more than 9 nodes, so nothing that starts at 100 nodes.

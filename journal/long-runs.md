@@ -6,6 +6,8 @@ None found a violated promise.
 
 | Check | Size | Commit |
 | --- | --- | --- |
+| Simulation | 600 seeds of each of the five kinds, from seed 7,200,000 | `257e93e` |
+| Black box | 5.1 million operations in [four runs](independent-check.md#the-seventh-check) on 3 and 6 nodes | `257e93e` |
 | Simulation | 3,000 mixed seeds, 500 of splits and merges, 600 of exact snapshots, 600 of lost nodes and 300 of rebuilds | `2040203` |
 | Chaos | [111 minutes with every fault, and two hours without restarts](duration.md#runs-that-count-the-live-keys) | `d4e1961`, `627ea2c` |
 | Black box | 34 million operations in 25 runs on 3 to 9 nodes. Three runs failed by [a fault of the test](independent-check.md) | `2040203` |
