@@ -29,16 +29,8 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Empty(t, result.Directory)
-	for _, name := range []string{"kill", "pause", "transfer", "split", "idle-connections"} {
+	for _, name := range []string{"kill", "pause", "transfer", "split", "merge", "idle-connections"} {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
-	}
-	// A merge needs all of its replicas until each has flushed. On a slow machine, no gap between the faults may be that long.
-	if result.Faults["merge"].EffectCount == 0 {
-		config.Faults = []string{"kill", "pause", "transfer", "split", "merge"}
-		reduced, err := Run(t.Context(), config)
-		require.NoError(t, err)
-		require.NoError(t, reduced.Err(), "%s", reduced)
-		require.Positive(t, reduced.Faults["merge"].EffectCount, "%s", reduced)
 	}
 	require.Len(t, result.Intervals, 6)
 	operationCount, keySampleCount := 0, 0
