@@ -39,7 +39,7 @@ Four packages ran at once, each with a cluster for each core, beside the simulat
 | Frames in order | A receiver that is blocked for 1 s loses its stream | The test sets that timeout |
 | A hot shard splits | 32 closed-loop writers stayed below the split rate | 256, at the same maximum rate |
 | A snapshot keeps its versions | A follower applied puts and later deletes in one batch, whose garbage record stays above the snapshot. It swept 47 to 82 of 100 versions, in 6 of 13 runs | Every replica applies the puts first: 0 of 30 |
-| Short chaos run | None of six merges completed between the faults | A second run with fewer kinds of fault must then complete one |
+| Short chaos run | None of six merges completed between the faults | Not fixed. A second run with fewer kinds of fault (`48a1017`) was a weaker test, and is reverted |
 
 P-256 seemed to take the scenario without a token from 312 to 31 s, as its commit says. That run had `-race` outside `GOFLAGS`, so its nodes lacked the detector, and the gain
 is unmeasured. Slowing the flood while its own timers are late did not help (179 s on 5 cores), and was dropped.

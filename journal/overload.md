@@ -156,3 +156,6 @@ ran for 4 ms at a time beside a handful of requests, although it had nearly the 
 
 In one pair of runs on a busy host, the median of the samples 1 to 7 s after the load fell from 3.2 to 2.1 ms, and their usual 95th percentile from about 9 to 5.5 ms. Single groups of samples still exceeded the limits
 there, so the figure stayed at 5 to 8 s. A trace attributed those to syncs of up to 11 ms on the shared disk, stolen CPU time, and 26 to 36 ms for freeing a memtable, which now has huge pages.
+
+Three runs of the full benchmark after that change recovered in 7.6 s, and twice not within 8 s. The host was busy: the peak was 133,000 to 152,000, where it had been 234,300, and other work overlapped the first run.
+The regression is therefore not shown to be fixed. It needs a quiet host, and samples from before the load to tell the host's stalls from the store's.

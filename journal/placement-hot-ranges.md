@@ -97,3 +97,18 @@ The benchmark had started the new node on the load generator's cores, which may 
 
 The median rise is 1.9 ms with the disk and 0.9 without. Taking only the receiver off the disk changes nothing that these runs resolve, and neither does a third of the speed.
 Traces of 2 s on two old nodes showed few slices above 0.7 ms that ended in the copy's code.
+
+## The two split rules again
+
+The same jumping shape, on `16e2adb`. The first two rows alternated while the host's steal time fell from 284 to 2 core-seconds a run, which favours the second of each pair.
+The last three ran side by side without steal time, but other work shared the load generators' cores of the last two rows, so those show nothing about their rules.
+
+| Rule | Write p99, ms | Longest overload, s | Failed | Copies, % |
+| --- | --- | --- | --- | --- |
+| A third more than its share | 2,464, timed out, 293 | 25, 5 | 15,176, 13,819 | 128, 124 |
+| Any excess | 4,057, 254, 57 | 18, 9, 4 | 132,444, 0, 0 | 144, 135, 11 |
+| A third more, on cores of its own | 23, 17, 20 | 1, 1, 1 | 0 | 0 |
+| A third more, or a saturated leader | 237, 16,413, 20 | 7, 45, 1 | 0, 692,364, 0 | 0, 148, 0 |
+| Any excess | 15,176, and two timed out | 31 | 564,069 | 63 |
+
+The rule stays. Once the cores are slow enough that all six nodes are busy, either rule makes 40 to 50 copies, which probably only add work.

@@ -67,6 +67,8 @@ A second series ran the clusters side by side, with 16 shards on four cores of a
 | And without Pebble's ticker | 5.7, 6.0, 5.7 | 384 | No |
 | And leases three times as long | 4.4, 4.6, 4.2 | 298 | No |
 
+With 4,000 shards the kept build then took 7.7%, in one run on a host as busy.
+
 The guess that longer leases would reach 2% was wrong: with every change together, the cost falls by only 40%. The kernel takes 70% of the time, and the runtime's monitor thread makes half of the context switches.
 
 ## Moving and bursty load

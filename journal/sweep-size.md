@@ -39,3 +39,17 @@ With index entries deleted last, the entry was lost. The model test had passed; 
 Huge pages took 1.2 to 1.5 points off the workers' commits, which the total does not show. [An earlier attempt](tail-latency.md) gave them to all of `malloc`, whose resident size then became unpredictable.
 
 The higher threshold may save 4% net, but slows reads that miss the cache and [keeps more garbage](storage-write-cost.md). Larger blocks had one good run, and make a cold get read four times the bytes.
+
+## On the full rigs
+
+Three alternating runs of 60 s on an otherwise idle 32-core machine, at 12,500 a second on each core of six three-core nodes. `257e93e` also has the new cleaner and placement rules.
+
+| Build | µs | Write p99 | Read p99 | Write p99.9 | Billed bytes |
+| --- | --- | --- | --- | --- | --- |
+| `2a158c4` | 61.3, 61.6, 59.8 | 71, 19, 22 | 12.4, 9.0, 8.5 | 170, 50, 91 | 606, 630, 597 |
+| `257e93e` | 60.8, 57.7, 57.6 | 365, 30, 19 | 324, 14.6, 8.8 | 705, 215, 115 | 585, 567, 553 |
+
+**The gain shrank to 1 to 6%, part of which is less billing, and the p99.9 is worse in each pair.** The cause is not known. Huge pages were the first suspect, but one pair
+on a busier host gave a write p99 of 63 ms and a p99.9 of 137 both with and without them, at the same 66 µs. In both, the worst seconds came near the run's only split, which is the next thing to trace.
+
+Eighteen one-core nodes at 9,500 took 71.4, 70.5 and 71.3 µs, as before, and met the limits in the first and the third run.
