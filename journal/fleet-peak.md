@@ -67,6 +67,62 @@ The second run of the baseline at 600 nodes failed.
 In three more periods a load machine collapsed at 80,000 a second with `--concurrency 32768`: at 48 nodes the p99 was 5,440 ms with 3% failed and 1,163 ms with 0.016%, and at 60 nodes 5,308 ms with 3.7%.
 The earlier GC pacer and `GOMAXPROCS=3` made no difference.
 
+### After the relief of hot ranges
+
+Build 257e93e has the [faster splits and moves](placement-hot-ranges.md), which were expected to end these refusals. **Both sizes refused more than before.**
+
+Each size ran once: 6 million keys, `--memory 8GiB`, `--concurrency 32768`, `--billing-concurrency 16`, a warm-up of 60 s and three periods of 20 s.
+The baseline ran before the keys were loaded, and selected 12 of 14 eight-core load machines. None of them collapsed. All 24 histories passed, with 95.1 million records at each size.
+
+| Nodes | Driftproof, each period | Failed | Baseline | Billing bytes per operation, of 700 | Garbage backlog over 60 s, million writes |
+| --- | --- | --- | --- | --- | --- |
+| 30 | 606/483, 512/348, 754/541 | 7.5%, 4.4%, 6.4% | 36/26 | 508, 378, 255 | 21 to 32 |
+| 60 | 116/93, 102/78, 103/79 | 0.18%, 0.36%, 0.047% | 53/49 | 700, 698, 702 | 16 to 15 |
+
+The warm-ups had 2.5 and 1.0 million refusals, including those of background calls: about 5% and 2%, against 1.0 and 0.2 million in the earlier runs.
+
+These runs do not isolate the build. They had other machines, 12 load machines instead of 10, and `--log-level debug` to record the leader transfers.
+At 30 nodes billing also read 1.6 to 2 times as much as in the earlier run, whose `--memory` and `--concurrency` were not recorded. At 60 nodes billing was the same and the baseline was faster, so a regression is possible.
+
+The next table covers the 70 s from the first period to the end of the last, with two pauses of up to 2 s. The client refuses more requests than the nodes do.
+
+| Measurement | 30 nodes | 60 nodes |
+| --- | --- | --- |
+| Nodes that refused; their refusals | 25; 976,124 | 6; 47,031 |
+| Share refused by a node that led a shard of the largest tenant with over 3,000 requests a second | 40% | 72% |
+| Busy cores of the median machine; those of its node's process | 2.9; 1.9 | 2.5; 1.5 |
+| Splits | 40 | 64 |
+| Replica changes; Raft snapshots and their size | 157; 128, 8.3 GB | 154; 145, 4.5 GB |
+| Leader transfers, accepted and refused | 400, 303 | 849, 19 |
+| The earlier run's Raft snapshots and handoffs, approximately | 106, 284 | 0, 115 |
+
+These nodes refused the most. Their rates include the refused requests.
+
+| Nodes | Node ID | Refusals | Requests a second, mean and peak | Busy cores | Steal time, cores |
+| --- | --- | --- | --- | --- | --- |
+| 30 | 11 | 270,641 | 22,000, 41,900 | 2.9 | 0.37 |
+| 30 | 22 | 159,556 | 28,900, 58,700 | 3.1 | 0.07 |
+| 30 | 30 | 126,197 | 22,800, 50,000 | 2.8 | 0.35 |
+| 30 | 26 | 69,718 | 17,100, 30,000 | 2.9 | 0.36 |
+| 60 | 24 | 12,020 | 13,200, 27,200 | 2.7 | 0.08 |
+| 60 | 11 | 11,204 | 16,300, 33,900 | 2.7 | 0.04 |
+| 60 | 36 | 10,469 | 11,300, 20,000 | 2.8 | 0.03 |
+| 60 | 32 | 8,525 | 6,300, 12,000 | 2.2 | 0.73 |
+
+**Thirty nodes have almost no capacity to move load to.** A machine refuses at about 3.1 busy cores, of which the tunnel and other work take 1. Why the rest stays idle is not known.
+Of the 30, 27 averaged over 2.8. Nodes with a third of a core of steal time refused at rates below the cluster's mean.
+
+**At 60 nodes the largest tenant's last shard splits too late.** The shard list, recorded every 2 s, and the controller's log show two cases.
+
+- It does not split while it moves, because `continueMove` clears `isReady`. A move replaces three replicas in turn, which took 19 s and 25 s for shards of at most 115 MiB. Meanwhile their rates rose from 5,000 to 22,900 and
+  from 7,600 to 33,600 a second. Each leader, with almost no other load, began to refuse, and each split came as the move ended.
+- It did not split on a slow leader. In the warm-up, a node with 0.4 to 0.9 cores of steal time refused 2,200 to 3,400 requests a second for over 20 s, with no action on the shard, whose reported rate was 7,000 to 16,900.
+  By the code, an immediate split needs a leader with 4/3 of the mean rate, and refused requests do not count. That this rule delayed the split is inferred.
+
+With 6 million keys that shard gains about 800 requests a second each second, over three times the 256 of the 600-node run and of the model. The full data set would drift 50 times more slowly; that is not measured.
+
+Options that were not tried: splitting between the steps of a move, splitting at once when the leader refuses, and moving nothing when the target is as busy as the source.
+
 ## Large values, TLS and default settings
 
 Six two-core machines with 8 GiB of memory and 25.6 GB of disk, at 1,333 operations a second each. 2.7 million keys of 6.5 KiB are 9 GB live and about 5.6 GB retained for each node.
@@ -102,7 +158,7 @@ Moving a hot shard before it splits was tried and reverted: the 600-node model l
 
 ## Remaining problems
 
-- A range of new keys can gain load faster than placement spreads it. Refused requests do not count in a shard's rate.
+- A range of new keys can gain load faster than placement spreads it, and does not split while it moves. Refused requests do not count in a shard's rate.
 - A degraded node hands all its leaderships to its peers even if they are saturated.
 - `rescanHeldKeys` takes 5 to 7% of a busy node's CPU.
 - A replica set with two wrong clocks refuses mostly with `overloaded` instead of `clock_skew`.
