@@ -27,9 +27,11 @@ const (
 	Legacy Version = 1
 	// Initial is the version that a data directory or a catalog of Legacy has once a later build opens it.
 	Initial Version = 2
+	// Fenced adds the fields by which nodes refuse outdated evidence and commands.
+	Fenced Version = 3
 
 	oldest = Initial
-	latest = Initial
+	latest = Fenced
 )
 
 // supportsNextVersion is set to "true" by the linker for upgrade tests. The additional version has no feature.

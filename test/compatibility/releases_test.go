@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -31,7 +32,8 @@ type release struct {
 
 // releases gets a row before the first change after a release. `go test -v -run TestSchema` prints the digest.
 var releases = map[clusterversion.Version]release{
-	clusterversion.Legacy: {commit: "11d02b0", schemaDigest: "8908fa88e95899c6"},
+	clusterversion.Legacy:  {commit: "11d02b0", schemaDigest: "8908fa88e95899c6"},
+	clusterversion.Initial: {commit: "457dfda", schemaDigest: "d88d700097b3b4a3"},
 }
 
 // listSchemaFiles returns the compiled .proto files of package wire, which have no comments.
@@ -89,10 +91,11 @@ func buildBinary(t *testing.T, sourceDirectory, linkerFlags string) string {
 	return binary
 }
 
-// buildRelease builds a released version from the repository's history. It skips the test in a copy without that history.
+// buildRelease builds a released version from the repository's history. In a copy without that history the test skips, or fails if CI is set.
 func buildRelease(t *testing.T, version clusterversion.Version) string {
 	commit, directory := releases[version].commit, t.TempDir()
 	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
+		require.Empty(t, os.Getenv("CI"), "the repository's history lacks commit %s: %v", commit, err)
 		t.Skipf("the repository's history lacks commit %s: %v", commit, err)
 	}
 	archivePath := filepath.Join(t.TempDir(), "source.zip")
