@@ -57,8 +57,9 @@ type WriteResult struct {
 }
 
 // WriteBatch applies writes in parallel and returns one result for each, in order. It is not atomic: see [Tenant.WriteAtomic].
-// Writes to the same key are applied in the given order, and those after an unknown outcome
-// are not sent. If WriteBatch itself returns an error, no write was applied.
+// Writes to the same key are applied in the given order, also if the batch is repeated with an [IdempotencyKey] in each.
+// Those after a refused write are therefore not sent and get its code, or [ErrUnavailable] after an unknown outcome.
+// A failed condition or a malformed write stops no other. If WriteBatch itself returns an error, no write was applied.
 func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
 	results, err := t.handle.WriteBatch(ctx, convertSlice(writes, func(write Write) kv.Write {
 		return applyWriteOptions(kv.Write{Key: write.Key, Value: write.Value, IsDelete: write.IsDelete}, write.Options)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -142,23 +143,29 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 	}
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
-	t.session.db.runParallel(len(chains), func(chainIndex int) {
-		// An unresolved write may still be applied, so a later write to its key could be overtaken.
-		var skipError error
-		for _, index := range chains[chainIndex] {
-			result := &results[index]
-			result.Err = skipError
-			if skipError != nil {
-				continue
-			}
-			result.Timestamp, result.Err = t.Write(ctx, writes[index])
-			if wire.CodeOf(result.Err) == wire.Code_CODE_OUTCOME_UNKNOWN {
-				skipError = wire.Errorf(wire.Code_CODE_UNAVAILABLE,
-					"not sent, because the outcome of writes[%d], which has the same key, is unknown", index)
-			}
-		}
-	})
+	t.session.db.runParallel(len(chains), func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
 	return results, nil
+}
+
+// writeChain applies the writes at indexes, which have one key, and fills their results. It sends none after a result that can
+// still change: a delayed attempt or a repeat of the batch would apply that write after them.
+func (t *Tenant) writeChain(ctx context.Context, writes []Write, indexes []int, results []WriteResult) {
+	var skipError error
+	for _, index := range indexes {
+		result := &results[index]
+		if result.Err = cmp.Or(writes[index].validate(), skipError); result.Err != nil {
+			continue
+		}
+		result.Timestamp, result.Err = t.Write(ctx, writes[index])
+		switch code := wire.CodeOf(result.Err); {
+		case code == wire.Code_CODE_OK, code == wire.Code_CODE_CONDITION_FAILED:
+		case code == wire.Code_CODE_TENANT_NOT_FOUND && t.pinnedID != 0: // A fence is permanent.
+		case code == wire.Code_CODE_OUTCOME_UNKNOWN:
+			skipError = wire.Errorf(wire.Code_CODE_UNAVAILABLE, "not sent, because the outcome of writes[%d], which has the same key, is unknown", index)
+		default:
+			skipError = wire.Errorf(code, "not sent, because writes[%d], which has the same key, was refused", index)
+		}
+	}
 }
 
 // groupByKey returns the indexes of the writes to each key, in ascending order.
