@@ -2291,7 +2291,12 @@ type NodeReport struct {
 	// The node is or has been a shard's sole voter, and its --join names no other node.
 	NeedsSeedsToGrow bool              `protobuf:"varint,81,opt,name=needs_seeds_to_grow,json=needsSeedsToGrow,proto3" json:"needs_seeds_to_grow,omitempty"`
 	WaitingReplicas  []*WaitingReplica `protobuf:"bytes,82,rep,name=waiting_replicas,json=waitingReplicas,proto3" json:"waiting_replicas,omitempty"`
-	Metrics          *NodeMetrics      `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	// Only in the answer to an InspectionRequest: the peers whose heartbeats arrive, and the reserved declarations.
+	LivePeerIds  []uint64       `protobuf:"varint,110,rep,packed,name=live_peer_ids,json=livePeerIds,proto3" json:"live_peer_ids,omitempty"`
+	Declarations []*Declaration `protobuf:"bytes,111,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	// The ReportResponse.record_version for which the node has no replica and accepts none, or 0.
+	VacatedVersion uint64       `protobuf:"varint,112,opt,name=vacated_version,json=vacatedVersion,proto3" json:"vacated_version,omitempty"`
+	Metrics        *NodeMetrics `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
 	// The version of the Settings that the node has.
 	SettingsVersion uint64 `protobuf:"varint,51,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// The recent rate of requests to this node, admitted or not, of each limited tenant that has any.
@@ -2449,6 +2454,27 @@ func (x *NodeReport) GetWaitingReplicas() []*WaitingReplica {
 	return nil
 }
 
+func (x *NodeReport) GetLivePeerIds() []uint64 {
+	if x != nil {
+		return x.LivePeerIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDeclarations() []*Declaration {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
+func (x *NodeReport) GetVacatedVersion() uint64 {
+	if x != nil {
+		return x.VacatedVersion
+	}
+	return 0
+}
+
 func (x *NodeReport) GetMetrics() *NodeMetrics {
 	if x != nil {
 		return x.Metrics
@@ -2565,6 +2591,9 @@ type ReportResponse struct {
 	SplitRate  float64 `protobuf:"fixed64,9,opt,name=split_rate,json=splitRate,proto3" json:"split_rate,omitempty"`
 	// The node has been decommissioned, and must stop.
 	Decommissioned bool `protobuf:"varint,10,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
+	// The version of the node's NodeRecord, and whether its mode is NODE_MODE_DECOMMISSIONED. The node then accepts no learner.
+	RecordVersion uint64 `protobuf:"varint,110,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	IsLeaving     bool   `protobuf:"varint,111,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	// Set if a node has changed since NodeReport.directory_version.
 	AbsentNodes *AbsentNodes `protobuf:"bytes,80,opt,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// The recent length of the token log. Set only in a large cluster, whose nodes then need not poll the log.
@@ -2682,6 +2711,20 @@ func (x *ReportResponse) GetSplitRate() float64 {
 func (x *ReportResponse) GetDecommissioned() bool {
 	if x != nil {
 		return x.Decommissioned
+	}
+	return false
+}
+
+func (x *ReportResponse) GetRecordVersion() uint64 {
+	if x != nil {
+		return x.RecordVersion
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
 	}
 	return false
 }
@@ -3832,7 +3875,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\x89\b\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\x9f\t\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3853,7 +3896,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"catchingUp\x12\"\n" +
 	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12-\n" +
 	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12Q\n" +
-	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12=\n" +
+	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12\"\n" +
+	"\rlive_peer_ids\x18n \x03(\x04R\vlivePeerIds\x12G\n" +
+	"\fdeclarations\x18o \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x12'\n" +
+	"\x0fvacated_version\x18p \x01(\x04R\x0evacatedVersion\x12=\n" +
 	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
 	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
 	"\ademands\x184 \x03(\v2\".driftproof.internal.v1.TenantRateR\ademands\"\xb6\x01\n" +
@@ -3862,7 +3908,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x122\n" +
 	"\x05holds\x18\x03 \x03(\v2\x1c.driftproof.internal.v1.HoldR\x05holds\x12=\n" +
 	"\vexact_holds\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.HoldR\n" +
-	"exactHolds\"\xa5\a\n" +
+	"exactHolds\"\xeb\a\n" +
 	"\x0eReportResponse\x12@\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\v2!.driftproof.internal.v1.SafePointR\tsafePoint\x12?\n" +
@@ -3879,7 +3925,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"split_rate\x18\t \x01(\x01R\tsplitRate\x12&\n" +
 	"\x0edecommissioned\x18\n" +
-	" \x01(\bR\x0edecommissioned\x12F\n" +
+	" \x01(\bR\x0edecommissioned\x12%\n" +
+	"\x0erecord_version\x18n \x01(\x04R\rrecordVersion\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18o \x01(\bR\tisLeaving\x12F\n" +
 	"\fabsent_nodes\x18P \x01(\v2#.driftproof.internal.v1.AbsentNodesR\vabsentNodes\x12/\n" +
 	"\x11token_entry_count\x18\v \x01(\x04H\x00R\x0ftokenEntryCount\x88\x01\x01\x12<\n" +
 	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\x12G\n" +
@@ -4047,12 +4096,13 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*Route)(nil),                      // 60: driftproof.internal.v1.Route
 	(*Descriptor)(nil),                 // 61: driftproof.internal.v1.Descriptor
 	(*WaitingReplica)(nil),             // 62: driftproof.internal.v1.WaitingReplica
-	(*NodeMetrics)(nil),                // 63: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 64: driftproof.internal.v1.TenantRate
-	(*Hold)(nil),                       // 65: driftproof.internal.v1.Hold
-	(*AbsentNodes)(nil),                // 66: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 67: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 68: driftproof.internal.v1.Code
+	(*Declaration)(nil),                // 63: driftproof.internal.v1.Declaration
+	(*NodeMetrics)(nil),                // 64: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 65: driftproof.internal.v1.TenantRate
+	(*Hold)(nil),                       // 66: driftproof.internal.v1.Hold
+	(*AbsentNodes)(nil),                // 67: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 68: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 69: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -4115,40 +4165,41 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	21, // 57: driftproof.internal.v1.NodeReport.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
 	51, // 58: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
 	62, // 59: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
-	63, // 60: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	64, // 61: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	65, // 62: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	65, // 63: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
-	26, // 64: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	50, // 65: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 66: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	61, // 67: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	51, // 68: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	66, // 69: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	55, // 70: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	64, // 71: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 72: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 73: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	60, // 74: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	56, // 75: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	61, // 76: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	51, // 77: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	51, // 78: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	67, // 79: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 80: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 81: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 82: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 83: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	56, // 84: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 85: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 86: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	68, // 87: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 88: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	63, // 60: driftproof.internal.v1.NodeReport.declarations:type_name -> driftproof.internal.v1.Declaration
+	64, // 61: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	65, // 62: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	66, // 63: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	66, // 64: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
+	26, // 65: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	50, // 66: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 67: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	61, // 68: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	51, // 69: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	67, // 70: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	55, // 71: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	65, // 72: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 73: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 74: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	60, // 75: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	56, // 76: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	61, // 77: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	51, // 78: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	51, // 79: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	68, // 80: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 81: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 82: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 83: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 84: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	56, // 85: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 86: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 87: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	69, // 88: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 89: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

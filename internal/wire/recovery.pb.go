@@ -86,6 +86,133 @@ func (x *AbsentNodes) GetInactiveNodeIds() []uint64 {
 	return nil
 }
 
+// Declaration is one attempt to declare nodes lost, between its last check and its announcement.
+type Declaration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id          uint64   `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The node that runs the rebuild of which it is a part, or 0.
+	RebuildingNodeId uint64 `protobuf:"varint,3,opt,name=rebuilding_node_id,json=rebuildingNodeId,proto3" json:"rebuilding_node_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Declaration) Reset() {
+	*x = Declaration{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declaration) ProtoMessage() {}
+
+func (x *Declaration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declaration.ProtoReflect.Descriptor instead.
+func (*Declaration) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Declaration) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Declaration) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *Declaration) GetRebuildingNodeId() uint64 {
+	if x != nil {
+		return x.RebuildingNodeId
+	}
+	return 0
+}
+
+// InspectionRequest asks a node for a NodeReport. Cluster version 2 decodes it as AbsentNodes.
+type InspectionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node records these as lost before it answers.
+	LostNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The node lists this in its answers until it is released, or has expired.
+	Reservation *Declaration `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// The Declaration.id to release, or 0.
+	ReleasedId    uint64 `protobuf:"fixed64,5,opt,name=released_id,json=releasedId,proto3" json:"released_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectionRequest) Reset() {
+	*x = InspectionRequest{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectionRequest) ProtoMessage() {}
+
+func (x *InspectionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectionRequest.ProtoReflect.Descriptor instead.
+func (*InspectionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InspectionRequest) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *InspectionRequest) GetReservation() *Declaration {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+func (x *InspectionRequest) GetReleasedId() uint64 {
+	if x != nil {
+		return x.ReleasedId
+	}
+	return 0
+}
+
 // WaitingReplica is a restarted replica that needs the answer of a silent member. A sole voter awaits its own node.
 type WaitingReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -97,7 +224,7 @@ type WaitingReplica struct {
 
 func (x *WaitingReplica) Reset() {
 	*x = WaitingReplica{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +236,7 @@ func (x *WaitingReplica) String() string {
 func (*WaitingReplica) ProtoMessage() {}
 
 func (x *WaitingReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +249,7 @@ func (x *WaitingReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingReplica.ProtoReflect.Descriptor instead.
 func (*WaitingReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WaitingReplica) GetShardId() uint64 {
@@ -155,7 +282,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +294,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +307,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -227,7 +354,16 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12*\n" +
-	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\"S\n" +
+	"\x11inactive_node_ids\x18\x03 \x03(\x04R\x0finactiveNodeIds\"o\n" +
+	"\vDeclaration\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
+	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
+	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\"\xab\x01\n" +
+	"\x11InspectionRequest\x12\"\n" +
+	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12E\n" +
+	"\vreservation\x18\x04 \x01(\v2#.driftproof.internal.v1.DeclarationR\vreservation\x12\x1f\n" +
+	"\vreleased_id\x18\x05 \x01(\x06R\n" +
+	"releasedIdJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"S\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0fawaited_node_id\x18\x02 \x01(\x04R\rawaitedNodeId\"\x90\x01\n" +
@@ -250,18 +386,21 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_wire_recovery_proto_rawDescData
 }
 
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_recovery_proto_goTypes = []any{
-	(*AbsentNodes)(nil),    // 0: driftproof.internal.v1.AbsentNodes
-	(*WaitingReplica)(nil), // 1: driftproof.internal.v1.WaitingReplica
-	(*RecoveryWait)(nil),   // 2: driftproof.internal.v1.RecoveryWait
+	(*AbsentNodes)(nil),       // 0: driftproof.internal.v1.AbsentNodes
+	(*Declaration)(nil),       // 1: driftproof.internal.v1.Declaration
+	(*InspectionRequest)(nil), // 2: driftproof.internal.v1.InspectionRequest
+	(*WaitingReplica)(nil),    // 3: driftproof.internal.v1.WaitingReplica
+	(*RecoveryWait)(nil),      // 4: driftproof.internal.v1.RecoveryWait
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: driftproof.internal.v1.InspectionRequest.reservation:type_name -> driftproof.internal.v1.Declaration
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -275,7 +414,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
