@@ -457,6 +457,8 @@ type NodeMetrics struct {
 	MachineUtilization float32 `protobuf:"fixed32,91,opt,name=machine_utilization,json=machineUtilization,proto3" json:"machine_utilization,omitempty"`
 	// The clock of a live node that shares a shard with this one differs by more than max_clock_skew_ms.
 	HasSkewedPeer bool `protobuf:"varint,90,opt,name=has_skewed_peer,json=hasSkewedPeer,proto3" json:"has_skewed_peer,omitempty"`
+	// How long the log's sync or a worker's cycle has been in progress, or 0 below one second.
+	StallMs       int64 `protobuf:"varint,92,opt,name=stall_ms,json=stallMs,proto3" json:"stall_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *NodeMetrics) GetHasSkewedPeer() bool {
 		return x.HasSkewedPeer
 	}
 	return false
+}
+
+func (x *NodeMetrics) GetStallMs() int64 {
+	if x != nil {
+		return x.StallMs
+	}
+	return 0
 }
 
 // Degradation is a health.Status.
@@ -1211,7 +1220,7 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
 	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
-	"\x06change\"\xb3\x06\n" +
+	"\x06change\"\xce\x06\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x02 \x01(\x03R\x11ceilingHeadroomMs\x12.\n" +
@@ -1233,7 +1242,8 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\vdegradation\x18\x15 \x01(\v2#.driftproof.internal.v1.DegradationR\vdegradation\x12'\n" +
 	"\x0fcpu_utilization\x18< \x01(\x02R\x0ecpuUtilization\x12/\n" +
 	"\x13machine_utilization\x18[ \x01(\x02R\x12machineUtilization\x12&\n" +
-	"\x0fhas_skewed_peer\x18Z \x01(\bR\rhasSkewedPeer\"b\n" +
+	"\x0fhas_skewed_peer\x18Z \x01(\bR\rhasSkewedPeer\x12\x19\n" +
+	"\bstall_ms\x18\\ \x01(\x03R\astallMs\"b\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x02R\adelayMs\x12\"\n" +

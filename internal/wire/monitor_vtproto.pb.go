@@ -177,6 +177,7 @@ func (m *NodeMetrics) CloneVT() *NodeMetrics {
 	r.CpuUtilization = m.CpuUtilization
 	r.MachineUtilization = m.MachineUtilization
 	r.HasSkewedPeer = m.HasSkewedPeer
+	r.StallMs = m.StallMs
 	if rhs := m.ReadRates; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -715,6 +716,13 @@ func (m *NodeMetrics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MachineUtilization != 0 {
 		i -= 4
@@ -1586,6 +1594,9 @@ func (m *NodeMetrics) SizeVT() (n int) {
 	}
 	if m.MachineUtilization != 0 {
 		n += 6
+	}
+	if m.StallMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2829,6 +2840,25 @@ func (m *NodeMetrics) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.MachineUtilization = float32(math.Float32frombits(v))
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallMs", wireType)
+			}
+			m.StallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5135,6 +5165,25 @@ func (m *NodeMetrics) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.MachineUtilization = float32(math.Float32frombits(v))
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallMs", wireType)
+			}
+			m.StallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
