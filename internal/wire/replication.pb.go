@@ -4,7 +4,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: internal/wire/inspection.proto
+// source: internal/wire/replication.proto
 
 package wire
 
@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type InspectionRequest struct {
+type ReplicationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Restricts the result to the shards with a voter on this node, unless it is 0.
 	VoterNodeId   uint64 `protobuf:"varint,1,opt,name=voter_node_id,json=voterNodeId,proto3" json:"voter_node_id,omitempty"`
@@ -31,21 +31,21 @@ type InspectionRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InspectionRequest) Reset() {
-	*x = InspectionRequest{}
-	mi := &file_internal_wire_inspection_proto_msgTypes[0]
+func (x *ReplicationRequest) Reset() {
+	*x = ReplicationRequest{}
+	mi := &file_internal_wire_replication_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InspectionRequest) String() string {
+func (x *ReplicationRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InspectionRequest) ProtoMessage() {}
+func (*ReplicationRequest) ProtoMessage() {}
 
-func (x *InspectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_inspection_proto_msgTypes[0]
+func (x *ReplicationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,47 +56,47 @@ func (x *InspectionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InspectionRequest.ProtoReflect.Descriptor instead.
-func (*InspectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_inspection_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use ReplicationRequest.ProtoReflect.Descriptor instead.
+func (*ReplicationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *InspectionRequest) GetVoterNodeId() uint64 {
+func (x *ReplicationRequest) GetVoterNodeId() uint64 {
 	if x != nil {
 		return x.VoterNodeId
 	}
 	return 0
 }
 
-type Inspection struct {
+type NodeReplication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's disk is not stalled, its clock is verified, and it is not stopping.
 	CanGrant bool `protobuf:"varint,1,opt,name=can_grant,json=canGrant,proto3" json:"can_grant,omitempty"`
 	// The shards whose leader is on this node, and is in its serving phase.
-	LedShards []*ShardInspection `protobuf:"bytes,2,rep,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
-	// The shards of its other replicas. Set only with InspectionRequest.voter_node_id.
+	LedShards []*ShardReplication `protobuf:"bytes,2,rep,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
+	// The shards of its other replicas. Set only with ReplicationRequest.voter_node_id.
 	OtherShardIds []uint64 `protobuf:"varint,3,rep,packed,name=other_shard_ids,json=otherShardIds,proto3" json:"other_shard_ids,omitempty"`
-	// Set by the caller: the node answered, but its build has no inspections.
+	// Set by the caller: the node answered, but its build does not know the request.
 	IsUnsupported bool `protobuf:"varint,4,opt,name=is_unsupported,json=isUnsupported,proto3" json:"is_unsupported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Inspection) Reset() {
-	*x = Inspection{}
-	mi := &file_internal_wire_inspection_proto_msgTypes[1]
+func (x *NodeReplication) Reset() {
+	*x = NodeReplication{}
+	mi := &file_internal_wire_replication_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Inspection) String() string {
+func (x *NodeReplication) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Inspection) ProtoMessage() {}
+func (*NodeReplication) ProtoMessage() {}
 
-func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_inspection_proto_msgTypes[1]
+func (x *NodeReplication) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -107,40 +107,40 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
-func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_internal_wire_inspection_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use NodeReplication.ProtoReflect.Descriptor instead.
+func (*NodeReplication) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Inspection) GetCanGrant() bool {
+func (x *NodeReplication) GetCanGrant() bool {
 	if x != nil {
 		return x.CanGrant
 	}
 	return false
 }
 
-func (x *Inspection) GetLedShards() []*ShardInspection {
+func (x *NodeReplication) GetLedShards() []*ShardReplication {
 	if x != nil {
 		return x.LedShards
 	}
 	return nil
 }
 
-func (x *Inspection) GetOtherShardIds() []uint64 {
+func (x *NodeReplication) GetOtherShardIds() []uint64 {
 	if x != nil {
 		return x.OtherShardIds
 	}
 	return nil
 }
 
-func (x *Inspection) GetIsUnsupported() bool {
+func (x *NodeReplication) GetIsUnsupported() bool {
 	if x != nil {
 		return x.IsUnsupported
 	}
 	return false
 }
 
-type ShardInspection struct {
+type ShardReplication struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// The voters that have synced every entry that was committed before the request, and that renew their grants.
@@ -153,21 +153,21 @@ type ShardInspection struct {
 	sizeCache          protoimpl.SizeCache
 }
 
-func (x *ShardInspection) Reset() {
-	*x = ShardInspection{}
-	mi := &file_internal_wire_inspection_proto_msgTypes[2]
+func (x *ShardReplication) Reset() {
+	*x = ShardReplication{}
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardInspection) String() string {
+func (x *ShardReplication) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardInspection) ProtoMessage() {}
+func (*ShardReplication) ProtoMessage() {}
 
-func (x *ShardInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_inspection_proto_msgTypes[2]
+func (x *ShardReplication) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,81 +178,80 @@ func (x *ShardInspection) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardInspection.ProtoReflect.Descriptor instead.
-func (*ShardInspection) Descriptor() ([]byte, []int) {
-	return file_internal_wire_inspection_proto_rawDescGZIP(), []int{2}
+// Deprecated: Use ShardReplication.ProtoReflect.Descriptor instead.
+func (*ShardReplication) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ShardInspection) GetRoute() *Route {
+func (x *ShardReplication) GetRoute() *Route {
 	if x != nil {
 		return x.Route
 	}
 	return nil
 }
 
-func (x *ShardInspection) GetCurrentNodeIds() []uint64 {
+func (x *ShardReplication) GetCurrentNodeIds() []uint64 {
 	if x != nil {
 		return x.CurrentNodeIds
 	}
 	return nil
 }
 
-func (x *ShardInspection) GetCeilingHeadroomMs() int64 {
+func (x *ShardReplication) GetCeilingHeadroomMs() int64 {
 	if x != nil {
 		return x.CeilingHeadroomMs
 	}
 	return 0
 }
 
-func (x *ShardInspection) GetIsCeilingExhausted() bool {
+func (x *ShardReplication) GetIsCeilingExhausted() bool {
 	if x != nil {
 		return x.IsCeilingExhausted
 	}
 	return false
 }
 
-var File_internal_wire_inspection_proto protoreflect.FileDescriptor
+var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
-const file_internal_wire_inspection_proto_rawDesc = "" +
+const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/inspection.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\"7\n" +
-	"\x11InspectionRequest\x12\"\n" +
-	"\rvoter_node_id\x18\x01 \x01(\x04R\vvoterNodeId\"\xc0\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/request.proto\"8\n" +
+	"\x12ReplicationRequest\x12\"\n" +
+	"\rvoter_node_id\x18\x01 \x01(\x04R\vvoterNodeId\"\xc6\x01\n" +
+	"\x0fNodeReplication\x12\x1b\n" +
+	"\tcan_grant\x18\x01 \x01(\bR\bcanGrant\x12G\n" +
 	"\n" +
-	"Inspection\x12\x1b\n" +
-	"\tcan_grant\x18\x01 \x01(\bR\bcanGrant\x12F\n" +
-	"\n" +
-	"led_shards\x18\x02 \x03(\v2'.driftproof.internal.v1.ShardInspectionR\tledShards\x12&\n" +
+	"led_shards\x18\x02 \x03(\v2(.driftproof.internal.v1.ShardReplicationR\tledShards\x12&\n" +
 	"\x0fother_shard_ids\x18\x03 \x03(\x04R\rotherShardIds\x12%\n" +
-	"\x0eis_unsupported\x18\x04 \x01(\bR\risUnsupported\"\xd2\x01\n" +
-	"\x0fShardInspection\x123\n" +
+	"\x0eis_unsupported\x18\x04 \x01(\bR\risUnsupported\"\xd3\x01\n" +
+	"\x10ShardReplication\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x12(\n" +
 	"\x10current_node_ids\x18\x02 \x03(\x04R\x0ecurrentNodeIds\x12.\n" +
 	"\x13ceiling_headroom_ms\x18\x03 \x01(\x03R\x11ceilingHeadroomMs\x120\n" +
 	"\x14is_ceiling_exhausted\x18\x04 \x01(\bR\x12isCeilingExhaustedB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
-	file_internal_wire_inspection_proto_rawDescOnce sync.Once
-	file_internal_wire_inspection_proto_rawDescData []byte
+	file_internal_wire_replication_proto_rawDescOnce sync.Once
+	file_internal_wire_replication_proto_rawDescData []byte
 )
 
-func file_internal_wire_inspection_proto_rawDescGZIP() []byte {
-	file_internal_wire_inspection_proto_rawDescOnce.Do(func() {
-		file_internal_wire_inspection_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_wire_inspection_proto_rawDesc), len(file_internal_wire_inspection_proto_rawDesc)))
+func file_internal_wire_replication_proto_rawDescGZIP() []byte {
+	file_internal_wire_replication_proto_rawDescOnce.Do(func() {
+		file_internal_wire_replication_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)))
 	})
-	return file_internal_wire_inspection_proto_rawDescData
+	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_inspection_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
-var file_internal_wire_inspection_proto_goTypes = []any{
-	(*InspectionRequest)(nil), // 0: driftproof.internal.v1.InspectionRequest
-	(*Inspection)(nil),        // 1: driftproof.internal.v1.Inspection
-	(*ShardInspection)(nil),   // 2: driftproof.internal.v1.ShardInspection
-	(*Route)(nil),             // 3: driftproof.internal.v1.Route
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_replication_proto_goTypes = []any{
+	(*ReplicationRequest)(nil), // 0: driftproof.internal.v1.ReplicationRequest
+	(*NodeReplication)(nil),    // 1: driftproof.internal.v1.NodeReplication
+	(*ShardReplication)(nil),   // 2: driftproof.internal.v1.ShardReplication
+	(*Route)(nil),              // 3: driftproof.internal.v1.Route
 }
-var file_internal_wire_inspection_proto_depIdxs = []int32{
-	2, // 0: driftproof.internal.v1.Inspection.led_shards:type_name -> driftproof.internal.v1.ShardInspection
-	3, // 1: driftproof.internal.v1.ShardInspection.route:type_name -> driftproof.internal.v1.Route
+var file_internal_wire_replication_proto_depIdxs = []int32{
+	2, // 0: driftproof.internal.v1.NodeReplication.led_shards:type_name -> driftproof.internal.v1.ShardReplication
+	3, // 1: driftproof.internal.v1.ShardReplication.route:type_name -> driftproof.internal.v1.Route
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -260,9 +259,9 @@ var file_internal_wire_inspection_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_internal_wire_inspection_proto_init() }
-func file_internal_wire_inspection_proto_init() {
-	if File_internal_wire_inspection_proto != nil {
+func init() { file_internal_wire_replication_proto_init() }
+func file_internal_wire_replication_proto_init() {
+	if File_internal_wire_replication_proto != nil {
 		return
 	}
 	file_internal_wire_request_proto_init()
@@ -270,17 +269,17 @@ func file_internal_wire_inspection_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_inspection_proto_rawDesc), len(file_internal_wire_inspection_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_wire_inspection_proto_goTypes,
-		DependencyIndexes: file_internal_wire_inspection_proto_depIdxs,
-		MessageInfos:      file_internal_wire_inspection_proto_msgTypes,
+		GoTypes:           file_internal_wire_replication_proto_goTypes,
+		DependencyIndexes: file_internal_wire_replication_proto_depIdxs,
+		MessageInfos:      file_internal_wire_replication_proto_msgTypes,
 	}.Build()
-	File_internal_wire_inspection_proto = out.File
-	file_internal_wire_inspection_proto_goTypes = nil
-	file_internal_wire_inspection_proto_depIdxs = nil
+	File_internal_wire_replication_proto = out.File
+	file_internal_wire_replication_proto_goTypes = nil
+	file_internal_wire_replication_proto_depIdxs = nil
 }
