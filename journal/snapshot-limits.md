@@ -38,8 +38,7 @@ so a read-only role could destroy history. It now releases only those of its rol
 ## A token and other tenants of its name
 
 The node that authenticates a tenant's token marks its control requests, so old clients are covered. Beside creating a snapshot of the predecessor, the token could list and release one
-that an administrator had created through the name. Reads, page tokens and name resolution were already limited to its ID. A token can still learn
-that a predecessor existed at a timestamp, because a scan of changes across a re-creation must be refused.
+that an administrator had created through the name. Reads, page tokens and name resolution were already limited to its ID.
 
 Allowing deleted tenants removed the check that the tenant still exists at the commit. That check had also stopped a snapshot from holding a successor that was created
 between the two reads of its preparation. 1,500 seeds missed this, and one of `TestUnwitnessedCopySeeds` found it.

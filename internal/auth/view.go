@@ -5,10 +5,15 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// tenantView removes other tenants from the responses to a tenant's token.
+// tenantView removes the tenants that a token cannot read from its responses.
 type tenantView struct {
+	// tenant is nil for a token that reads no tenant. span is then unused.
 	tenant *wire.Tenant
 	span   keyspace.Span
+}
+
+func newTenantView(tenant *wire.Tenant) *tenantView {
+	return &tenantView{tenant: tenant, span: keyspace.TenantSpan(keyspace.TenantID(tenant.GetId()))}
 }
 
 // clipRoute returns the tenant's part of route, or nil if there is none. A shard's bounds may be keys
@@ -21,7 +26,7 @@ func (v *tenantView) clipRoute(route *wire.Route) *wire.Route {
 		return route
 	}
 	span := route.Shard.Span().Intersect(v.span)
-	if span.IsEmpty() {
+	if v.tenant == nil || span.IsEmpty() {
 		return nil
 	}
 	clipped := route.CloneVT() // The original is shared.
@@ -32,6 +37,9 @@ func (v *tenantView) clipRoute(route *wire.Route) *wire.Route {
 // makePlaceholderRoutes sends the keys of all other tenants to the catalog's nodes, under shard ID 0. A request
 // for one then gets CODE_PERMISSION_DENIED at once, where it would time out without a route.
 func (v *tenantView) makePlaceholderRoutes(catalog *wire.Descriptor) []*wire.Route {
+	if v.tenant == nil {
+		return []*wire.Route{{Shard: &wire.Descriptor{StartKey: catalog.EndKey, Replicas: catalog.Replicas}}}
+	}
 	routes := []*wire.Route{{Shard: &wire.Descriptor{StartKey: catalog.EndKey, EndKey: v.span.Start, Replicas: catalog.Replicas}}}
 	if len(v.span.End) > 0 {
 		routes = append(routes, &wire.Route{Shard: &wire.Descriptor{StartKey: v.span.End, Replicas: catalog.Replicas}})
@@ -78,13 +86,13 @@ func (v *tenantView) filterDirectory(value []byte) *wire.Response {
 	return wire.EncodeResult(visible, nil)
 }
 
-// filterControl hides the earlier and later tenants of the same name.
-func (v *tenantView) filterControl(value []byte) *wire.Response {
+// filterResolution hides whether an earlier or a later tenant has the same name.
+func (v *tenantView) filterResolution(value []byte) *wire.Response {
 	response := &wire.ControlResponse{}
 	if err := response.UnmarshalVT(value); err != nil {
 		return wire.ErrorResponse(err)
 	}
-	if response.Tenant != nil && response.Tenant.Id != v.tenant.Id {
+	if response.Tenant.GetId() != v.tenant.Id {
 		response.Tenant, response.TenantHidden, response.TokenTenant = nil, true, v.tenant
 	}
 	return wire.EncodeResult(response, nil)

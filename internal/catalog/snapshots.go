@@ -87,12 +87,14 @@ func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *w
 	if err != nil {
 		return 0, 0, err
 	}
+	if origin.IsTenantToken && owner.GetId() != request.TenantId { // The error does not show whether another tenant had the name.
+		return 0, 0, describeAbsenceAtSnapshot(request)
+	}
 	if owner == nil { // No shard could be held, so reads at the snapshot would later be below_watermark.
 		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
 	}
 	// A higher ID is a successor, created since the first read.
-	if keyspace.TenantID(owner.Id).Sequence() > keyspace.TenantID(request.TenantId).Sequence() ||
-		(origin.IsTenantToken && owner.Id != request.TenantId) {
+	if keyspace.TenantID(owner.Id).Sequence() > keyspace.TenantID(request.TenantId).Sequence() {
 		return 0, 0, describeAbsenceAtSnapshot(request)
 	}
 	return max(readAt, at), owner.Id, nil
@@ -161,7 +163,7 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, origin Origin, request *wi
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "no snapshot has ID %d", request.Id)
 		case !isInScope(stored, origin, request.TenantId):
 			return wire.Errorf(wire.Code_CODE_SNAPSHOT_NOT_FOUND, "snapshot %d does not belong to the tenant in the request", request.Id)
-		case (origin.IsReadAllToken || origin.IsTenantToken) && origin.IsReadAllToken != stored.IsFromReadAllToken:
+		case origin.IsTenantToken && !stored.IsFromTenantToken, origin.IsReadAllToken && !stored.IsFromReadAllToken:
 			return wire.Errorf(wire.Code_CODE_PERMISSION_DENIED,
 				"snapshot %d was created by another role; release it with that role or an admin token", request.Id)
 		}

@@ -24,11 +24,17 @@ func (t *Tenant) restrictToChanges(ctx context.Context, view readView, query *Sc
 }
 
 // checkNameUnused requires that no tenant had the name at since, which precedes the creation of view's tenant.
+// A tenant's token is always refused, because the result would show whether its tenant has a predecessor.
 func (t *Tenant) checkNameUnused(ctx context.Context, since hlc.Timestamp, view readView) error {
 	response, err := t.session.db.router.Control(ctx, &wire.ControlRequest{
 		Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: t.name, At: uint64(since)}},
 	})
-	if err == nil && (response.Tenant != nil || response.TenantHidden) {
+	switch {
+	case err != nil:
+	case response.TenantHidden || t.session.scope.ID != 0:
+		return wire.InvalidArgumentf("since (%d) is before the creation of tenant %q at %d, and a tenant's token cannot tell whether the name was "+
+			"re-created; read the tenant without since", since, t.name, view.createdAt)
+	case response.Tenant != nil:
 		return wire.InvalidArgumentf("tenant %q was deleted after since (%d), and re-created with ID %d at %d; read the new tenant without since",
 			t.name, since, view.tenant, view.createdAt)
 	}

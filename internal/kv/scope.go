@@ -5,13 +5,13 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// checkScope fails if a name was resolved to another tenant than that of the caller's token.
+// checkScope fails unless a name was resolved to the tenant of the caller's token. The error does not show whether another tenant has the name.
 func (s *Session) checkScope(resolution *wire.ControlResponse) error {
 	scope := s.scope
 	switch {
 	case resolution.TokenTenant != nil: // Only the node knows the tenant of a Go client's token.
 		scope = decodeTenant(resolution.TokenTenant)
-	case scope.ID == 0 || resolution.Tenant == nil || resolution.Tenant.Id == uint64(scope.ID):
+	case scope.ID == 0 || resolution.Tenant.GetId() == uint64(scope.ID):
 		return nil
 	}
 	if hlc.Timestamp(resolution.Timestamp) < scope.CreatedAt {
@@ -20,5 +20,5 @@ func (s *Session) checkScope(resolution *wire.ControlResponse) error {
 			scope.Name, scope.ID, resolution.Timestamp)
 	}
 	return wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND,
-		"the token is for tenant %q with ID %d, which was deleted; the tenant that was re-created under that name needs a new token", scope.Name, scope.ID)
+		"the token is for tenant %q with ID %d, which was deleted; a tenant that is re-created under that name needs a new token", scope.Name, scope.ID)
 }

@@ -190,7 +190,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "N3-token-holds-own-id", guard: test{"test/security", "TestTokenManagesNoSnapshotOfAnotherIncarnation"}, expected: `to match "tenant_not_found"`,
-		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsTenantToken && owner.Id != request.TenantId", "false"}},
+		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsTenantToken && owner.GetId() != request.TenantId", "false"}},
 	},
 	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,

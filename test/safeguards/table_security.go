@@ -7,7 +7,11 @@ const acceptedRevokedToken = `expected: "un\w+"\s+actual  : "ok"`
 var securitySafeguards = []safeguard{
 	{
 		name: "snapshot-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
-		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsReadAllToken != stored.IsFromReadAllToken", "false"}},
+		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsReadAllToken && !stored.IsFromReadAllToken", "false"}},
+	},
+	{
+		name: "snapshot-tenant-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
+		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsTenantToken && !stored.IsFromTenantToken", "false"}},
 	},
 	{
 		name: "revocation-from-peers", guard: test{"internal/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,

@@ -96,12 +96,14 @@ var namedAudiences = map[string]audience{
 
 	"OPERATION_PING": authenticated, "OPERATION_DIRECTORY": authenticated, "OPERATION_TRANSACTION": nodes, "OPERATION_FENCE": nodes,
 	"OPERATION_INSPECT_NODE": nodes, "OPERATION_REBUILD_STEP": nodes, "OPERATION_SURVEY_STATUS": monitors,
+	"OPERATION_SPLIT": nodes, "OPERATION_MERGE": nodes, "OPERATION_CHANGE_REPLICAS": nodes, "OPERATION_TRANSFER_LEADER": nodes, "OPERATION_UNSPECIFIED": nodes,
 	"OPERATION_TOKEN_SYNC": nodes, "OPERATION_PUT": writers, "OPERATION_DELETE": writers, "OPERATION_ATOMIC_BATCH": writers,
 	"OPERATION_GET": readers, "OPERATION_SCAN": readers, "OPERATION_HISTORY": readers, "OPERATION_READ_TIMESTAMP": readers,
 
 	"resolve_tenant": readers, "create_snapshot": readers, "delete_snapshot": readers, "list_snapshots": readers, "get_safe_point": readers,
 	"list_tenants": clusterReaders, "get_catalog_info": clusterReaders, "get_settings": clusterReaders, "get_tenant_rate": readers,
 	"get_status": monitors, "join": nodes, "report": nodes, "report_batch": nodes, "checkpoint": nodes, "prepare_rebuild": nodes,
+	"legacy_join": nodes, "legacy_report": nodes, "legacy_report_batch": nodes,
 }
 
 func findAudience(name protoreflect.Name) audience {

@@ -61,7 +61,8 @@ func TestReadAllTokenSharesSnapshotsOnlyWithItsRole(t *testing.T) {
 	billing, _ := f.createToken(client.RoleReadAll, "")
 	rotated, _ := f.createToken(client.RoleReadAll, "")
 	for _, test := range []struct{ creator, refused, permitted auth.Credentials }{
-		{administrator, billing, owner}, {owner, billing, owner}, {billing, owner, rotated}, {billing, owner, administrator},
+		{administrator, billing, administrator}, {administrator, owner, administrator},
+		{owner, billing, owner}, {billing, owner, rotated}, {billing, owner, administrator},
 	} {
 		viaClient, err := f.connect(test.creator).OpenTenant(tenant).CreateSnapshot(f.ctx, time.Hour)
 		require.NoError(t, err)
