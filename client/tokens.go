@@ -96,9 +96,13 @@ func (c *Client) RevokeTokenAndConfirm(ctx context.Context, id uint64) (Revocati
 	return Revocation{Token: convertToken(response.Tokens[0]), UnconfirmedNodes: convertSlice(response.UnconfirmedNodes, convertUnconfirmedNode)}, nil
 }
 
-// RevokeToken is [Client.RevokeTokenAndConfirm] without the list of unconfirmed nodes.
+// RevokeToken is [Client.RevokeTokenAndConfirm] that fails with [ErrOutcomeUnknown] unless every node has confirmed.
 func (c *Client) RevokeToken(ctx context.Context, id uint64) (TokenInfo, error) {
 	revocation, err := c.RevokeTokenAndConfirm(ctx, id)
+	if unconfirmed := revocation.UnconfirmedNodes; len(unconfirmed) > 0 {
+		err = wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN,
+			"token %d is revoked, but may still be accepted by the nodes that have not confirmed it: %+v", id, unconfirmed)
+	}
 	return revocation.Token, err
 }
 

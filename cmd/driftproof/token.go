@@ -119,13 +119,13 @@ func formatConfirmation(revocation client.Revocation) string {
 	for _, node := range revocation.UnconfirmedNodes {
 		fmt.Fprintf(&text, "  node %d at %s\n", node.ID, formatText(node.Address))
 	}
-	return text.String() + "Repeat the command to ask them again, or stop them.\n"
+	return text.String()
 }
 
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke ID",
-		Short: "Revoke a token, also on open connections, and name the nodes that have not confirmed it",
+		Short: "Revoke a token, also on open connections, and fail unless every node has confirmed it",
 		Args:  requireArguments,
 	}
 	flags := addClientFlags(command, defaultTimeout)
@@ -144,7 +144,10 @@ func newTokenRevokeCommand() *cobra.Command {
 				document.UnconfirmedNodes = append(document.UnconfirmedNodes, apijson.UnconfirmedNode(node))
 			}
 			fmt.Fprint(command.ErrOrStderr(), formatConfirmation(revocation))
-			return cluster.printResult(document, formatTokens(revocation.Token))
+			if err := cluster.printResult(document, formatTokens(revocation.Token)); err != nil || len(revocation.UnconfirmedNodes) == 0 {
+				return err
+			}
+			return errors.New("not every node has confirmed the revocation; repeat the command to ask them again, or stop them")
 		})
 	}
 	return command

@@ -19,7 +19,7 @@ const (
 
 // handleRequest executes OPERATION_TOKEN or OPERATION_TOKEN_SYNC. It blocks until the request's timeout at most.
 func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, request *wire.Request) *wire.Response {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.GetTimeout(), wire.DefaultTimeout))
+	ctx, cancel := context.WithTimeout(WithPrincipal(ctx, caller), cmp.Or(request.GetTimeout(), wire.DefaultTimeout))
 	defer cancel()
 	if request.Operation == wire.Operation_OPERATION_TOKEN_SYNC {
 		return a.replicator.handleSync(ctx, request.Value)
@@ -71,6 +71,7 @@ func (a *Authenticator) RevokeAndConfirm(ctx context.Context, caller *Principal,
 		return nil, err
 	}
 	a.logChange(caller, revoked)
+	ctx = WithPrincipal(ctx, nil) // The caller may have revoked its own token.
 	nodes, err := a.config.Peers.ListMembers(ctx)
 	if err != nil {
 		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "token %d is revoked, but no node has confirmed it: list the nodes: %v", id, err)

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -22,7 +23,7 @@ type guard struct {
 }
 
 // GuardStream returns submit, limited to what principal may do. It executes the token operations itself.
-// A revocation refuses every later request and leaves the stream open, so that earlier ones get their outcomes.
+// A revocation refuses every later request and the reads in progress. It leaves the stream open, so that writes get their outcomes.
 func (a *Authenticator) GuardStream(ctx context.Context, principal *Principal, submit batchconn.SubmitFunction) batchconn.SubmitFunction {
 	g := &guard{ctx: ctx, authenticator: a, principal: principal, submit: submit}
 	if !principal.permits(AccessRead, false) {
@@ -36,7 +37,8 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		respond = g.view.filterRoutes(respond)
 	}
 	revocation, permitted := g.principal.CheckRevocation(), requests[:0]
-	for _, request := range requests {
+	var reads []*wire.Request
+	for index, request := range requests {
 		err := revocation
 		if err == nil {
 			err = g.authorizeRequest(request)
@@ -50,12 +52,17 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
 		case g.principal.token != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
 			g.submitControl(request, respond)
+		case g.principal.token != nil && isRead(request):
+			reads = append(slices.Grow(reads, len(requests)-index), request)
 		default:
 			permitted = append(permitted, request)
 		}
 	}
 	if len(permitted) > 0 {
 		g.submit(permitted, respond)
+	}
+	if len(reads) > 0 {
+		g.submit(reads, func(response *wire.Response) { respond(g.principal.reauthorizeRead(response)) })
 	}
 }
 

@@ -161,7 +161,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		BootDirectory:     bootDirectory,
 		Clock:             p.clock,
 		Runtime:           task.NewRecyclingSystem(),
-		Caller:            pool,
+		Caller:            auth.GuardedCaller{Caller: pool},
 		Exchanger:         exchanger{dialOptions: p.dialOptions},
 		OpenNetwork:       p.openNetwork,
 		OnTokenLog:        p.observeTokenLog,

@@ -17,9 +17,7 @@ const (
 	// responseMargin is the end of the caller's timeout that is reserved for the node's tick
 	// and the response, so that the caller learns why the node held the request.
 	responseMargin = 50 * time.Millisecond
-	// maxAttemptTimeout bounds how long a node holds a request that its caller may have abandoned.
-	maxAttemptTimeout = time.Minute
-	minBackoff        = 2 * time.Millisecond
+	minBackoff     = 2 * time.Millisecond
 	// Every node calls the controller, so polls that did not slow with the cluster's size would keep the catalog from electing one.
 	controlBackoffPerNode = 2 * time.Millisecond
 	maxBackoff            = 32 * time.Millisecond
@@ -137,7 +135,7 @@ func (d *delivery) attemptAt(ctx context.Context, address string) (response *wir
 		d.receipt.address = address
 	}
 	request := d.request
-	request.TimeoutMs = uint32(min(d.deadline.Sub(d.now), maxAttemptTimeout).Milliseconds()) + 1
+	request.TimeoutMs = uint32(min(d.deadline.Sub(d.now), wire.MaxAttemptTimeout).Milliseconds()) + 1
 	request.IsFirstAttempt = d.ownsRequestID && !d.isUnresolved
 	response, err := d.router.caller.Call(ctx, address, request)
 	if err != nil {

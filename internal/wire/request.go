@@ -9,6 +9,9 @@ import (
 // DefaultTimeout bounds a request whose caller has set no timeout or deadline.
 const DefaultTimeout = 5 * time.Second
 
+// MaxAttemptTimeout bounds how long a node holds a request, whose caller may have abandoned it or lost its token.
+const MaxAttemptTimeout = time.Minute
+
 // IsSheddable reports whether an overloaded node may refuse the request. The catalog's and
 // administrative requests are exempt, because cleanup and rebalancing must continue under overload.
 func (r *Request) IsSheddable() bool {
@@ -29,5 +32,7 @@ func (r *Request) IsWrite() bool {
 // MeasurePayload returns the bytes of the value, and of the keys and values of the steps.
 func (r *Request) MeasurePayload() int { return len(r.Value) + measureSteps(r.Steps) }
 
-// GetTimeout returns TimeoutMs as a duration. 0 selects the receiver's default.
-func (r *Request) GetTimeout() time.Duration { return time.Duration(r.TimeoutMs) * time.Millisecond }
+// GetTimeout returns TimeoutMs as a duration of at most MaxAttemptTimeout. 0 selects the receiver's default.
+func (r *Request) GetTimeout() time.Duration {
+	return min(time.Duration(r.TimeoutMs)*time.Millisecond, MaxAttemptTimeout)
+}

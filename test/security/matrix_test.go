@@ -224,7 +224,7 @@ func TestEveryEndpointWithEveryCredential(t *testing.T) {
 	credentials["other-tenant"], _ = f.createToken(client.RoleReadWrite, "other")
 	var revokedID uint64
 	credentials["revoked"], revokedID = f.createToken(client.RoleAdmin, "")
-	_, err := f.admin.RevokeToken(f.ctx, revokedID)
+	_, err := f.admin.RevokeTokenAndConfirm(f.ctx, revokedID)
 	require.NoError(t, err)
 	require.Len(t, credentials, len(strings.Fields(string(everyone))))
 

@@ -14,7 +14,7 @@ func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{})
 	revoked, revokedID := f.createToken(client.RoleMonitor, "")
-	_, err := f.admin.RevokeToken(f.ctx, revokedID)
+	_, err := f.admin.RevokeTokenAndConfirm(f.ctx, revokedID)
 	require.NoError(t, err)
 	valid, _ := f.createToken(client.RoleMonitor, "")
 	_, err = f.admin.CheckReplicas(f.ctx, testTimeout) // It waits until every replica, and so any later leader, has applied the tokens.

@@ -74,12 +74,17 @@ func (f *fixture) revokeUntilConfirmed(id uint64, expected ...*localcluster.Node
 
 // runCommand returns the standard output and error of a command that succeeds.
 func (f *fixture) runCommand(token string, arguments ...string) string {
+	return f.requireExitStatus(0, token, arguments...)
+}
+
+// requireExitStatus returns the standard output and error of a command.
+func (f *fixture) requireExitStatus(expected int, token string, arguments ...string) string {
 	command := exec.CommandContext(f.ctx, clustertest.BuildBinary(f.t), arguments...)
 	command.Env = []string{
 		"DRIFTPROOF_ENDPOINTS=" + strings.Join(f.Endpoints(), ","), "DRIFTPROOF_CA_FILE=" + f.Security.CAFile, "DRIFTPROOF_TOKEN=" + token,
 	}
 	output, err := command.CombinedOutput()
-	require.NoError(f.t, err, "%v: %s", arguments, output)
+	require.Equal(f.t, expected, command.ProcessState.ExitCode(), "%v: %v: %s", arguments, err, output)
 	return string(output)
 }
 
@@ -102,8 +107,8 @@ func TestEveryInterfaceNamesTheUnconfirmedNodes(t *testing.T) {
 	code, body := f.sendHTTP(running, administrator, "DELETE /v1/tokens/"+revoked.Token)
 	require.Equal(t, "invalid_argument", code)
 	require.NotContains(t, body, revoked.Token)
-	require.Contains(t, f.runCommand(administrator.Token, "token", "revoke", fmt.Sprint(id), "-o", "json"), expected)
-	require.Contains(t, f.runCommand(administrator.Token, "token", "revoke", fmt.Sprint(id)),
+	require.Contains(t, f.requireExitStatus(1, administrator.Token, "token", "revoke", fmt.Sprint(id), "-o", "json"), expected)
+	require.Contains(t, f.requireExitStatus(1, administrator.Token, "token", "revoke", fmt.Sprint(id)),
 		fmt.Sprintf("node %d at %s\n", stoppedID, stopped.Address))
 	connection, err := grpc.NewClient(running.Address, administrator.DialOptions()...)
 	require.NoError(t, err)
@@ -126,7 +131,8 @@ func TestRevocationReachesNodeThatIsCutOffFromTheCatalog(t *testing.T) {
 
 	f.blockPeers(isolated, f.Nodes...)
 	_, err := f.admin.RevokeToken(f.ctx, id)
-	require.NoError(t, err)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, isolated.Address)
 	replacement, _ := f.createToken(client.RoleMonitor, "")
 	require.Equal(t, "ok", f.probeToken(isolated, credentials), "no message can reach the node")
 

@@ -44,7 +44,7 @@ func TestRevocationReachesOpenStreamsAndSurvivesRestart(t *testing.T) {
 	require.NoError(t, callReflection())
 
 	for range 2 {
-		_, err = f.admin.RevokeToken(f.ctx, id)
+		_, err = f.admin.RevokeTokenAndConfirm(f.ctx, id)
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool {
