@@ -36,6 +36,9 @@ func NewFile(fileSystem vfs.FS, directory, diskToken string) *File {
 	return &File{fileSystem: fileSystem, path: fileSystem.PathJoin(directory, diskToken+fileSuffix)}
 }
 
+// GetPath returns the path of the record.
+func (f *File) GetPath() string { return f.path }
+
 // Load returns what was last saved in this boot, or nil.
 func (f *File) Load() (*wire.Witness, *wire.BootRecord, error) {
 	file, err := f.fileSystem.Open(f.path)

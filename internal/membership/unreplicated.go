@@ -12,9 +12,12 @@ const minReplicatedNodeCount = 3
 // a sole voter trust its disk: that could otherwise be from before the cluster grew. It takes no lock.
 func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedSmall.Load() }
 
+// IsReplicated reports whether the address book has enough nodes for a second voter.
+func (m *Member) IsReplicated() bool { return len(m.config.Router.ListNodes()) >= minReplicatedNodeCount }
+
 // confirmClusterSize asks every seed and every known node, until they have all answered or one knows a third node.
 func (m *Member) confirmClusterSize(ctx context.Context) error {
-	isUndecided := func() bool { return !m.IsUnreplicated() && len(m.config.Router.ListNodes()) < minReplicatedNodeCount }
+	isUndecided := func() bool { return !m.IsUnreplicated() && !m.IsReplicated() }
 	for interval := minPollInterval; isUndecided(); interval = min(2*interval, maxPollInterval) {
 		nodes, isComplete := m.config.Router.ListNodes(), true
 		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))

@@ -72,6 +72,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ValueFiles, if set, may link segments, and returns their files once it no longer needs them.
 	ValueFiles *valuefile.Store
+	// MustExist makes Open refuse a directory without a log, instead of creating one.
+	MustExist bool
 }
 
 // Log is safe for concurrent use, except that calls of Sync, Truncate and Close
@@ -117,7 +119,7 @@ func Open(directory string, options Options) (*Log, error) {
 		valueFiles:   options.ValueFiles,
 		groups:       map[GroupID]*Group{},
 	}
-	if err := l.load(cmp.Or(options.Logger, slog.Default())); err != nil {
+	if err := l.load(cmp.Or(options.Logger, slog.Default()), options.MustExist); err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", directory, err), l.closeFiles())
 	}
 	return l, nil

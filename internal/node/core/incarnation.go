@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/node/datadir"
 	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -40,9 +41,9 @@ type incarnation struct {
 	// These are set in this order. After a failed open, the later ones are nil.
 	engine     *mvcc.Engine
 	log        *raftlog.Log
+	bootMemory *bootmemory.File
 	network    Network
 	clock      *clustertime.Clock
-	bootMemory *bootmemory.File
 	store      *store.Store
 	controller *controller.Controller
 
@@ -80,20 +81,19 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 
 func (c *incarnation) open() (err error) {
 	config, directory := &c.node.config, c.node.directory
-	if err := directory.CreateStorage(c.bootstrapEngine); err != nil {
+	if err := directory.CreateStorage(c.bootstrapStorage); err != nil {
 		return fmt.Errorf("create the storage in %s: %w", config.DataDirectory, err)
 	}
-	if c.engine, err = c.openEngine(directory.EnginePath()); err != nil {
-		return err
+	if err := c.openStorage(); err != nil {
+		return fmt.Errorf("%w; if files are missing or damaged, %s", err, datadir.RecoveryHint)
 	}
-	logOptions := raftlog.Options{FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles()}
-	if c.log, err = raftlog.Open(directory.LogPath(), logOptions); err != nil {
+	c.bootMemory = bootmemory.NewFile(config.BootFS, config.BootDirectory, directory.Identity().DiskToken)
+	if err := c.checkSoleVoterDisk(c.tasks.ctx); err != nil {
 		return err
 	}
 	c.network = config.OpenNetwork(NetworkConfig{
 		Self: c.id, ClusterID: c.node.ClusterID(), ResolveAddress: c.node.member.ResolveAddress, Handler: c, Logger: c.logger,
 	})
-	c.bootMemory = bootmemory.NewFile(config.BootFS, config.BootDirectory, directory.Identity().DiskToken)
 	c.clock = clustertime.New(clustertime.Config{
 		Self: c.id, Source: config.Clock, MaxClockSkew: config.MaxClockSkew, MaxCeilingLead: lease.ComputeMaxCeilingLead(config.MaxClockSkew),
 		ListNodes: c.node.member.ListActiveNodes, DrawSeed: config.Runtime.Uint64,
@@ -136,15 +136,34 @@ func (c *incarnation) open() (err error) {
 	return nil
 }
 
-func (c *incarnation) openEngine(path string) (*mvcc.Engine, error) {
-	options := c.node.config.Engine
-	options.FS, options.Logger, options.OnFatal = c.node.config.FS, c.logger, c.tasks.fail
-	return mvcc.Open(path, options)
+// openStorage creates nothing: a store that has lost its files must not pass for a new one.
+func (c *incarnation) openStorage() (err error) {
+	config, directory := &c.node.config, c.node.directory
+	if c.engine, err = mvcc.OpenExisting(directory.EnginePath(), c.makeEngineOptions()); err != nil {
+		return err
+	}
+	c.log, err = raftlog.Open(directory.LogPath(), raftlog.Options{
+		FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles(), MustExist: true,
+	})
+	return err
 }
 
-// bootstrapEngine creates an engine with the node's initial replicas. Only a founder has any.
-func (c *incarnation) bootstrapEngine(path string) error {
-	engine, err := c.openEngine(path)
+func (c *incarnation) makeEngineOptions() mvcc.Options {
+	options := c.node.config.Engine
+	options.FS, options.Logger, options.OnFatal = c.node.config.FS, c.logger, c.tasks.fail
+	return options
+}
+
+// bootstrapStorage creates an empty log, and an engine with the node's initial replicas. Only a founder has any.
+func (c *incarnation) bootstrapStorage(enginePath, logPath string) error {
+	log, err := raftlog.Open(logPath, raftlog.Options{FS: c.node.config.FS, Logger: c.logger})
+	if err != nil {
+		return err
+	}
+	if err := log.Close(); err != nil {
+		return err
+	}
+	engine, err := mvcc.Open(enginePath, c.makeEngineOptions())
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func openDirectory(t *testing.T, fileSystem vfs.FS) *Directory {
 // createStorage stores content in the engine, and fails if the engine already has any.
 func createStorage(t *testing.T, directory *Directory, content string) {
 	t.Helper()
-	require.NoError(t, directory.CreateStorage(func(enginePath string) error {
+	require.NoError(t, directory.CreateStorage(func(enginePath, _ string) error {
 		names, err := directory.fileSystem.List(enginePath)
 		require.NoError(t, err)
 		require.Equal(t, []string{ownerName}, names)

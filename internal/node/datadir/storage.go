@@ -18,7 +18,8 @@ const (
 	// earlierQuarantineName holds the quarantine that a restored copy of the same node ID has found beside it.
 	earlierQuarantineName = "earlier-quarantine"
 
-	recoveryHint = "restore the whole data directory, or empty it so that the node rejoins under a new ID"
+	// RecoveryHint names the remedies for an incomplete data directory.
+	RecoveryHint = "restore the whole data directory, or empty it so that the node rejoins under a new ID"
 )
 
 var storageNames = [...]string{engineName, logName}
@@ -30,9 +31,9 @@ func (d *Directory) EnginePath() string { return d.getPath(engineName) }
 func (d *Directory) LogPath() string { return d.getPath(logName) }
 
 // CreateStorage creates the engine and log directories, unless the identity already has them. It calls
-// populate with an empty staging directory for the engine, which populate must leave durable and closed.
+// populate with an empty staging directory for each, which populate must leave durable and closed.
 // After a crash either nothing was created or all of it was, so populate never sees existing data.
-func (d *Directory) CreateStorage(populate func(enginePath string) error) error {
+func (d *Directory) CreateStorage(populate func(enginePath, logPath string) error) error {
 	if d.Identity().HasStorage {
 		return nil
 	}
@@ -48,7 +49,7 @@ func (d *Directory) CreateStorage(populate func(enginePath string) error) error 
 			return err
 		}
 	}
-	if err := populate(d.getPath(engineName + stagingSuffix)); err != nil {
+	if err := populate(d.getPath(engineName+stagingSuffix), d.getPath(logName+stagingSuffix)); err != nil {
 		return err
 	}
 	if err := d.update(func(identity *wire.Identity) { identity.HasStorage = true }); err != nil {
@@ -66,7 +67,7 @@ func (d *Directory) finishStorage() error {
 			if exists, err := checkExists(d.fileSystem, path); err != nil {
 				return err
 			} else if exists {
-				return fmt.Errorf("%s/ exists, but the %s file is missing or does not record it: %s", name, identityName, recoveryHint)
+				return fmt.Errorf("%s/ exists, but the %s file is missing or does not record it: %s", name, identityName, RecoveryHint)
 			}
 			continue
 		}
@@ -75,13 +76,13 @@ func (d *Directory) finishStorage() error {
 		}
 		owner, err := readRecord(d.fileSystem, d.fileSystem.PathJoin(path, ownerName))
 		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s/ of node %d is missing or was emptied: %s", name, identity.NodeId, recoveryHint)
+			return fmt.Errorf("%s/ of node %d is missing or was emptied: %s", name, identity.NodeId, RecoveryHint)
 		} else if err != nil {
 			return err
 		}
 		if string(owner) != identity.DiskToken {
 			return fmt.Errorf("%s/ belongs to disk token %s, but node %d has disk token %s: %s",
-				name, owner, identity.NodeId, identity.DiskToken, recoveryHint)
+				name, owner, identity.NodeId, identity.DiskToken, RecoveryHint)
 		}
 	}
 	return nil

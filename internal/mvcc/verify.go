@@ -1,0 +1,45 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// OpenExisting is Open for an engine that has been created and flushed. It refuses an incomplete directory, and leaves that unchanged.
+// Open would take a directory without Pebble's empty marker files for a new one, and delete its tables as obsolete.
+func OpenExisting(directory string, options Options) (*Engine, error) {
+	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
+	pebbleOptions := e.makePebbleOptions()
+	pebbleOptions.ReadOnly, pebbleOptions.DisableTableStats = true, true
+	var err error
+	if e.db, err = pebble.Open(directory, pebbleOptions); err == nil {
+		err = errors.Join(e.verifyFiles(), e.db.Close())
+	}
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return nil, fmt.Errorf("the storage engine in %s lacks its empty file marker.manifest.*", directory)
+	} else if err != nil {
+		return nil, fmt.Errorf("verify the storage engine in %s: %w", directory, err)
+	}
+	return Open(directory, options)
+}
+
+// verifyFiles checks the format key and the sizes of the blob files. Pebble has checked those of the tables.
+func (e *Engine) verifyFiles() error {
+	for blob := range e.db.DebugCurrentVersion().BlobFiles.All() {
+		name := blob.Physical.FileNum.String() + ".blob"
+		info, err := e.options.FS.Stat(e.options.FS.PathJoin(e.directory, name))
+		if err != nil {
+			return err
+		}
+		if uint64(info.Size()) != blob.Physical.Size {
+			return fmt.Errorf("%s has %d bytes, expected %d", name, info.Size(), blob.Physical.Size)
+		}
+	}
+	_, closer, err := e.db.Get(makeMetadataKey(tagFormat))
+	if err != nil {
+		return fmt.Errorf("read the storage format version: %w", err)
+	}
+	return closer.Close()
+}
