@@ -37,7 +37,8 @@ func (c *Client) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 	return convertSlice(snapshots, convertSnapshot), wrapError(ctx, err)
 }
 
-// CreateSnapshot is [Client.CreateSnapshot] for this tenant only. With [At] it also holds a tenant that was deleted since.
+// CreateSnapshot is [Client.CreateSnapshot] for this tenant only. With [At] the tenant may have been deleted since.
+// A timestamp outside its lifetime fails with [ErrTenantNotFound]; [Client.TenantAt] opens the tenant that had the name then.
 func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, options ...ReadOption) (Snapshot, error) {
 	snapshot, err := t.handle.CreateSnapshot(ctx, ttl, mergeReadOptions(options).At, hasExactOption(options))
 	return Snapshot(snapshot), wrapError(ctx, err)

@@ -40,7 +40,7 @@ above what its tenant is already permitted. So the stored record has just the ho
 a GC interval, and is not written by a create. A node can apply any committed version of it, however late.
 
 A snapshot at an explicit timestamp holds the tenant that had the name at that timestamp, because reads by name see that one
-(N3). Holding the current ID would let its predecessor be purged (`TestSnapshotBeforeRecreationHoldsThePredecessor`).
+(N3). Holding the current ID would let its predecessor be purged (`TestSnapshotHoldsOnlyTheRequestedTenant`).
 
 A snapshot without a timestamp takes its transaction's read timestamp, which is above the fresh timestamp of its span (T9).
 Taking the fresh timestamp itself could fail forever where asking 4,000 shards takes longer than a short retention.

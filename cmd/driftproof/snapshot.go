@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -39,20 +38,16 @@ func addSnapshotFlags(command *cobra.Command) snapshotFlags {
 	}
 }
 
-// runOnScope selects the cluster, the tenant that has the name now, or else the one that had it at --at.
+// runOnScope selects the cluster, or the tenant that had the name at --at, or else has it now.
 func (f snapshotFlags) runOnScope(command *cobra.Command, run func(context.Context, printer, snapshotScope) error) error {
 	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
-		at := getAtFlag(command)
 		if !f.tenant.isGiven() {
 			return run(ctx, cluster.printer, cluster.Client)
 		}
 		if err := f.tenant.requireName(); err != nil {
 			return err
 		}
-		tenant, err := f.tenant.openTenant(ctx, cluster.Client, 0)
-		if at != 0 && errors.Is(err, client.ErrTenantNotFound) {
-			tenant, err = f.tenant.openTenant(ctx, cluster.Client, at)
-		}
+		tenant, err := f.tenant.openTenant(ctx, cluster.Client, getAtFlag(command))
 		if err != nil {
 			return err
 		}

@@ -126,15 +126,17 @@ func TestTenantSnapshotHoldsOnlyItsTenantAndOutlivesIt(t *testing.T) {
 	})
 }
 
-func TestSnapshotBeforeRecreationHoldsThePredecessor(t *testing.T) {
+func TestSnapshotHoldsOnlyTheRequestedTenant(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		predecessor := f.createTenant("acme")
 		deletedAt := f.deleteTenant(predecessor.Id)
 		successor := f.createTenant("acme")
-		_, err := f.createSnapshot(successor.Id, time.Hour, deletedAt-1)
+		for _, at := range []hlc.Timestamp{deletedAt - 1, deletedAt} {
+			_, err := f.createSnapshot(successor.Id, time.Hour, at)
+			requireCode(f, wire.Code_CODE_TENANT_NOT_FOUND, err)
+		}
+		_, err := f.createSnapshot(predecessor.Id, time.Hour, deletedAt-1)
 		require.NoError(f, err)
-		_, err = f.createSnapshot(successor.Id, time.Hour, deletedAt)
-		requireCode(f, wire.Code_CODE_TENANT_NOT_FOUND, err)
 		safePoint := f.advanceFor(2 * retention)
 		require.Equal(f, deletedAt-1, catalog.GetTenantSafePoint(safePoint, keyspace.TenantID(predecessor.Id)))
 		require.Len(f, safePoint.Holds, 1)

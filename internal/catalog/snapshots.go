@@ -17,7 +17,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		return nil, err
 	}
 	// A failure here is reported only if the request is not a repeat of one that succeeded.
-	lowerBound, heldTenant, prepareErr := c.prepareSnapshot(ctx, origin, request)
+	lowerBound, prepareErr := c.prepareSnapshot(ctx, origin, request)
 	if prepareErr != nil && ctx.Err() != nil {
 		return nil, prepareErr
 	}
@@ -38,7 +38,7 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 				// A majority has accepted readAt, whereas this node's clock may be far ahead (T6).
 				ExpiresAt: uint64(min(t.clock.Timestamp(), t.readAt.Add(c.config.MaxClockSkew)).Add(ttl)),
 			},
-			HeldTenantId: heldTenant, ExpiresRunningNs: t.root.RunningNs + int64(ttl),
+			HeldTenantId: request.TenantId, ExpiresRunningNs: t.root.RunningNs + int64(ttl),
 			IsFromTenantToken: origin.IsTenantToken, IsFromReadAllToken: origin.IsReadAllToken,
 		}
 		if err := t.checkSnapshot(stored); err != nil {
@@ -58,46 +58,34 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 	return result.Snapshot, nil
 }
 
-// prepareSnapshot returns the timestamp that the snapshot's transaction must read above, and the tenant to hold.
-func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, heldTenant uint64, err error) {
+// prepareSnapshot returns the timestamp that the snapshot's transaction must read above. It refuses a tenant that did not exist at request.At.
+func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, err error) {
 	at, after := hlc.Timestamp(request.At), origin.After
 	if request.TenantId == 0 {
 		if at == 0 && !request.AfterIsFresh {
 			after, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), after)
 		}
-		return max(after, at), 0, cmp.Or(err, c.checkAfterRestore(ctx, at))
+		return max(after, at), cmp.Or(err, c.checkAfterRestore(ctx, at))
 	}
 	item, readAt, err := c.readItem(ctx, makeIDKey(tenantPrefix, request.TenantId), 0, after)
 	if item == nil && err == nil && at != 0 {
-		return max(readAt, at), request.TenantId, c.checkDeletedTenant(ctx, origin, request, readAt)
+		return max(readAt, at), c.checkDeletedTenant(ctx, origin, request, readAt)
 	}
 	if item == nil {
-		return 0, 0, cmp.Or(err, describeMissingTenant(request.TenantId))
+		return 0, cmp.Or(err, describeMissingTenant(request.TenantId))
 	}
 	if at == 0 {
-		lowerBound, err = c.config.Router.ReadFreshTimestamp(ctx, keyspace.TenantSpan(keyspace.TenantID(request.TenantId)), after)
-		return lowerBound, request.TenantId, err
+		return c.config.Router.ReadFreshTimestamp(ctx, keyspace.TenantSpan(keyspace.TenantID(request.TenantId)), after)
 	}
 	index, err := decodeItem[wire.Tenant](item)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
-	// Reads at an earlier timestamp see the tenant that had the name then (N3).
 	owner, _, err := c.ResolveTenant(ctx, index.Name, at, 0)
-	if err != nil {
-		return 0, 0, err
+	if err == nil && owner.GetId() != request.TenantId {
+		err = describeAbsenceAtSnapshot(request)
 	}
-	if origin.IsTenantToken && owner.GetId() != request.TenantId { // The error does not show whether another tenant had the name.
-		return 0, 0, describeAbsenceAtSnapshot(request)
-	}
-	if owner == nil { // No shard could be held, so reads at the snapshot would later be below_watermark.
-		return 0, 0, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "no tenant is named %q at snapshot timestamp %d", index.Name, at)
-	}
-	// A higher ID is a successor, created since the first read.
-	if keyspace.TenantID(owner.Id).Sequence() > keyspace.TenantID(request.TenantId).Sequence() {
-		return 0, 0, describeAbsenceAtSnapshot(request)
-	}
-	return max(readAt, at), owner.Id, nil
+	return max(readAt, at), err
 }
 
 // checkDeletedTenant reports why request cannot hold its tenant, which no longer exists at timestamp now.
@@ -189,17 +177,23 @@ func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keysp
 	var snapshots []*wire.Snapshot
 	for _, stored := range t.listSnapshots() {
 		if isInScope(stored, origin, uint64(tenant)) && !t.hasExpired(stored) {
-			snapshots = append(snapshots, stored.Snapshot)
+			snapshot := stored.Snapshot.CloneVT()
+			snapshot.TenantId = getHeldTenant(stored)
+			snapshots = append(snapshots, snapshot)
 		}
 	}
 	slices.SortFunc(snapshots, func(a, b *wire.Snapshot) int { return cmp.Compare(a.Id, b.Id) })
 	return snapshots, t.readAt, t.err
 }
 
-// isInScope reports whether a request for tenant reaches stored. One for the whole cluster reaches every snapshot, because a
-// deleted tenant has no name. A tenant's token reaches none that holds a predecessor, even if it was created through the tenant.
+// isInScope reports whether a request for tenant reaches stored. One for the whole cluster reaches every snapshot, because a deleted tenant has no name.
 func isInScope(stored *wire.SnapshotRecord, origin Origin, tenant uint64) bool {
-	return (tenant == 0 || stored.Snapshot.TenantId == tenant) && (!origin.IsTenantToken || stored.HeldTenantId == tenant)
+	return (tenant == 0 && !origin.IsTenantToken) || (tenant != 0 && getHeldTenant(stored) == tenant)
+}
+
+// getHeldTenant returns the tenant ID to report for stored. In a record of cluster version 2 or below, Snapshot.TenantId may be a successor's.
+func getHeldTenant(stored *wire.SnapshotRecord) uint64 {
+	return cmp.Or(stored.HeldTenantId, stored.Snapshot.TenantId)
 }
 
 // hasExpired requires the TTL to have elapsed by the running time, and by every clock within the skew bound.

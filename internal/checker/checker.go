@@ -76,7 +76,6 @@ func Check(h *history.History, options Options) *Report {
 	tenants, snapshots := groupByTenant(h.Records, &options, &report.Defects)
 	linkIncarnations(tenants, &found)
 	checkCallsByName(tenants, &found)
-	snapshots.resolveHeldTenants(tenants)
 	runInParallel(tenants, (*tenant).indexWatermarks)
 	runInParallel(tenants, func(t *tenant) { t.checkAll(snapshots) })
 

@@ -98,15 +98,24 @@ func TestCleanupRules(t *testing.T) {
 	})
 }
 
-// A tenant's snapshot from before its creation holds the tenant that had the name then (N3).
-func TestSnapshotBeforeCreationRules(t *testing.T) {
+// A tenant's snapshot holds only that ID (N3).
+func TestSnapshotAcrossARecreationRules(t *testing.T) {
 	cleanup := []Promise{Cleanup}
 	runRules(t, []rule{
+		{"snapshot precedes its tenant's creation", cleanup, func(b *builder) func() {
+			put := b.put("a")
+			b.deleteTenant()
+			b.createTenant()
+			snapshot := b.createSnapshotAt(put.Timestamp)
+			successor := snapshot.Tenant
+			snapshot.Tenant = put.Tenant
+			return func() { snapshot.Tenant = successor }
+		}},
 		{"read of the predecessor is refused", cleanup, func(b *builder) func() {
 			put := b.put("a")
 			b.deleteTenant()
 			b.createTenant()
-			b.createSnapshotAt(put.Timestamp)
+			b.createSnapshotAt(put.Timestamp).Tenant = put.Tenant
 			b.advance(2 * testRetention)
 			get := b.get("a", put.Timestamp, nil)
 			fail(get, wire.Code_CODE_BELOW_WATERMARK)
@@ -116,20 +125,22 @@ func TestSnapshotBeforeCreationRules(t *testing.T) {
 			put := b.put("a")
 			b.deleteTenant()
 			b.createTenant()
-			b.createSnapshotAt(put.Timestamp)
+			b.createSnapshotAt(put.Timestamp).Tenant = put.Tenant
 			b.advance(2 * testRetention)
 			second := b.createSnapshotAt(put.Timestamp - 1)
+			second.Tenant = put.Tenant
 			fail(second, wire.Code_CODE_BELOW_WATERMARK)
 			return func() { second.At++ }
 		}},
 		{"read is refused at a cluster snapshot with the same timestamp", cleanup, func(b *builder) func() {
-			at := b.deleteTenant().Timestamp
+			put := b.put("a")
+			b.deleteTenant()
 			b.createTenant()
-			b.createSnapshotAt(at)
-			second := b.createSnapshotAt(at)
+			snapshot := b.createSnapshotAt(put.Timestamp)
+			snapshot.Tenant = put.Tenant
 			b.advance(2 * testRetention)
-			fail(b.get("a", at, nil), wire.Code_CODE_BELOW_WATERMARK)
-			return func() { second.Tenant = 0 }
+			fail(b.get("a", put.Timestamp, nil), wire.Code_CODE_BELOW_WATERMARK)
+			return func() { snapshot.Tenant = 0 }
 		}},
 		{"snapshot is created below the predecessor's watermark", []Promise{ExactReads}, func(b *builder) func() {
 			put := b.put("a")
@@ -138,7 +149,7 @@ func TestSnapshotBeforeCreationRules(t *testing.T) {
 			b.deleteTenant()
 			b.createTenant()
 			b.observeWatermark(put.Timestamp + 1)
-			b.createSnapshotAt(put.Timestamp)
+			b.createSnapshotAt(put.Timestamp).Tenant = put.Tenant
 			return func() { watermark.Timestamp++ }
 		}},
 		{"snapshot is created below the tenant's own watermark", []Promise{ExactReads}, func(b *builder) func() {
@@ -146,7 +157,7 @@ func TestSnapshotBeforeCreationRules(t *testing.T) {
 			createdAt := b.createTenant().Timestamp
 			b.advance(2 * testRetention)
 			b.observeWatermark(createdAt + 1)
-			snapshot := b.createSnapshotAt(createdAt - 1)
+			snapshot := b.createSnapshotAt(createdAt + 1)
 			return func() { snapshot.At, snapshot.Timestamp = createdAt, createdAt }
 		}},
 	})

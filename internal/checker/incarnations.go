@@ -49,24 +49,14 @@ func linkIncarnations(tenants []*tenant, found *results) {
 	}
 }
 
-// findTarget returns the tenant that t's record r reads or holds at timestamp at. A snapshot from before t's
-// creation holds the tenant that had the name then (N3). The result is nil unless the history proves which one did.
-func (t *tenant) findTarget(r *history.Record, at hlc.Timestamp) *tenant {
-	if r.Kind != history.KindCreateSnapshot || t.creation == nil || at >= t.creation.Timestamp {
-		return t
-	}
-	for previous := t.predecessor; previous != nil; previous = previous.predecessor {
-		if previous.deletion != nil && previous.creation.Timestamp <= at && at < previous.deletion.Timestamp {
-			return previous
-		}
-	}
-	return nil
-}
-
 // checkWithinLifetime checks an applied write or a served read against created_at and deleted_at (N2, N3).
 func (t *tenant) checkWithinLifetime(r *history.Record, timestamp hlc.Timestamp) {
 	if t.creation != nil && r.At == 0 && timestamp <= t.creation.Timestamp {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d is not above the tenant's created_at %d",
+			timestamp, t.creation.Timestamp), t.creation, r)
+	}
+	if t.creation != nil && r.Kind == history.KindCreateSnapshot && r.At != 0 && timestamp < t.creation.Timestamp {
+		t.results.violate(Cleanup, fmt.Sprintf("a snapshot was created at timestamp %d, below the tenant's created_at %d",
 			timestamp, t.creation.Timestamp), t.creation, r)
 	}
 	switch {

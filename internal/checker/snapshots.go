@@ -10,11 +10,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// snapshotIndex is read-only once resolveHeldTenants has run.
+// snapshotIndex is read-only once every record has been added.
 type snapshotIndex struct {
 	byTimestamp map[hlc.Timestamp][]*history.Record
-	// heldTenants has the tenant that each tenant's snapshot holds, where the history shows it.
-	heldTenants map[*history.Record]*tenant
 	// releases holds the earliest invocation of a delete, by snapshot ID.
 	releases map[uint64]history.Time
 	// unknownExact are the exact snapshots whose creation has an unknown outcome.
@@ -26,7 +24,6 @@ type snapshotIndex struct {
 func newSnapshotIndex() *snapshotIndex {
 	return &snapshotIndex{
 		byTimestamp: map[hlc.Timestamp][]*history.Record{},
-		heldTenants: map[*history.Record]*tenant{},
 		releases:    map[uint64]history.Time{},
 	}
 }
@@ -47,19 +44,12 @@ func (s *snapshotIndex) add(r *history.Record) {
 	}
 }
 
-// resolveHeldTenants requires that linkIncarnations has run.
-func (s *snapshotIndex) resolveHeldTenants(tenants []*tenant) {
-	for _, t := range tenants {
-		for _, r := range t.records {
-			if r.Kind == history.KindCreateSnapshot && r.IsServed() {
-				s.heldTenants[r] = t.findTarget(r, r.Timestamp)
-			}
-		}
-	}
+func (t *tenant) isInScopeOf(snapshot *history.Record) bool {
+	return snapshot.Tenant == keyspace.CatalogTenant || snapshot.Tenant == t.records[0].Tenant
 }
 
 // findHolder returns a snapshot that certainly held target at timestamp at until r returned, or nil.
-// Only a cluster snapshot holds a nil target. An exact snapshot counts only if acceptsExact.
+// An exact snapshot counts only if acceptsExact.
 // The snapshot may be younger than r: its creation shows that the safe point had not passed it.
 func (s *snapshotIndex) findHolder(r *history.Record, target *tenant, at hlc.Timestamp, acceptsExact bool, options *Options) *history.Record {
 	for _, snapshot := range s.byTimestamp[at] {
@@ -67,8 +57,7 @@ func (s *snapshotIndex) findHolder(r *history.Record, target *tenant, at hlc.Tim
 		if released, isFound := s.releases[snapshot.SnapshotID]; isFound {
 			end = min(end, released)
 		}
-		holdsTarget := snapshot.Tenant == keyspace.CatalogTenant || (target != nil && s.heldTenants[snapshot] == target)
-		if holdsTarget && (acceptsExact || !snapshot.IsExact) && options.precedes(r.Returned, end) {
+		if target.isInScopeOf(snapshot) && (acceptsExact || !snapshot.IsExact) && options.precedes(r.Returned, end) {
 			return snapshot
 		}
 	}
@@ -79,12 +68,7 @@ func (s *snapshotIndex) findHolder(r *history.Record, target *tenant, at hlc.Tim
 // A snapshot that began later can only be a renewal. An ended one counts, because no deadline bounds when a shard learns of the end.
 func (s *snapshotIndex) mayHoldExactly(target *tenant, at hlc.Timestamp) bool {
 	mayHold := func(snapshot *history.Record) bool {
-		isInScope := snapshot.Tenant == keyspace.CatalogTenant
-		// A snapshot that is created through a successor holds the tenant that had the name (N3).
-		for t := target; t != nil; t = t.successor {
-			isInScope = isInScope || t.records[0].Tenant == snapshot.Tenant
-		}
-		return snapshot.IsExact && isInScope && target.watermarks.findHighestBefore(snapshot.Invoked, target.options).timestamp <= at
+		return snapshot.IsExact && target.isInScopeOf(snapshot) && target.watermarks.findHighestBefore(snapshot.Invoked, target.options).timestamp <= at
 	}
 	return slices.ContainsFunc(s.byTimestamp[at], mayHold) || slices.ContainsFunc(s.unknownExact, func(snapshot *history.Record) bool {
 		// Without At, the client may repeat the creation for one TTL, and no record has the timestamp.

@@ -53,7 +53,7 @@ func (t *tenant) findKey(name string) *key {
 }
 
 // checkAll runs in passes, because each needs what the earlier ones learned from all records.
-// It reads the watermarks of t's predecessors, so indexWatermarks must have run for every tenant.
+// indexWatermarks must have run.
 func (t *tenant) checkAll(snapshots *snapshotIndex) {
 	if hasUnknownWrites := t.indexKeys(); hasUnknownWrites {
 		t.visitObservations((*key).resolveUnknown)

@@ -51,19 +51,15 @@ func (t *tenant) isExposedToCleanup(version *write, r *history.Record) bool {
 
 // checkAboveWatermark reports a served read or snapshot that needs a timestamp below the watermark, which no exact snapshot held (G4).
 func (t *tenant) checkAboveWatermark(r *history.Record, snapshots *snapshotIndex) {
-	target := t.findTarget(r, r.Timestamp)
-	if target == nil {
-		return
-	}
 	needed := []hlc.Timestamp{r.Timestamp}
 	// The changes since a time before the tenant's creation are a plain scan.
 	if r.Kind == history.KindScan && t.creation != nil && r.Since >= t.creation.Timestamp {
 		needed = append(needed, r.Since)
 	}
-	watermark := target.watermarks.findHighestBefore(r.Invoked, t.options)
+	watermark := t.watermarks.findHighestBefore(r.Invoked, t.options)
 	needsLaterTimestamps := r.Kind == history.KindCreateSnapshot && !r.IsExact
 	for _, timestamp := range needed {
-		if timestamp < watermark.timestamp && (needsLaterTimestamps || !snapshots.mayHoldExactly(target, timestamp)) {
+		if timestamp < watermark.timestamp && (needsLaterTimestamps || !snapshots.mayHoldExactly(t, timestamp)) {
 			t.results.violate(ExactReads, fmt.Sprintf("a %s succeeded at timestamp %d, below the observed watermark %d",
 				r.Kind, timestamp, watermark.timestamp), watermark.record, r)
 			return
@@ -83,14 +79,14 @@ func (t *tenant) checkRefusalBelowWatermark(r *history.Record, snapshots *snapsh
 	if r.Kind == history.KindScan && r.Since != 0 {
 		at = min(r.Since, cmp.Or(r.At, r.Since))
 	}
-	highest, target := t.computeHighestWatermark(r.Returned), t.findTarget(r, at)
+	highest := t.computeHighestWatermark(r.Returned)
 	// An exact snapshot permits no later timestamp, so the read's own needs its own permission.
 	acceptsExact := (r.Kind != history.KindCreateSnapshot || r.IsExact) &&
-		(r.At == 0 || r.At >= highest || snapshots.findHolder(r, target, r.At, true, t.options) != nil)
+		(r.At == 0 || r.At >= highest || snapshots.findHolder(r, t, r.At, true, t.options) != nil)
 	if t.results.check(ExactReads, at < highest) {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused, but retention %s and the safe point keep the watermark at or below %d",
 			at, t.options.Retention, highest), r, t.findSafePointAfter(r.Returned))
-	} else if snapshot := snapshots.findHolder(r, target, at, acceptsExact, t.options); snapshot != nil {
+	} else if snapshot := snapshots.findHolder(r, t, at, acceptsExact, t.options); snapshot != nil {
 		t.results.violate(Cleanup, fmt.Sprintf("timestamp %d was refused while a snapshot held it", at), snapshot, r)
 	}
 }

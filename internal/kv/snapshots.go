@@ -48,18 +48,21 @@ func (s *Session) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
 	return s.listSnapshots(ctx, allTenants)
 }
 
-// CreateSnapshot holds the tenant at timestamp at, or at a fresh one (T9), for ttl. It may have been deleted since at.
+// CreateSnapshot holds the tenant at a fresh timestamp (T9) for ttl or, as a read does, the one that had the name at timestamp at (N3).
 func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {
-	tenant, err := t.resolveID(ctx)
-	if at.IsSet && wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND {
-		var deleted TenantInfo
-		deleted, _, err = t.resolveName(ctx, at.Encode(), 0)
-		tenant = deleted.ID
+	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
+	defer cancel()
+	var tenant TenantInfo
+	var err error
+	if at.IsSet {
+		tenant, _, err = t.resolveName(ctx, at.Encode(), 0)
+	} else {
+		tenant.ID, err = t.resolveID(ctx)
 	}
 	if err != nil {
 		return Snapshot{}, at.CorrectError(err)
 	}
-	return t.session.createSnapshot(ctx, tenant, ttl, at, isExact)
+	return t.session.createSnapshot(ctx, tenant.ID, ttl, at, isExact)
 }
 
 // DeleteSnapshot releases one of the tenant's snapshots.

@@ -189,8 +189,8 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/router/delivery.go", "return !d.request.ChecksFenceFirst", "return true"}},
 	},
 	{
-		name: "N3-token-holds-own-id", guard: test{"test/security", "TestTokenManagesNoSnapshotOfAnotherIncarnation"}, expected: `to match "tenant_not_found"`,
-		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsTenantToken && owner.GetId() != request.TenantId", "false"}},
+		name: "N3-snapshot-holds-own-id", guard: test{"internal/catalog", "TestSnapshotHoldsOnlyTheRequestedTenant"}, expected: `Not equal`,
+		edits: []edit{{"internal/catalog/snapshots.go", "owner.GetId() != request.TenantId", "owner == nil"}},
 	},
 	{
 		name: "N4-purge-below-watermark", guard: inSimulation("TestDeletedTenantIsReadableUntilTheWatermarkPasses"), expected: wrongRead,

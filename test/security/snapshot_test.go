@@ -42,8 +42,7 @@ func TestTokenManagesNoSnapshotOfAnotherIncarnation(t *testing.T) {
 	}{{secondCredentials, second, first}, {firstCredentials, first, second}} {
 		f.requireSnapshotRefusal(test.credentials, test.own, time.Hour, test.other.CreatedAt, "tenant_not_found")
 
-		// An administrator holds either tenant through the one that has the name.
-		held, err := f.admin.OpenTenant(second).CreateSnapshot(f.ctx, time.Hour, client.At(test.other.CreatedAt))
+		held, err := f.admin.OpenTenant(test.other).CreateSnapshot(f.ctx, time.Hour, client.At(test.other.CreatedAt))
 		require.NoError(t, err)
 		tenant := f.connect(test.credentials).OpenTenant(test.own)
 		require.ErrorIs(t, tenant.DeleteSnapshot(f.ctx, held.ID), client.ErrSnapshotNotFound)
@@ -58,7 +57,7 @@ func TestTokenManagesNoSnapshotOfAnotherIncarnation(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []client.Snapshot{own}, listed)
 		require.NoError(t, tenant.DeleteSnapshot(f.ctx, own.ID))
-		require.NoError(t, f.admin.OpenTenant(second).DeleteSnapshot(f.ctx, held.ID))
+		require.NoError(t, f.admin.OpenTenant(test.other).DeleteSnapshot(f.ctx, held.ID))
 	}
 }
 
