@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // TenantInfo describes one incarnation of a tenant.
@@ -52,6 +53,15 @@ func (c *Client) TenantAt(ctx context.Context, name string, timestamp Timestamp)
 // OpenTenant returns a handle without any I/O. info must come from this cluster,
 // through [Client.ListTenants] or the [Tenant.Info] of any client.
 func (c *Client) OpenTenant(info TenantInfo) *Tenant { return c.newTenant(kv.TenantInfo(info)) }
+
+// OpenTenantID returns a handle on the tenant with this name and id without any I/O, so its Info has only those two fields. Each call checks
+// them. Unlike [Client.Tenant], it can repeat a write with an [IdempotencyKey] after the tenant's deletion.
+func (c *Client) OpenTenantID(name string, id TenantID) (*Tenant, error) {
+	if id == 0 {
+		return nil, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "the ID of tenant %.128q is 0, but tenant IDs start at 1", name)
+	}
+	return &Tenant{handle: c.session.Tenant(name, id), info: TenantInfo{ID: id, Name: name}}, nil
+}
 
 func (c *Client) newTenant(info kv.TenantInfo) *Tenant {
 	return &Tenant{handle: c.session.PinTenant(info), info: TenantInfo(info)}

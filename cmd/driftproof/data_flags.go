@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
 )
 
 // dataFlags are the flags of the commands that read or write a tenant's keys.
@@ -49,6 +50,33 @@ func (f *dataFlags) runOnTenant(command *cobra.Command, run func(context.Context
 		}
 		return run(ctx, cluster, tenant)
 	})
+}
+
+// runWrite calls write with the tenant, and prints the timestamp.
+func (f *dataFlags) runWrite(command *cobra.Command, write func(context.Context, *client.Tenant) (client.Timestamp, error)) error {
+	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
+		cluster.Observe(*f.after)
+		tenant, err := f.openForWrite(ctx, command, cluster.Client)
+		if err != nil {
+			return err
+		}
+		timestamp, err := write(ctx, tenant)
+		if errors.Is(err, client.ErrConditionFailed) {
+			return fmt.Errorf("%w (evaluated at timestamp %s)", err, timestamp)
+		}
+		if err != nil {
+			return err
+		}
+		return cluster.printResult(apijson.Write{Timestamp: timestamp}, table{{timestamp.String()}})
+	})
+}
+
+// openForWrite does not resolve the name if the write has --tenant-id and --idempotency-key, because a deleted tenant may hold its result.
+func (f *dataFlags) openForWrite(ctx context.Context, command *cobra.Command, cluster *client.Client) (*client.Tenant, error) {
+	if command.Flags().Changed("tenant-id") && command.Flags().Changed("idempotency-key") {
+		return cluster.OpenTenantID(f.tenant.name, client.TenantID(f.tenant.id))
+	}
+	return f.tenant.openTenant(ctx, cluster, 0)
 }
 
 // readFlags are the flags of get, scan and history.

@@ -90,12 +90,8 @@ func runWrite(command *cobra.Command, flags *writeFlags, keyText string, write w
 	if err != nil {
 		return err
 	}
-	return flags.runOnTenant(command, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
-		timestamp, err := write(ctx, tenant, key, options)
-		if err != nil {
-			return err
-		}
-		return cluster.printResult(apijson.Write{Timestamp: timestamp}, table{{timestamp.String()}})
+	return flags.runWrite(command, func(ctx context.Context, tenant *client.Tenant) (client.Timestamp, error) {
+		return write(ctx, tenant, key, options)
 	})
 }
 

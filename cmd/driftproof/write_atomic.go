@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
 )
 
 func newWriteAtomicCommand() *cobra.Command {
@@ -32,12 +31,8 @@ func newWriteAtomicCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.runOnTenant(command, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
-			timestamp, err := tenant.WriteAtomic(ctx, items, client.IdempotencyKey(*idempotencyKey))
-			if err != nil {
-				return err
-			}
-			return cluster.printResult(apijson.Write{Timestamp: timestamp}, table{{timestamp.String()}})
+		return flags.runWrite(command, func(ctx context.Context, tenant *client.Tenant) (client.Timestamp, error) {
+			return tenant.WriteAtomic(ctx, items, client.IdempotencyKey(*idempotencyKey))
 		})
 	}
 	return command

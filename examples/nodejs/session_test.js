@@ -1,7 +1,7 @@
 // Usage: node session_test.js ADDRESS, of a new cluster.
 // Checks that Session sends and keeps its timestamp: a write lands above one that is ahead of every clock.
 import assert from "node:assert/strict";
-import { Session } from "./session.js";
+import { getErrorCode, Session } from "./session.js";
 
 const session = new Session(process.argv[2]);
 await session.callMethod("CreateTenant", { name: "acme" });
@@ -14,4 +14,20 @@ assert.ok(BigInt(timestamp) > ahead);
 assert.equal(session.timestamp, BigInt(timestamp));
 assert.equal((await session.getKey({ ...request, key: Buffer.from("absent") })).found, false);
 assert.ok(session.timestamp > BigInt(timestamp));
+
+// A new session learns the key's version from each of these refusals.
+for (const [method, fields, code] of [["Put", { ifAbsent: true }, "condition_failed"], ["Get", { key: Buffer.from("absent") }, "key_not_found"]]) {
+  const other = new Session(process.argv[2]);
+  await assert.rejects(other.callMethod(method, { ...request, ...fields, after: timestamp }), (error) => getErrorCode(error) === code);
+  assert.ok(other.timestamp > BigInt(timestamp), method);
+  other.close();
+}
+
+// The encoder would drop each of these conditions, and the write would succeed.
+for (const condition of [{ if_absent: true }, { ifMatch: undefined }, { ifMatch: null }]) {
+  await assert.rejects(session.callMethod("Put", { ...request, ...condition }), TypeError);
+  await assert.rejects(session.callMethod("WriteBatch", { tenant: "acme", writes: [{ key: request.key, ...condition }] }), TypeError);
+}
+await assert.rejects(session.callMethod("Get", { ...request, consistency: "quorum" }), TypeError);
+assert.equal((await session.getKey(request)).timestamp, timestamp);
 session.close();

@@ -104,7 +104,7 @@ class Session:
             content = response.read()
         finally:
             connection.close()
-        # key_not_found has a timestamp too.
+        # An error, such as key_not_found or condition_failed, can have a timestamp too.
         self.timestamp = max(self.timestamp, int(response.headers.get("Driftproof-Timestamp", 0)))
         if response.status != http.client.OK:
             error = json.loads(content)

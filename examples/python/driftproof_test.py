@@ -75,5 +75,11 @@ class SessionTest(unittest.TestCase):
         self.session.put("c", b"v")
         self.assertEqual(self.proxy.last_headers["Driftproof-After"], str(read_at))
 
+    def test_failed_condition_raises_the_timestamp(self):
+        written_at = Session([f"http://{NODE_ADDRESS}"], "acme").put("d", b"v")
+        with self.assertRaises(DriftproofError):
+            self.session.put("d", b"v", if_absent=True)
+        self.assertGreater(self.session.timestamp, written_at)
+
 
 unittest.main()

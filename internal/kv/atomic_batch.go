@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 
@@ -90,7 +91,7 @@ func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, idempotenc
 
 // checkCommonGroup never refuses by a cached tenant's rule alone: a successor of that name may have another.
 func (t *Tenant) checkCommonGroup(ctx context.Context, steps []*wire.TransactionStep) error {
-	if _, err := wire.FindCommonGroup(t.awaitKnown(ctx).ID, steps); err == nil {
+	if _, err := wire.FindCommonGroup(cmp.Or(t.pinnedID, t.awaitKnown(ctx).ID), steps); err == nil {
 		return nil
 	}
 	id, err := t.resolveID(ctx)

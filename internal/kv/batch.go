@@ -137,13 +137,18 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
 	if t.awaitKnown(ctx).ID == 0 {
-		if _, err := t.resolveID(ctx); err != nil {
+		if _, err := t.resolveID(ctx); t.isPinAbsent(err) {
+			t = &Tenant{session: t.session, name: t.name, pinnedID: t.pinnedID, absence: err}
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
 	t.session.db.runParallel(len(chains), func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
+	if t.absence != nil && !slices.ContainsFunc(results, func(result WriteResult) bool { return !t.isPinAbsent(result.Err) }) {
+		return nil, t.absence
+	}
 	return results, nil
 }
 

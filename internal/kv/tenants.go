@@ -36,6 +36,8 @@ type Tenant struct {
 	pinnedID keyspace.TenantID
 	// info is the pinned tenant if the catalog has confirmed its name, else zero.
 	info TenantInfo
+	// absence is set within one WriteBatch, if the catalog has answered that the pinned tenant does not have the name.
+	absence error
 }
 
 // Tenant returns a handle for name without any I/O. If id is not 0, operations fail
@@ -54,6 +56,9 @@ func (s *Session) Tenant(name string, id keyspace.TenantID) *Tenant {
 func (s *Session) PinTenant(info TenantInfo) *Tenant {
 	return &Tenant{session: s, name: info.Name, pinnedID: info.ID, info: info}
 }
+
+// GetSessionTimestamp returns the highest timestamp that the handle's session has seen.
+func (t *Tenant) GetSessionTimestamp() hlc.Timestamp { return t.session.Timestamp() }
 
 // CreateTenant creates a tenant with a new ID, or fails with CODE_TENANT_EXISTS.
 func (s *Session) CreateTenant(ctx context.Context, name string) (TenantInfo, error) {
@@ -187,8 +192,16 @@ func (t *Tenant) loadName(ctx context.Context) {
 func (t *Tenant) matchesPin(id keyspace.TenantID) bool { return t.pinnedID == 0 || t.pinnedID == id }
 
 // resolveName reads the catalog at timestamp at or, if that is 0, by a current read above after.
-// It also returns the timestamp of that read, even if no tenant matches.
+// It also returns the timestamp of that read, even if no tenant matches. The session observes a current absence.
 func (t *Tenant) resolveName(ctx context.Context, at, after hlc.Timestamp) (TenantInfo, hlc.Timestamp, error) {
+	info, timestamp, err := t.readName(ctx, at, after)
+	if err != nil && at == 0 {
+		t.session.Observe(timestamp)
+	}
+	return info, timestamp, err
+}
+
+func (t *Tenant) readName(ctx context.Context, at, after hlc.Timestamp) (TenantInfo, hlc.Timestamp, error) {
 	if err := wire.ValidateTenantName(t.name); err != nil {
 		return TenantInfo{}, 0, err
 	}

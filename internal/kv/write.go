@@ -77,6 +77,9 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 		fillRequest(request)
 		return request
 	}
+	if t.absence != nil {
+		return t.findEarlierResult(ctx, newRequest(TenantInfo{ID: t.pinnedID}), t.absence)
+	}
 	info := t.awaitKnown(ctx)
 	if info.ID != 0 {
 		request := newRequest(info)
@@ -97,6 +100,9 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 	// info is zero or fenced. No attempt was applied to a fenced tenant, so the write may go to its successor.
 	for {
 		current, _, err := t.resolveName(ctx, 0, after)
+		if t.isPinAbsent(err) {
+			return t.findEarlierResult(ctx, newRequest(TenantInfo{ID: t.pinnedID}), err)
+		}
 		if err != nil {
 			return wire.ErrorResponse(err)
 		}
@@ -110,11 +116,37 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 	}
 }
 
-func (t *Tenant) finishWrite(response *wire.Response) (hlc.Timestamp, error) {
-	if response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_CONDITION_FAILED {
-		return 0, response.Err()
+// isPinAbsent reports whether err, from a current resolution of the name, says that the pinned tenant does not have it.
+func (t *Tenant) isPinAbsent(err error) bool {
+	return t.pinnedID != 0 && wire.CodeOf(err) == wire.Code_CODE_TENANT_NOT_FOUND
+}
+
+// findEarlierResult answers a write to a pinned tenant that does not have the name, as absence says. A deleted
+// tenant's shard may hold the result of the idempotency key. The ID may as well be unused, or another name's,
+// so the write is sent only to a key that shows a fence, where it can never be applied (N2).
+func (t *Tenant) findEarlierResult(ctx context.Context, request *wire.Request, absence error) *wire.Response {
+	if request.RequestId == nil {
+		return wire.ErrorResponse(absence)
 	}
+	// The session has seen the catalog read, which is above the fences of every committed deletion.
+	switch probe := t.probeKey(ctx, readView{tenant: t.pinnedID, after: t.session.Timestamp()}, request.Key); probe.Code {
+	case wire.Code_CODE_TENANT_NOT_FOUND:
+		return t.session.db.sendRequest(ctx, request)
+	case wire.Code_CODE_OK, wire.Code_CODE_PERMISSION_DENIED, wire.Code_CODE_INVALID_ARGUMENT:
+		return wire.ErrorResponse(absence)
+	default:
+		return probe
+	}
+}
+
+func (t *Tenant) finishWrite(response *wire.Response) (hlc.Timestamp, error) {
 	timestamp := hlc.Timestamp(response.Timestamp)
-	t.session.Observe(timestamp)
-	return timestamp, response.Err()
+	switch response.Code {
+	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED:
+		t.session.Observe(timestamp)
+		return timestamp, response.Err()
+	case wire.Code_CODE_TENANT_NOT_FOUND, wire.Code_CODE_INVALID_ARGUMENT: // These reveal a fence, or an earlier use of the idempotency key.
+		t.session.Observe(timestamp)
+	}
+	return 0, response.Err()
 }

@@ -20,7 +20,8 @@ func writeAtomic(ctx context.Context, tenant *kv.Tenant, items []kv.AtomicItem, 
 			return 0, wire.InvalidArgumentf("items[%d] has no value; set value, which may be empty, or set delete or check to true", index)
 		}
 	}
-	return tenant.WriteAtomic(ctx, items, idempotencyKey)
+	timestamp, err := tenant.WriteAtomic(ctx, items, idempotencyKey)
+	return timestamp, attachTimestamp(err, timestamp)
 }
 
 func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRequest) (*pb.WriteResponse, error) {

@@ -56,25 +56,37 @@ func describeError(err error) (wire.Code, string) {
 	return response.Code, response.Message
 }
 
-// absentKeyError is a key_not_found error with the timestamp that the key was read at.
-type absentKeyError struct {
+// timestampedError is an error with the timestamp that it reveals, which the client's session must observe.
+type timestampedError struct {
 	error
 	timestamp hlc.Timestamp
 }
 
-func (e absentKeyError) Unwrap() error { return e.error }
+func (e timestampedError) Unwrap() error { return e.error }
+
+// attachTimestamp returns err, which may be nil, with timestamp unless that is 0 or err has one.
+func attachTimestamp(err error, timestamp hlc.Timestamp) error {
+	if err == nil || timestamp == 0 || getErrorTimestamp(err) != 0 {
+		return err
+	}
+	return timestampedError{error: err, timestamp: timestamp}
+}
+
+// getErrorTimestamp returns 0 if err reveals no timestamp.
+func getErrorTimestamp(err error) hlc.Timestamp {
+	timestamped, _ := errors.AsType[timestampedError](err)
+	return timestamped.timestamp
+}
 
 // convertToGRPCError converts a non-nil error.
 func convertToGRPCError(err error) error {
 	code, message := describeError(err)
-	info := &errdetails.ErrorInfo{Reason: code.Name(), Domain: errorDomain}
-	if absent, ok := errors.AsType[absentKeyError](err); ok {
-		info.Metadata = map[string]string{"timestamp": absent.timestamp.String()}
+	info := &errdetails.ErrorInfo{Reason: code.Name(), Domain: errorDomain, Metadata: map[string]string{}}
+	if timestamp := getErrorTimestamp(err); timestamp != 0 {
+		info.Metadata["timestamp"] = timestamp.String()
 	}
 	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
-		info.Metadata = map[string]string{
-			"failed_index": strconv.Itoa(failure.Index), "current_version": failure.Version.String(), "timestamp": failure.Timestamp.String(),
-		}
+		info.Metadata["failed_index"], info.Metadata["current_version"] = strconv.Itoa(failure.Index), failure.Version.String()
 	}
 	detailed, err := status.New(protocolStatuses[code].grpc, code.Name()+": "+message).WithDetails(info)
 	if err != nil {

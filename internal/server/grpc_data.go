@@ -61,7 +61,7 @@ func serveRead[T any](ctx context.Context, service *grpcService, request readReq
 
 func (s *grpcService) serveWrite(ctx context.Context, request tenantRequest, after uint64, write kv.Write) (*pb.WriteResponse, error) {
 	return serveCall(ctx, s, after, func(ctx context.Context, session *kv.Session) (*pb.WriteResponse, error) {
-		timestamp, err := openTenant(session, request).Write(ctx, write)
+		timestamp, err := writeKey(ctx, openTenant(session, request), write)
 		return &pb.WriteResponse{Timestamp: uint64(timestamp)}, err
 	})
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -158,7 +159,12 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 	if err := memory.Reserve(callOverheadBytes); err != nil {
 		return response{}, err
 	}
-	return runSession(kv.WithReservation(request.Context(), memory), h.config, timeout, after, run)
+	return runSession(kv.WithReservation(request.Context(), memory), h.config, timeout, after,
+		func(ctx context.Context, session *kv.Session) (response, error) {
+			result, err := run(ctx, session)
+			result.timestamp = cmp.Or(result.timestamp, getNewTimestamp(session.Timestamp(), after))
+			return result, err
+		})
 }
 
 func newErrorResponse(status int, code, message string) response {
@@ -168,11 +174,8 @@ func newErrorResponse(status int, code, message string) response {
 func convertToHTTPError(err error) response {
 	code, message := describeError(err)
 	result := newErrorResponse(protocolStatuses[code].http, code.Name(), message)
-	if absent, ok := errors.AsType[absentKeyError](err); ok {
-		result.timestamp = absent.timestamp
-	}
+	result.timestamp = getErrorTimestamp(err)
 	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
-		result.timestamp = failure.Timestamp
 		result.document = apijson.ConditionFailure{
 			Error: apijson.Error{Code: code.Name(), Message: message}, FailedIndex: failure.Index, CurrentVersion: failure.Version,
 		}

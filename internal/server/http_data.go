@@ -28,7 +28,7 @@ func decodeWrite(in *input, write kv.Write) operation {
 		in.failf("headers %s and %s contradict each other", ifMatchHeader, ifNoneMatchHeader)
 	}
 	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
-		timestamp, err := tenant.Write(ctx, write)
+		timestamp, err := writeKey(ctx, tenant, write)
 		return response{timestamp: timestamp, document: apijson.Write{Timestamp: timestamp}}, err
 	})
 }

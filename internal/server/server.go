@@ -63,13 +63,20 @@ func runSession[T any](ctx context.Context, config *Config, timeout time.Duratio
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		if result, err = operation(ctx, auth.GetPrincipal(ctx).NewSession(db, after)); wire.CodeOf(err) != wire.Code_CODE_OVERLOADED {
-			return result, err
-		}
-		if !hasMemory || !memory.awaitRefusedBytes(ctx) {
-			return result, err
+		session := auth.GetPrincipal(ctx).NewSession(db, after)
+		result, err = operation(ctx, session)
+		if wire.CodeOf(err) != wire.Code_CODE_OVERLOADED || !hasMemory || !memory.awaitRefusedBytes(ctx) {
+			return result, attachTimestamp(err, getNewTimestamp(session.Timestamp(), after))
 		}
 	}
+}
+
+// getNewTimestamp returns a session's timestamp if it has risen above the one that the client sent, or else 0.
+func getNewTimestamp(timestamp, after hlc.Timestamp) hlc.Timestamp {
+	if timestamp > after {
+		return timestamp
+	}
+	return 0
 }
 
 // getTenant returns the tenant that has name and, unless it is 0, id.
@@ -84,24 +91,29 @@ func getTenant(ctx context.Context, session *kv.Session, name string, id keyspac
 // getValue is Tenant.Get with the read timestamp attached to key_not_found.
 func getValue(ctx context.Context, tenant *kv.Tenant, key []byte, options kv.ReadOptions) (kv.Result, error) {
 	result, err := tenant.Get(ctx, key, options)
-	if wire.CodeOf(err) == wire.Code_CODE_KEY_NOT_FOUND {
-		err = absentKeyError{error: err, timestamp: result.Timestamp}
-	}
-	return result, err
+	return result, attachTimestamp(err, result.Timestamp)
 }
 
-// writeBatch is Tenant.WriteBatch with each error in its documented form.
+// writeKey is Tenant.Write with the evaluation's timestamp attached to condition_failed.
+func writeKey(ctx context.Context, tenant *kv.Tenant, write kv.Write) (hlc.Timestamp, error) {
+	timestamp, err := tenant.Write(ctx, write)
+	return timestamp, attachTimestamp(err, timestamp)
+}
+
+// writeBatch is Tenant.WriteBatch with each error in its documented form. The batch's timestamp covers what its errors reveal.
 func writeBatch(ctx context.Context, tenant *kv.Tenant, writes []kv.Write) (apijson.WriteBatch, error) {
+	after := tenant.GetSessionTimestamp()
 	results, err := tenant.WriteBatch(ctx, writes)
 	batch := apijson.WriteBatch{Results: make([]apijson.WriteResult, len(results))}
 	for index, result := range results {
-		if result.Err != nil {
-			code, message := describeError(result.Err)
-			batch.Results[index].Error = &apijson.Error{Code: code.Name(), Message: message}
+		batch.Timestamp = max(batch.Timestamp, result.Timestamp)
+		if result.Err == nil {
+			batch.Results[index].Timestamp = result.Timestamp
 			continue
 		}
-		batch.Results[index].Timestamp = result.Timestamp
-		batch.Timestamp = max(batch.Timestamp, result.Timestamp)
+		code, message := describeError(result.Err)
+		batch.Results[index].Error = &apijson.Error{Code: code.Name(), Message: message}
+		batch.Timestamp = max(batch.Timestamp, getNewTimestamp(tenant.GetSessionTimestamp(), after))
 	}
 	return batch, err
 }

@@ -102,8 +102,10 @@ func (e *evaluator) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wir
 			return describeFailedStep(refusal, index, step, record.Timestamp), nil
 		}
 	}
-	return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
-		"the idempotency key was already used in key group %.128q at timestamp %s, for other items; each batch needs its own", call.Request.Key, record.Timestamp), nil
+	refusal := wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
+		"the idempotency key was already used in key group %.128q at timestamp %s, for other items; each batch needs its own", call.Request.Key, record.Timestamp)
+	refusal.Timestamp = uint64(record.Timestamp)
+	return refusal, nil
 }
 
 // hashSteps hashes the writes of steps, in any order. The hash is stored, so it must not change.

@@ -27,9 +27,9 @@ func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
 	case err != nil:
 		return nil, err
 	case !isRepeat:
-		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
+		response = wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
 			"the idempotency key was already used on this key at timestamp %s, for another operation, value or condition; each write needs its own",
-			record.Timestamp), nil
+			record.Timestamp)
 	case record.ConditionFailed:
 		response = wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
 			"the condition failed at timestamp %s, in an earlier attempt of this request", record.Timestamp)

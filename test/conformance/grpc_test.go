@@ -159,7 +159,8 @@ func testGRPCData(t *testing.T, api pb.DriftproofClient) {
 	}})
 	require.Equal(t, "condition_failed", batch.Results[1].Code)
 	require.Zero(t, batch.Results[1].Timestamp)
-	require.Equal(t, max(batch.Results[0].Timestamp, batch.Results[2].Timestamp), batch.Timestamp)
+	require.Greater(t, batch.Timestamp, batch.Results[0].Timestamp, "the condition was evaluated after the put")
+	require.GreaterOrEqual(t, batch.Timestamp, batch.Results[2].Timestamp)
 	require.True(t, bytes.Equal(large, invoke(t, api.Get, &pb.GetRequest{Tenant: name, Key: other}).Value))
 	requireEqualMessage(t, &pb.MultiGetResponse{Timestamp: first, Results: []*pb.GetResult{
 		{Key: other}, {Key: key, Found: true, Value: []byte("one"), Timestamp: first},

@@ -15,6 +15,7 @@ import (
 func TestRecreatedTenants(t *testing.T) {
 	f := startAtomicFixture(t)
 	t.Run("snapshot", f.testSnapshotAcrossRecreation)
+	t.Run("repeat", f.testRepeatAfterDeletion)
 }
 
 func (f atomicFixture) testSnapshotAcrossRecreation(t *testing.T) {
@@ -40,4 +41,62 @@ func (f atomicFixture) testSnapshotAcrossRecreation(t *testing.T) {
 	}
 	require.Equal(t, firstID, f.readJSON(t, "snapshot create --tenant held --at", formatDecimal(at))["tenant_id"])
 	require.Empty(t, f.http.send(t, "GET", path+"/snapshots", "").requireJSON(t, 200).getList(t, "snapshots"))
+}
+
+func (f atomicFixture) testRepeatAfterDeletion(t *testing.T) {
+	const path, creation = "/v1/tenants/deleted", `{"name": "deleted", "group_delimiter": "/", "group_depth": 1}`
+	id := f.http.send(t, "POST", "/v1/tenants", creation).requireJSON(t, 201)["id"].(string)
+	pin, flags := "?tenant_id="+id, " --tenant deleted --tenant-id "+id
+	// Each write returns its timestamp. The batch starts with a write that has no result to repeat.
+	writes := map[string]func() any{
+		"put": func() any {
+			return f.http.send(t, "PUT", path+"/keys/a"+pin, "v", "Idempotency-Key", "i").requireWrite(t)
+		},
+		"write-batch": func() any {
+			body := `{"writes": [{"key": "Yg==", "value": ""}, {"key": "Yg==", "delete": true, "idempotency_key": "i"}]}`
+			return parseDecimal(t, f.http.send(t, "POST", path+"/write-batch"+pin, body).requireJSON(t, 200).getList(t, "results")[1]["timestamp"])
+		},
+		"write-atomic": func() any {
+			body := encodeItems(t, object{"key": []byte("g/a"), "value": ""})
+			return f.http.send(t, "POST", path+"/write-atomic"+pin, body, "Idempotency-Key", "i").requireWrite(t)
+		},
+		"gRPC": func() any {
+			return invoke(t, f.grpc.Delete, &pb.DeleteRequest{Tenant: "deleted", TenantId: parseDecimal(t, id), Key: []byte("c"), IdempotencyKey: "i"}).Timestamp
+		},
+		"CLI put": func() any { return f.readText(t, "put d v --idempotency-key i"+flags) },
+		"CLI write-atomic": func() any {
+			return f.run(t, `{"key": "h/a", "value": "v"}`, "write-atomic - --idempotency-key i"+flags).requireSuccess(t)
+		},
+	}
+	results := map[string]any{}
+	for name, write := range writes {
+		results[name] = write()
+	}
+	requireFirstResults := func() {
+		for name, write := range writes {
+			for range f.http.cluster.Nodes {
+				require.Equal(t, results[name], write(), name)
+			}
+		}
+		f.http.send(t, "PUT", path+"/keys/a"+pin, "v", "Idempotency-Key", "new").requireError(t, 404, "tenant_not_found", "")
+	}
+	f.http.send(t, "DELETE", path+"?id="+id, "").requireJSON(t, 200)
+	requireFirstResults()
+	f.http.send(t, "POST", "/v1/tenants", creation).requireJSON(t, 201)
+	for range f.http.cluster.Nodes {
+		f.http.send(t, "GET", path+"/keys/a", "").requireError(t, 404, "key_not_found", "")
+	}
+	requireFirstResults()
+
+	// An ID that never had the name takes no write, whether another name has it or it is issued later.
+	otherPath, otherID := f.http.createTenant(t, "other")
+	for _, wrongID := range []string{otherID, formatDecimal(parseDecimal(t, otherID) + 1)} {
+		f.http.send(t, "PUT", path+"/keys/a?tenant_id="+wrongID, "v", "Idempotency-Key", "i").requireError(t, 404, "tenant_not_found", "")
+		f.http.send(t, "POST", path+"/write-batch?tenant_id="+wrongID, `{"writes": [{"key": "YQ==", "value": "", "idempotency_key": "i"}]}`).
+			requireError(t, 404, "tenant_not_found", "")
+	}
+	laterPath, _ := f.http.createTenant(t, "later")
+	for _, emptyPath := range []string{path, otherPath, laterPath} {
+		require.Empty(t, f.http.readPages(t, emptyPath+"/keys?limit=10"))
+	}
 }
