@@ -10,6 +10,7 @@
 //
 // Errors. The status message starts with a code name and a colon, such as "condition_failed: ". The
 // details hold a google.rpc.ErrorInfo with that name as its reason and "driftproof" as its domain.
+// Its metadata has "timestamp" if the error reveals one, as condition_failed does. The client has then seen it.
 // A write that fails with any code name but outcome_unknown was not applied. After outcome_unknown,
 // or a status without a code name (which came from gRPC itself), repeat it with the same idempotency_key.
 
@@ -1147,7 +1148,8 @@ type WriteBatchRequest struct {
 	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	After    uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// 1 to 1,000. Writes to the same key are applied in this order.
+	// 1 to 1,000. Writes to the same key are applied in this order. Those after a refused one are
+	// not sent, and get its code. A failed condition or a malformed write stops no other.
 	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1275,7 +1277,7 @@ func (x *WriteResult) GetMessage() string {
 
 type WriteBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest timestamp in results, or 0 if no write succeeded.
+	// The highest timestamp that a result reveals, a failed condition included, or 0.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// In the order of the writes.
 	Results       []*WriteResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
@@ -2481,7 +2483,7 @@ type CreateSnapshotRequest struct {
 	// Required. A number with a unit of ms, s, m or h, such as "90s" or "1h30m".
 	Ttl string `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Unset for a fresh timestamp, which covers every write acknowledged before the call began.
-	// The tenant may have been deleted since.
+	// It holds the tenant that had the name then, which may have been deleted since.
 	At *uint64 `protobuf:"varint,5,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	// Hold only the versions that the timestamp shows, for reads at it and scans of the changes since it.
 	// Otherwise every later timestamp stays readable too, and the disks keep all later writes.

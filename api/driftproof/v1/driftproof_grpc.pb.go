@@ -10,6 +10,7 @@
 //
 // Errors. The status message starts with a code name and a colon, such as "condition_failed: ". The
 // details hold a google.rpc.ErrorInfo with that name as its reason and "driftproof" as its domain.
+// Its metadata has "timestamp" if the error reveals one, as condition_failed does. The client has then seen it.
 // A write that fails with any code name but outcome_unknown was not applied. After outcome_unknown,
 // or a status without a code name (which came from gRPC itself), repeat it with the same idempotency_key.
 
