@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -36,6 +38,21 @@ func LoadClientConfig(caFile string) (*tls.Config, error) {
 // LoadNodeConfig returns the configuration of a node, for both ends of a connection. It fails unless
 // other nodes with the same CAFile would accept the certificate now.
 func LoadNodeConfig(directory string) (*tls.Config, error) {
+	loaded, err := loadNodeIdentity(directory)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.config, nil
+}
+
+// nodeIdentity is the content of a node's certificate directory.
+type nodeIdentity struct {
+	config *tls.Config
+	// expiresAt is when the certificate stops being accepted, because it or one of its issuers expires.
+	expiresAt time.Time
+}
+
+func loadNodeIdentity(directory string) (*nodeIdentity, error) {
 	config, err := LoadClientConfig(filepath.Join(directory, CAFile))
 	if err != nil {
 		return nil, err
@@ -45,34 +62,49 @@ func LoadNodeConfig(directory string) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the node certificate in %s: %w", directory, err)
 	}
-	if err := verifyNodeCertificate(pair, config.RootCAs); err != nil {
+	expiresAt, err := verifyNodeCertificate(pair, config.RootCAs)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	config.Certificates = []tls.Certificate{pair}
 	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
 	config.SessionTicketsDisabled = true // Every handshake verifies against the current CAs.
-	return config, nil
+	return &nodeIdentity{config: config, expiresAt: expiresAt}, nil
 }
 
-func verifyNodeCertificate(pair tls.Certificate, authorities *x509.CertPool) error {
+func verifyNodeCertificate(pair tls.Certificate, authorities *x509.CertPool) (expiresAt time.Time, err error) {
 	if name := pair.Leaf.Subject.CommonName; name != NodeCommonName {
-		return fmt.Errorf("the subject's common name is %q, expected %q", name, NodeCommonName)
+		return time.Time{}, fmt.Errorf("the subject's common name is %q, expected %q", name, NodeCommonName)
 	}
 	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool()}
 	for _, encoded := range pair.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
-			return err
+			return time.Time{}, err
 		}
 		options.Intermediates.AddCert(intermediate)
 	}
+	var expiries []time.Time
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := pair.Leaf.Verify(options); err != nil {
-			return err
+		chains, err := pair.Leaf.Verify(options)
+		if err != nil {
+			return time.Time{}, err
+		}
+		expiries = append(expiries, findLastExpiry(chains))
+	}
+	return slices.MinFunc(expiries, time.Time.Compare), nil
+}
+
+// findLastExpiry returns when none of chains is valid any longer. A chain expires with its first certificate to do so.
+func findLastExpiry(chains [][]*x509.Certificate) (lastExpiry time.Time) {
+	for _, chain := range chains {
+		earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if earliest.NotAfter.After(lastExpiry) {
+			lastExpiry = earliest.NotAfter
 		}
 	}
-	return nil
+	return lastExpiry
 }
 
 // IsNode reports whether the other end of a connection proved a node certificate. state may be nil.

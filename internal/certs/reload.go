@@ -19,7 +19,7 @@ const reloadInterval = 2 * time.Second
 // uses the latest; established connections are not affected.
 type Reloader struct {
 	directory, host string
-	current         atomic.Pointer[tls.Config]
+	current         atomic.Pointer[nodeIdentity]
 }
 
 // NewReloader loads directory, whose certificate must be valid for host.
@@ -32,16 +32,17 @@ func NewReloader(directory, host string) (*Reloader, error) {
 }
 
 func (r *Reloader) reload() (isChanged bool, err error) {
-	config, err := LoadNodeConfig(r.directory)
+	loaded, err := loadNodeIdentity(r.directory)
 	if err != nil {
 		return false, err
 	}
-	leaf := config.Certificates[0].Leaf
+	leaf := loaded.config.Certificates[0].Leaf
 	if err := leaf.VerifyHostname(r.host); err != nil {
 		return false, fmt.Errorf("%s does not cover the advertised host: %w", filepath.Join(r.directory, NodeFile), err)
 	}
-	previous := r.current.Swap(config)
-	return previous == nil || !previous.Certificates[0].Leaf.Equal(leaf) || !previous.RootCAs.Equal(config.RootCAs), nil
+	previous := r.current.Swap(loaded)
+	return previous == nil || !previous.config.Certificates[0].Leaf.Equal(leaf) || !previous.config.RootCAs.Equal(loaded.config.RootCAs) ||
+		!previous.expiresAt.Equal(loaded.expiresAt), nil
 }
 
 // Run reloads the directory periodically until ctx is done. Invalid files leave the earlier ones in use.
@@ -62,19 +63,19 @@ func (r *Reloader) Run(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// GetExpiry returns when the node certificate in use expires.
-func (r *Reloader) GetExpiry() time.Time { return r.current.Load().Certificates[0].Leaf.NotAfter }
+// GetExpiry returns when the node certificate in use, or an issuer that it depends on, expires.
+func (r *Reloader) GetExpiry() time.Time { return r.current.Load().expiresAt }
 
 // WrapListener returns a listener that serves TLS.
 func (r *Reloader) WrapListener(listener net.Listener) net.Listener {
 	return tls.NewListener(listener, &tls.Config{
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return r.current.Load(), nil },
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return r.current.Load().config, nil },
 	})
 }
 
 // NewTransportCredentials returns gRPC credentials for both a server and its outgoing connections.
 func (r *Reloader) NewTransportCredentials() credentials.TransportCredentials {
-	return reloadingCredentials{TransportCredentials: credentials.NewTLS(r.current.Load()), reloader: r}
+	return reloadingCredentials{TransportCredentials: credentials.NewTLS(r.current.Load().config), reloader: r}
 }
 
 // reloadingCredentials exists because tls.Config has no callback for a client's RootCAs.
@@ -85,7 +86,7 @@ type reloadingCredentials struct {
 
 // ClientHandshake requires a node's certificate, because the server may send Raft messages on the connection.
 func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := credentials.NewTLS(c.reloader.current.Load()).ClientHandshake(ctx, authority, connection)
+	secured, info, err := credentials.NewTLS(c.reloader.current.Load().config).ClientHandshake(ctx, authority, connection)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -97,7 +98,7 @@ func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority str
 }
 
 func (c reloadingCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.reloader.current.Load()).ServerHandshake(connection)
+	return credentials.NewTLS(c.reloader.current.Load().config).ServerHandshake(connection)
 }
 
 func (c reloadingCredentials) Clone() credentials.TransportCredentials { return c }

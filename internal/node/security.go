@@ -67,7 +67,7 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 		return errors.New("the node has not read the tokens from the catalog yet")
 	}
 	registry.MustRegister(
-		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use expires.", p.certificates.GetExpiry),
+		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use or one of its issuers expires.", p.certificates.GetExpiry),
 		newTimeGauge("driftproof_tokens_refresh_timestamp_seconds", "When the node last knew its tokens to be current, or 0.", p.authenticator.GetRefreshTime))
 	return server.NewAuthOptions(p.authenticator)
 }
