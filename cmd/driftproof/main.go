@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/driftproof/driftproof/internal/auth"
 )
 
 func main() {
@@ -18,7 +20,7 @@ func main() {
 	root := newRootCommand()
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return validateFlags(command, os.Args[1:]) }
 	if command, err := root.ExecuteContextC(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "driftproof:", formatError(command, err))
+		fmt.Fprintln(os.Stderr, "driftproof:", auth.RedactSecrets(formatError(command, err)))
 		os.Exit(1)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/wire"
@@ -39,6 +40,14 @@ func ValidateSecret(secret string) error {
 		return errMalformedSecret
 	}
 	return nil
+}
+
+// secretPattern also matches a secret that an error has truncated.
+var secretPattern = regexp.MustCompile(secretPrefix + "[A-Z2-7]{8,}")
+
+// RedactSecrets replaces each token in text, which may quote any input.
+func RedactSecrets(text string) string {
+	return secretPattern.ReplaceAllLiteralString(text, secretPrefix+"REDACTED")
 }
 
 var roleNames = map[wire.TokenRole]string{

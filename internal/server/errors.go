@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -51,9 +52,9 @@ func describeError(err error) (wire.Code, string) {
 	response := wire.ErrorResponse(err)
 	if _, documented := protocolStatuses[response.Code]; !documented {
 		// A node of a later version may send a code that this one lacks. Only outcome_unknown is never wrong.
-		return wire.Code_CODE_OUTCOME_UNKNOWN, err.Error()
+		return wire.Code_CODE_OUTCOME_UNKNOWN, auth.RedactSecrets(err.Error())
 	}
-	return response.Code, response.Message
+	return response.Code, auth.RedactSecrets(response.Message)
 }
 
 // timestampedError is an error with the timestamp that it reveals, which the client's session must observe.
