@@ -26,7 +26,7 @@ func (l *rateLimiter) getBuckets() map[keyspace.TenantID]*tokenBucket {
 // takeToken returns a refusal, or nil.
 func (l *rateLimiter) takeToken(request *wire.Request, now time.Duration) *wire.Response {
 	if bucket := l.getBuckets()[keyspace.TenantID(request.TenantId)]; bucket != nil && request.IsRateLimited() {
-		return bucket.take(now)
+		return bucket.take(max(len(request.Steps), 1), now)
 	}
 	return nil
 }
@@ -36,14 +36,15 @@ type tokenBucket struct {
 	mutex        sync.Mutex
 	rate, tokens float64
 	refilledAt   time.Duration
-	// requestCount counts the calls of take since TakeTenantCounts.
+	// requestCount counts the operations, admitted or not, since TakeTenantCounts.
 	requestCount atomic.Uint64
 }
 
-func (b *tokenBucket) take(now time.Duration) *wire.Response {
+// take leaves tokens negative if operationCount exceeds it, so that a batch above one second's worth can pass.
+func (b *tokenBucket) take(operationCount int, now time.Duration) *wire.Response {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.requestCount.Add(1)
+	b.requestCount.Add(uint64(operationCount))
 	if now > b.refilledAt {
 		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
 	}
@@ -51,7 +52,7 @@ func (b *tokenBucket) take(now time.Duration) *wire.Response {
 		return wire.Refusef(wire.Code_CODE_OVERLOADED,
 			"the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
 	}
-	b.tokens--
+	b.tokens -= float64(operationCount)
 	return nil
 }
 
@@ -69,7 +70,7 @@ func (s *Store) SetTenantLimits(rates map[keyspace.TenantID]float64) {
 	limiter.buckets.Store(&buckets)
 }
 
-// TakeTenantCounts returns the requests of each limited tenant since the last call, admitted or not. It omits counts of 0.
+// TakeTenantCounts returns the operations of each limited tenant since the last call, admitted or not. It omits counts of 0.
 func (s *Store) TakeTenantCounts() map[keyspace.TenantID]uint64 {
 	counts := map[keyspace.TenantID]uint64{}
 	for tenant, bucket := range s.admission.rateLimiter.getBuckets() {

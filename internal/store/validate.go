@@ -5,9 +5,28 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-const maxTransactionBytes = 6 << 20
+const (
+	maxTransactionBytes = 6 << 20
+	// maxBoundBytes admits the successor of the longest key as a scan bound.
+	maxBoundBytes = keyspace.MaxKeyBytes + 1
+)
+
+// validateLengths bounds the fields that a shard may keep or that admission does not count, whether or not the operation uses them.
+func validateLengths(request *wire.Request) error {
+	if length := max(len(request.Key), len(request.EndKey)); length > maxBoundBytes {
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "key or end_key has %d bytes; the limit is %d for a key, and %d for a scan bound",
+			length, keyspace.MaxKeyBytes, maxBoundBytes)
+	}
+	if length := len(request.RequestId); length > len(keyspace.RequestID{}) {
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "request_id has %d bytes; the limit is %d", length, len(keyspace.RequestID{}))
+	}
+	return nil
+}
 
 func validateRequest(request *wire.Request) error {
+	if err := validateLengths(request); err != nil {
+		return err
+	}
 	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
 	switch request.Operation {
 	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestRateLimitCountsEachItemOfABatch(t *testing.T) {
+	const tenant, rate, itemCount, attemptCount, interval = 1, 100, 1000, 2000, 50 * time.Millisecond
+	s := &Store{}
+	s.SetTenantLimits(map[keyspace.TenantID]float64{tenant: rate})
+	batch := &wire.Request{Operation: wire.Operation_OPERATION_ATOMIC_BATCH, TenantId: tenant, Steps: make([]*wire.TransactionStep, itemCount)}
+	admittedCount := 0
+	for index := range attemptCount {
+		if s.admission.rateLimiter.takeToken(batch, time.Duration(index)*interval) == nil {
+			admittedCount += itemCount
+		}
+	}
+	require.InDelta(t, rate*(attemptCount*interval).Seconds(), admittedCount, itemCount)
+	require.EqualValues(t, attemptCount*itemCount, s.TakeTenantCounts()[tenant])
+}
+
+func TestEveryOperationHasBoundedKeys(t *testing.T) {
+	longestBound := make([]byte, keyspace.MaxKeyBytes+1)
+	require.NoError(t, validateRequest(&wire.Request{Operation: wire.Operation_OPERATION_SCAN, Key: longestBound, EndKey: longestBound}))
+	oversized := make([]byte, len(longestBound)+1)
+	for number := range wire.Operation_name {
+		for _, request := range []*wire.Request{{Key: oversized}, {EndKey: oversized}, {RequestId: oversized}} {
+			request.Operation = wire.Operation(number)
+			require.Equal(t, wire.Code_CODE_TOO_LARGE, wire.CodeOf(validateRequest(request)), request.Operation)
+		}
+	}
+}
