@@ -52,6 +52,8 @@ type cluster struct {
 	busyUntil time.Time
 	// safePoint is committed, or nil.
 	safePoint *wire.SafePoint
+	// lossEvidence is nil except in a Survey.
+	lossEvidence *lossEvidence
 }
 
 type nodeEntry struct {

@@ -31,9 +31,13 @@ func AddStoreState(report *wire.NodeReport, store Store) {
 // NewSurvey takes the address book, and for each of its nodes the answer or nil.
 func NewSurvey(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *Survey {
 	stored, isLost := storedState{clusterID: clusterID}, map[uint64]bool{}
+	evidence := &lossEvidence{held: wire.HeldDescriptors{}, isDeclared: map[uint64]bool{}}
 	for _, report := range reports {
 		for _, id := range report.GetLostNodeIds() {
 			isLost[id] = true
+		}
+		for _, id := range report.ListDeclaredIDs() {
+			evidence.isDeclared[id] = true
 		}
 	}
 	for _, node := range nodes {
@@ -46,9 +50,36 @@ func NewSurvey(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport,
 			for _, descriptor := range report.Unconfirmed {
 				c.mergeDescriptor(descriptor, now)
 			}
+			held := slices.Clone(report.Unconfirmed)
+			for _, served := range report.Serving {
+				held = append(held, served.GetRoute().GetShard())
+			}
+			evidence.held[nodes[index].Id] = held
 		}
 	}
+	evidence.hasGaps, c.lossEvidence = c.shards.countGaps() > 0, evidence
 	return &Survey{cluster: c, takenAt: now}
+}
+
+// AddDirectory adds the descriptors that are newer than those of the nodes that have answered.
+func (s *Survey) AddDirectory(directory *wire.Directory) {
+	for _, route := range directory.GetRoutes() {
+		s.cluster.mergeDescriptor(route.Shard, s.takenAt)
+	}
+}
+
+// lossEvidence is what a survey knows in addition to a controller.
+type lossEvidence struct {
+	held wire.HeldDescriptors
+	// isDeclared holds the nodes that are lost, or that a reserved declaration names.
+	isDeclared map[uint64]bool
+	// hasGaps is set if no node that has answered holds some key.
+	hasGaps bool
+}
+
+// canCount reports whether member, on a live node, counts toward the majority of shard. e is nil in a controller.
+func (e *lossEvidence) canCount(shard *wire.Descriptor, member *wire.Replica) bool {
+	return e == nil || (!e.isDeclared[member.NodeId] && e.held.Find(shard, member) != nil)
 }
 
 // GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart.

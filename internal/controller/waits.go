@@ -60,17 +60,19 @@ func (c *cluster) listRecoveryWaits(now time.Time) (waits []*wire.RecoveryWait) 
 // newLossCheck returns a function that says why a node must not be declared lost, or returns "".
 // Only live voters count toward a majority: any other silent one may be the one whose disk is gone.
 func (c *cluster) newLossCheck(now time.Time) func(keyspace.NodeID) string {
-	isLive := func(replica *wire.Replica) bool { return c.nodesByID[replica.Node()].isLive(now) }
 	neededBy := map[keyspace.NodeID]uint64{}
 	for _, shard := range c.shards {
 		descriptor := shard.route.Shard
+		isLive := func(replica *wire.Replica) bool {
+			return c.nodesByID[replica.Node()].isLive(now) && c.lossEvidence.canCount(descriptor, replica)
+		}
 		for _, replica := range descriptor.Replicas {
 			if replica.IsVoter() && !descriptor.HasQuorum(isLive) {
 				neededBy[replica.Node()] = cmp.Or(neededBy[replica.Node()], descriptor.ShardId)
 			}
 		}
 	}
-	hasGaps := c.shards.countGaps() > 0
+	hasGaps := c.shards.countGaps() > 0 || (c.lossEvidence != nil && c.lossEvidence.hasGaps)
 	return func(id keyspace.NodeID) string {
 		switch {
 		case c.nodesByID[id].isLive(now):

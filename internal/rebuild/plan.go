@@ -55,8 +55,10 @@ func listSegments(replicas []*wire.ReplicaProgress) (segments []segment) {
 
 // survey is what all nodes but the lost ones have answered.
 type survey struct {
-	lostIDs  []uint64
-	replicas []*wire.ReplicaProgress
+	// inactiveIDs are those of Rebuild.
+	inactiveIDs []uint64
+	replicas    []*wire.ReplicaProgress
+	held        wire.HeldDescriptors
 	// excluded holds each ExcludedReplicas.EndReplicaId.
 	excluded map[nodeShard]uint64
 	floor    uint64
@@ -64,7 +66,14 @@ type survey struct {
 
 type nodeShard struct{ node, shard uint64 }
 
+func newSurvey(inactiveIDs []uint64) *survey {
+	return &survey{inactiveIDs: inactiveIDs, held: wire.HeldDescriptors{}, excluded: map[nodeShard]uint64{}}
+}
+
 func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
+	for _, replica := range inventory.Replicas {
+		s.held[node] = append(s.held[node], replica.Shard)
+	}
 	s.replicas, s.floor = append(s.replicas, inventory.Replicas...), max(s.floor, inventory.Floor)
 	for _, excluded := range inventory.Excluded {
 		key := nodeShard{node, excluded.ShardId}
@@ -72,34 +81,67 @@ func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	}
 }
 
-// hasMajority does not count a replica that a later descriptor has removed, which only the lost nodes may have had.
-func (s *survey) hasMajority(descriptor *wire.Descriptor) bool {
-	return descriptor.HasQuorum(func(replica *wire.Replica) bool {
-		return !slices.Contains(s.lostIDs, replica.NodeId) && replica.ReplicaId >= s.excluded[nodeShard{replica.NodeId, descriptor.ShardId}]
+// findHeld returns the descriptor under which member's node holds it, or nil if it has not answered, or the replica cannot vote.
+func (s *survey) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.Descriptor {
+	if member.ReplicaId < s.excluded[nodeShard{member.NodeId, shard.ShardId}] {
+		return nil
+	}
+	return s.held.Find(shard, member)
+}
+
+// hasMajority counts the members that their nodes hold. One that is still part of the shard
+// from which descriptor's has split counts only if canSplit reports that it can catch up with that.
+func (s *survey) hasMajority(descriptor *wire.Descriptor, canSplit func(parent *wire.Descriptor, node uint64) bool) bool {
+	return descriptor.HasQuorum(func(member *wire.Replica) bool {
+		held := s.findHeld(descriptor, member)
+		return held != nil && (held.ShardId == descriptor.ShardId || (canSplit != nil && canSplit(held, member.NodeId)))
 	})
+}
+
+// checkInactiveMembers refuses to give up a shard while a node that may return to it is neither running nor named as lost.
+func (s *survey) checkInactiveMembers(survivor *wire.ReplicaProgress) error {
+	for _, member := range slices.Concat(survivor.GetShard().GetReplicas(), survivor.GetLoggedShard().GetReplicas()) {
+		if slices.Contains(s.inactiveIDs, member.NodeId) {
+			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
+				"shard %d has a replica on node %d: start it, or name it too if its disk is gone", survivor.Shard.ShardId, member.NodeId)
+		}
+	}
+	return nil
 }
 
 // planShards returns a shard for each span whose newest descriptor has no majority. spareNode takes the spans that no
 // replica holds. lagging, if not nil, must first catch up with a shard that has a majority: it has missed a split, or has
 // logged a change of members that would end that majority.
 func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
+	// A shard precedes those that have split from it, so hasMajority has its entry before they need it.
 	hasMajority := map[uint64]bool{}
 	for _, segment := range listSegments(s.replicas) {
-		switch newest := segment.newest; {
-		case newest != nil && s.hasMajority(newest.Shard):
-			hasMajority[newest.Shard.ShardId] = true
-			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard) {
+		newest := segment.newest
+		var unsplit *wire.ReplicaProgress
+		canSplit := func(parent *wire.Descriptor, node uint64) bool {
+			if hasMajority[parent.ShardId] {
+				unsplit = &wire.ReplicaProgress{NodeId: node, Shard: parent}
+			}
+			return hasMajority[parent.ShardId]
+		}
+		if newest != nil && (s.hasMajority(newest.Shard, nil) || s.hasMajority(newest.Shard, canSplit)) {
+			hasMajority[newest.Shard.ShardId], lagging = true, cmp.Or(unsplit, lagging)
+			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard, canSplit) {
 				lagging = newest
 			}
-		case segment.span.Overlaps(keyspace.TenantSpan(keyspace.CatalogTenant)):
-			return nil, nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
-		default:
-			survivor := s.findLongestLog(newest)
-			shards = append(shards, &wire.RebuiltShard{Survivor: survivor, Shard: &wire.Descriptor{
-				StartKey: segment.span.Start, EndKey: segment.span.End,
-				Replicas: []*wire.Replica{{NodeId: cmp.Or(survivor.GetNodeId(), spareNode), ReplicaId: 1}}, NextReplicaId: 2,
-			}})
+			continue
 		}
+		if err := s.checkInactiveMembers(newest); err != nil {
+			return nil, nil, err
+		}
+		if segment.span.Overlaps(keyspace.TenantSpan(keyspace.CatalogTenant)) {
+			return nil, nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
+		}
+		survivor := s.findLongestLog(newest)
+		shards = append(shards, &wire.RebuiltShard{Survivor: survivor, Shard: &wire.Descriptor{
+			StartKey: segment.span.Start, EndKey: segment.span.End,
+			Replicas: []*wire.Replica{{NodeId: cmp.Or(survivor.GetNodeId(), spareNode), ReplicaId: 1}}, NextReplicaId: 2,
+		}})
 	}
 	for _, shard := range shards {
 		if hasMajority[shard.Survivor.GetShard().GetShardId()] {

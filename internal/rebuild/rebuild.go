@@ -27,13 +27,15 @@ type Rebuild struct {
 	// Nodes are all that may hold a replica, apart from LostIDs, which is in ascending order.
 	Nodes   []*wire.Node
 	LostIDs []uint64
-	Router  *router.Router
-	Caller  router.Caller
-	Runtime task.Runtime
-	Logger  *slog.Logger
+	// InactiveIDs are the other silent nodes, which are displaced, or dead and replaced.
+	InactiveIDs []uint64
+	Router      *router.Router
+	Caller      router.Caller
+	Runtime     task.Runtime
+	Logger      *slog.Logger
 
 	// survey and lagging are from the last Plan.
-	survey  survey
+	survey  *survey
 	lagging *wire.ReplicaProgress
 }
 
@@ -46,7 +48,7 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	r.survey = survey{lostIDs: r.LostIDs, excluded: map[nodeShard]uint64{}}
+	r.survey = newSurvey(r.InactiveIDs)
 	for index, inventory := range inventories {
 		r.survey.addInventory(r.Nodes[index].Id, inventory)
 	}
@@ -59,7 +61,7 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 func (r *Rebuild) checkDirectory(ctx context.Context, plan *wire.RebuildResult) error {
 	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}}})
 	for _, route := range response.GetDirectory().GetRoutes() {
-		if r.survey.hasMajority(route.Shard) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
+		if r.survey.hasMajority(route.Shard, nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
 			isNewer := route.Shard.Generation > shard.Survivor.GetShard().GetGeneration()
 			return isNewer && !shard.Survivor.GetHasLogTail() && shard.Shard.Span().Overlaps(route.Shard.Span())
 		}) {

@@ -155,3 +155,11 @@ func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.Sto
 	s.tombstones.recordDestroyed(raftlog.GroupID{Shard: survivor.ID(), Replica: survivor.FindByNode(s.config.Node).ID()}, mergedTombstone)
 	return nil
 }
+
+// ListLivePeerIDs returns the nodes whose heartbeats arrive, in ascending order.
+func (s *Store) ListLivePeerIDs() (ids []uint64) {
+	for _, run := range s.peers.Snapshot().ListLivePeers() {
+		ids = append(ids, run.NodeId)
+	}
+	return ids
+}

@@ -13,15 +13,11 @@ import (
 // The interval between two attempts to declare a former ID lost doubles within these limits.
 const minDeclarationInterval, maxDeclarationInterval = 100 * time.Millisecond, 5 * time.Second
 
-func decodeLostNodes(request *wire.Request) ([]uint64, error) {
-	absent := &wire.AbsentNodes{}
-	if err := absent.UnmarshalVT(request.Value); err != nil {
-		return nil, wire.InvalidArgumentf("decoding the node IDs: %v", err)
+func checkNodeCount(ids []uint64) error {
+	if len(ids) > membership.MaxNodeCount {
+		return wire.InvalidArgumentf("the request has %d node IDs; the limit is %d", len(ids), membership.MaxNodeCount)
 	}
-	if len(absent.LostNodeIds) > membership.MaxNodeCount {
-		return nil, wire.InvalidArgumentf("the request has %d node IDs; the limit is %d", len(absent.LostNodeIds), membership.MaxNodeCount)
-	}
-	return absent.LostNodeIds, nil
+	return nil
 }
 
 // excludeLostIDs returns those of ids that this node has not durably recorded as lost.
@@ -31,8 +27,12 @@ func (n *Node) excludeLostIDs(ids []uint64) []uint64 {
 
 // handleDeclaration executes OPERATION_DECLARE_LOST.
 func (c *incarnation) handleDeclaration(request *wire.Request) (*wire.Directory, error) {
-	ids, err := decodeLostNodes(request)
-	if err != nil {
+	absent := &wire.AbsentNodes{}
+	if err := absent.UnmarshalVT(request.Value); err != nil {
+		return nil, wire.InvalidArgumentf("decoding the node IDs: %v", err)
+	}
+	ids := absent.LostNodeIds
+	if err := checkNodeCount(ids); err != nil {
 		return nil, err
 	}
 	if len(ids) == 0 {
@@ -44,11 +44,14 @@ func (c *incarnation) handleDeclaration(request *wire.Request) (*wire.Directory,
 
 // declareLost makes every node record ids as lost, unless a survey shows that one of them may still be needed.
 func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node, err error) {
-	if err := n.takeSurvey(ctx).CheckLoss(n.excludeLostIDs(ids)); err != nil {
+	d := n.beginDeclaration(ctx, ids)
+	defer d.end()
+	checkLoss := func() error { return n.newSurvey(d.nodes, d.reports).CheckLoss(n.excludeLostIDs(ids)) }
+	if err := checkLoss(); err != nil {
 		return nil, err
 	}
-	if ctx.Err() != nil { // A canceled survey reports live nodes as down.
-		return nil, n.describeUnavailable()
+	if err := d.reserve(ctx, checkLoss); err != nil {
+		return nil, err
 	}
 	return n.announceLost(ctx, ids, cause), nil
 }
@@ -58,7 +61,7 @@ func (n *Node) announceLost(ctx context.Context, ids []uint64, cause string) (un
 	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
 	n.member.AddLostNodes(ids)
 	nodes := slices.DeleteFunc(n.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
-	for index, report := range n.inspectNodes(ctx, nodes, ids) {
+	for index, report := range n.inspectNodes(ctx, nodes, &wire.InspectionRequest{LostNodeIds: ids}, inspectionRetryPeriod) {
 		if slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(report.GetLostNodeIds(), id) }) {
 			unconfirmed = append(unconfirmed, nodes[index])
 		}

@@ -121,6 +121,8 @@ type Node struct {
 
 	// taskCounts holds the requests in progress.
 	taskCounts [taskKindCount]atomic.Int64
+
+	declarations declarationTable
 }
 
 // Open locks the data directory. The caller must call Run, which releases it.

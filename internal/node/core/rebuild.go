@@ -1,7 +1,7 @@
 package core
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +11,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// rebuildTimeout is below the longest time for which a client waits for one attempt.
-const rebuildTimeout = 50 * time.Second
+const (
+	// rebuildTimeout is below the longest time for which a client waits for one attempt.
+	rebuildTimeout = 50 * time.Second
+	// planCheckTimeout bounds the controller's check of a plan. The catalog may be waiting for the lost nodes.
+	planCheckTimeout = 5 * time.Second
+)
 
 // handleRebuild executes OPERATION_REBUILD.
 func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult, error) {
@@ -22,7 +26,9 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	}
 	ctx, cancel := n.config.Runtime.WithTimeout(c.tasks.ctx, rebuildTimeout)
 	defer cancel()
-	attempt, err := n.newRebuild(ctx, request.LostNodeIds)
+	d := n.beginDeclaration(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.LostNodeIds, n.describeProcess().LostNodeIds)))))
+	defer d.end()
+	attempt, err := n.newRebuild(d)
 	if err != nil {
 		return nil, err
 	}
@@ -30,12 +36,25 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	if err != nil {
 		return nil, err
 	}
+	// Without the catalog the plan lacks only the names of the tenants, and Execute repeats the check.
+	checkCtx, cancelCheck := n.config.Runtime.WithTimeout(ctx, planCheckTimeout)
+	defer cancelCheck()
+	if err := attempt.Prepare(checkCtx, plan, false); wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED {
+		return nil, err
+	}
 	if !request.AcceptDataLoss {
-		// The catalog may be waiting for the lost nodes. The plan then lacks only the names of the tenants.
-		if err := attempt.Prepare(ctx, plan, false); wire.CodeOf(err) == wire.Code_CODE_CONDITION_FAILED {
-			return nil, err
+		d.repeatRound(ctx, &wire.InspectionRequest{})
+		_, err := n.newRebuild(d)
+		return &wire.RebuildResult{Shards: plan.Shards}, cmp.Or(err, d.checkHeartbeats())
+	}
+	d.RebuildingNodeId = uint64(c.id)
+	if err := d.reserve(ctx, func() (err error) {
+		if attempt, err = n.newRebuild(d); err != nil {
+			return err
 		}
-		return &wire.RebuildResult{Shards: plan.Shards}, nil
+		return d.checkRebuildIsAlone()
+	}); err != nil {
+		return nil, err
 	}
 	if unconfirmed := n.announceLost(ctx, attempt.LostIDs, "an operator's rebuild"); len(unconfirmed) > 0 {
 		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d has not confirmed that it refuses the lost nodes", unconfirmed[0].Id)
@@ -47,19 +66,18 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 }
 
 // newRebuild requires that exactly the lost nodes are silent. Any other one could hold a newer replica, or complete a majority.
-func (n *Node) newRebuild(ctx context.Context, lostIDs []uint64) (*rebuild.Rebuild, error) {
-	attempt := &rebuild.Rebuild{Router: n.router, Caller: n.config.Caller, Runtime: n.config.Runtime, Logger: n.config.Logger}
-	attempt.LostIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(lostIDs, n.describeProcess().LostNodeIds))))
-	nodes, active := n.router.ListNodes(), n.member.ListActiveNodes()
+func (n *Node) newRebuild(d *declaration) (*rebuild.Rebuild, error) {
+	attempt := &rebuild.Rebuild{LostIDs: d.LostNodeIds, Router: n.router, Caller: n.config.Caller, Runtime: n.config.Runtime, Logger: n.config.Logger}
+	nodes, active := d.nodes, n.member.ListActiveNodes()
 	hasNode := func(nodes []*wire.Node, id uint64) bool {
 		return slices.ContainsFunc(nodes, func(node *wire.Node) bool { return node.Id == id })
 	}
-	for _, id := range n.excludeLostIDs(lostIDs) {
+	for _, id := range n.excludeLostIDs(d.LostNodeIds) {
 		if !hasNode(nodes, id) {
 			return nil, wire.InvalidArgumentf("no node has ID %d", id)
 		}
 	}
-	for index, report := range n.inspectNodes(ctx, nodes, nil) {
+	for index, report := range d.reports {
 		switch node, isLost := nodes[index], slices.Contains(attempt.LostIDs, nodes[index].Id); {
 		case report != nil && isLost:
 			return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d is not lost: it answers at %s", node.Id, node.Address)
@@ -68,12 +86,32 @@ func (n *Node) newRebuild(ctx context.Context, lostIDs []uint64) (*rebuild.Rebui
 		case !isLost && hasNode(active, node.Id):
 			return nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
 				"node %d at %s does not answer: start it, or name it too if its disk is gone", node.Id, node.Address)
+		case !isLost:
+			attempt.InactiveIDs = append(attempt.InactiveIDs, node.Id)
 		}
 	}
 	if len(attempt.Nodes) == 0 {
 		return nil, n.describeUnavailable()
 	}
 	return attempt, nil
+}
+
+// checkRebuildIsAlone refuses while another rebuild runs, or while a node that this one counts is being declared lost.
+// Every coordinator answers, and reserves on itself first, so of two rebuilds at least one sees the other.
+func (d *declaration) checkRebuildIsAlone() error {
+	for _, report := range d.reports {
+		for _, other := range report.GetDeclarations() {
+			if other.Id != d.Id && other.RebuildingNodeId == report.Node.Id {
+				return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "another rebuild is in progress on node %d", report.Node.Id)
+			}
+		}
+		for _, id := range report.ListDeclaredIDs() {
+			if !slices.Contains(d.LostNodeIds, id) && slices.ContainsFunc(d.reports, func(other *wire.NodeReport) bool { return other.GetNode().GetId() == id }) {
+				return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is being declared lost by another command", id)
+			}
+		}
+	}
+	return nil
 }
 
 // handleRebuildStep executes OPERATION_REBUILD_STEP.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -11,8 +12,13 @@ import (
 )
 
 const (
-	// inspectionTimeout is the silence after which a survey counts a node as down.
-	inspectionTimeout = 1500 * time.Millisecond
+	// inspectionTimeout bounds one request of a survey.
+	inspectionTimeout       = 1500 * time.Millisecond
+	inspectionRetryInterval = 50 * time.Millisecond
+	// A Caller may fail a request with the error of an earlier dial, and only then dial again.
+	// inspectionRetryPeriod covers that, and silenceRetryPeriod also an earlier dial that hangs for its 2 s.
+	inspectionRetryPeriod = time.Second
+	silenceRetryPeriod    = 3 * time.Second
 	// surveyLifetime is how long after its start one survey answers all requests for the status.
 	surveyLifetime   = inspectionTimeout
 	lossPollInterval = 5 * time.Millisecond
@@ -37,9 +43,13 @@ func (n *Node) describeProcess() *wire.NodeReport {
 }
 
 // handleInspection executes OPERATION_INSPECT_NODE.
-func (c *incarnation) handleInspection(request *wire.Request) (*wire.NodeReport, error) {
-	ids, err := decodeLostNodes(request)
-	if err != nil {
+func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport, error) {
+	request := &wire.InspectionRequest{}
+	if err := request.UnmarshalVT(encoded.Value); err != nil {
+		return nil, wire.InvalidArgumentf("decoding the inspection: %v", err)
+	}
+	ids := request.LostNodeIds
+	if err := cmp.Or(checkNodeCount(ids), checkNodeCount(request.Reservation.GetLostNodeIds())); err != nil {
 		return nil, err
 	}
 	runtime := c.node.config.Runtime
@@ -50,32 +60,47 @@ func (c *incarnation) handleInspection(request *wire.Request) (*wire.NodeReport,
 			return nil, err
 		}
 	}
+	declarations := c.node.declarations.update(request, runtime.Now())
 	report := c.node.describeProcess()
+	report.Declarations, report.LivePeerIds = declarations, c.store.ListLivePeerIDs()
 	controller.AddStoreState(report, c.store)
 	return report, nil
 }
 
-// inspectNodes makes each node record lostIDs, and returns its answer, or nil if no process answers under its ID.
-func (n *Node) inspectNodes(ctx context.Context, nodes []*wire.Node, lostIDs []uint64) []*wire.NodeReport {
-	config := &n.config
-	ctx, cancel := config.Runtime.WithTimeout(ctx, inspectionTimeout)
-	defer cancel()
-	value, reports := wire.Marshal(&wire.AbsentNodes{LostNodeIds: lostIDs}), make([]*wire.NodeReport, len(nodes))
-	task.RunParallel(config.Runtime, len(nodes), len(nodes), func(index int) {
-		id, report := nodes[index].Id, &wire.NodeReport{}
-		response, err := config.Caller.Call(ctx, nodes[index].Address, &wire.Request{
-			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: value, TimeoutMs: uint32(inspectionTimeout.Milliseconds()),
+// inspectNode repeats request until retryPeriod has passed. It returns nil if no process answers under node's ID.
+func (n *Node) inspectNode(ctx context.Context, node *wire.Node, request *wire.InspectionRequest, retryPeriod time.Duration) *wire.NodeReport {
+	runtime := n.config.Runtime
+	for deadline := runtime.Now().Add(retryPeriod); ; {
+		attemptCtx, cancel := runtime.WithTimeout(ctx, inspectionTimeout)
+		response, err := n.config.Caller.Call(attemptCtx, node.Address, &wire.Request{
+			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: wire.Marshal(request), TimeoutMs: uint32(inspectionTimeout.Milliseconds()),
 		})
-		if err == nil && report.UnmarshalVT(response.Value) == nil && report.Node.GetId() == id {
-			reports[index] = report
+		cancel()
+		if report := (&wire.NodeReport{}); err == nil && response.DecodeResult(report) == nil {
+			if report.Node.GetId() != node.Id {
+				return nil
+			}
+			return report
 		}
+		if !runtime.Now().Before(deadline) || runtime.Sleep(ctx, inspectionRetryInterval) != nil {
+			return nil
+		}
+	}
+}
+
+// inspectNodes returns the result of inspectNode for each node.
+func (n *Node) inspectNodes(ctx context.Context, nodes []*wire.Node, request *wire.InspectionRequest, retryPeriod time.Duration) []*wire.NodeReport {
+	reports := make([]*wire.NodeReport, len(nodes))
+	task.RunParallel(n.config.Runtime, len(nodes), len(nodes), func(index int) {
+		reports[index] = n.inspectNode(ctx, nodes[index], request, retryPeriod)
 	})
 	return reports
 }
 
-func (n *Node) takeSurvey(ctx context.Context) *controller.Survey {
-	nodes := n.router.ListNodes()
-	return controller.NewSurvey(n.ClusterID(), nodes, n.inspectNodes(ctx, nodes, nil), n.config.Runtime.Now())
+func (n *Node) newSurvey(nodes []*wire.Node, reports []*wire.NodeReport) *controller.Survey {
+	survey := controller.NewSurvey(n.ClusterID(), nodes, reports, n.config.Runtime.Now())
+	survey.AddDirectory(n.router.Directory())
+	return survey
 }
 
 // getSurveyStatus executes OPERATION_SURVEY_STATUS.
@@ -89,7 +114,8 @@ func (c *incarnation) getSurveyStatus(*wire.Request) (*wire.ClusterStatus, error
 	survey := cache.latest
 	cache.mutex.Unlock()
 	if isDue {
-		survey.status = c.node.takeSurvey(c.tasks.ctx).GetStatus()
+		nodes := c.node.router.ListNodes()
+		survey.status = c.node.newSurvey(nodes, c.node.inspectNodes(c.tasks.ctx, nodes, &wire.InspectionRequest{}, inspectionRetryPeriod)).GetStatus()
 		survey.finished.Set()
 	}
 	if err := survey.finished.Wait(c.tasks.ctx); err != nil {

@@ -1,0 +1,32 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The survivor's descriptor lists a node that answers, but whose replica has moved to a silent node.
+func TestSurveyCountsOnlyMembersThatAreHeld(t *testing.T) {
+	plan := makePlan(t, 1, 2, 2, 2)
+	shard := plan.Shards[1]
+	silentID, formerID := shard.Replicas[0].NodeId, shard.Replicas[1].NodeId
+	reports := makeRestartReports(plan, silentID)
+	former := reports[formerID-1]
+	former.Unconfirmed = slices.DeleteFunc(former.Unconfirmed, func(held *wire.Descriptor) bool { return held == shard })
+	require.ErrorContains(t, NewSurvey(plan.ClusterId, plan.Nodes, reports, startTime).CheckLoss([]uint64{silentID}), "no majority of shard 2")
+}
+
+func TestSurveyUsesANewerDescriptorOfTheDirectory(t *testing.T) {
+	plan := makePlan(t, 1, 2, 2, 2)
+	moved := plan.Shards[1].CloneVT()
+	silentID := moved.Replicas[0].NodeId
+	moved.Generation, moved.Replicas[1] = moved.Generation+4, &wire.Replica{NodeId: 7, ReplicaId: 4}
+	survey := makeSurvey(plan, silentID)
+	require.NoError(t, survey.CheckLoss([]uint64{silentID}))
+	survey.AddDirectory(&wire.Directory{Routes: []*wire.Route{{Shard: moved}}})
+	require.ErrorContains(t, survey.CheckLoss([]uint64{silentID}), "no majority of shard 2")
+}

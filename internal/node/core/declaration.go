@@ -1,0 +1,113 @@
+package core
+
+// A declaration of lost nodes has three rounds (S3). The first finds the silent nodes. The second reserves the declaration
+// on those that answer, and repeats the checks. The third announces it. Two declarations that both need a majority
+// of one shard meet on some node in their second rounds, and the later one does not count the earlier one's nodes.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// reservationLifetime is how long a declaration whose coordinator has failed restricts others. It exceeds rebuildTimeout.
+const reservationLifetime = time.Minute
+
+// declarationTable holds the declarations that are reserved on this node.
+type declarationTable struct {
+	mutex        sync.Mutex
+	reservations []reservation
+}
+
+type reservation struct {
+	declaration *wire.Declaration
+	expiresAt   time.Time
+}
+
+// update applies the reservation and the release of request, and returns the reserved declarations.
+func (t *declarationTable) update(request *wire.InspectionRequest, now time.Time) (declarations []*wire.Declaration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.reservations = slices.DeleteFunc(t.reservations, func(other reservation) bool {
+		id := other.declaration.Id
+		return now.After(other.expiresAt) || id == request.ReleasedId || id == request.Reservation.GetId()
+	})
+	if request.Reservation != nil {
+		t.reservations = append(t.reservations, reservation{declaration: request.Reservation, expiresAt: now.Add(reservationLifetime)})
+	}
+	for _, reserved := range t.reservations {
+		declarations = append(declarations, reserved.declaration)
+	}
+	return declarations
+}
+
+// declaration is the coordinator's state of one attempt.
+type declaration struct {
+	*wire.Declaration
+	node *Node
+	// nodes is the address book. reports holds each node's answer in the last round, or nil.
+	nodes   []*wire.Node
+	reports []*wire.NodeReport
+}
+
+// beginDeclaration runs the first round, which changes nothing. The caller must call end.
+func (n *Node) beginDeclaration(ctx context.Context, ids []uint64) *declaration {
+	nodes := n.router.ListNodes()
+	return &declaration{
+		Declaration: &wire.Declaration{Id: n.config.Runtime.Uint64(), LostNodeIds: ids}, node: n,
+		nodes: nodes, reports: n.inspectNodes(ctx, nodes, &wire.InspectionRequest{}, silenceRetryPeriod),
+	}
+}
+
+// repeatRound sends request to all nodes. Those that were silent get one attempt.
+func (d *declaration) repeatRound(ctx context.Context, request *wire.InspectionRequest) {
+	task.RunParallel(d.node.config.Runtime, len(d.nodes), len(d.nodes), func(index int) {
+		retryPeriod := inspectionRetryPeriod
+		if d.reports[index] == nil {
+			retryPeriod = 0
+		}
+		d.reports[index] = d.node.inspectNode(ctx, d.nodes[index], request, retryPeriod)
+	})
+}
+
+// reserve runs the second round, and then check. After an error nothing is reserved.
+func (d *declaration) reserve(ctx context.Context, check func() error) error {
+	n, runtime := d.node, d.node.config.Runtime
+	request, startedAt := &wire.InspectionRequest{Reservation: d.Declaration}, runtime.Now()
+	n.declarations.update(request, startedAt)
+	d.repeatRound(ctx, request)
+	err := check()
+	if err == nil {
+		err = d.checkHeartbeats()
+	}
+	// A canceled round reports live nodes as silent, and a pause of this process may outlast the reservations.
+	if ctx.Err() != nil || runtime.Now().Sub(startedAt) > reservationLifetime/2 {
+		err = wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the node at %s was interrupted while it asked the other nodes", n.config.Address)
+	}
+	if err != nil {
+		d.repeatRound(ctx, &wire.InspectionRequest{ReleasedId: d.Id})
+	}
+	return err
+}
+
+// checkHeartbeats refuses a node that runs although the coordinator cannot reach it, or has its former address.
+func (d *declaration) checkHeartbeats() error {
+	ids := d.node.excludeLostIDs(d.LostNodeIds)
+	for _, report := range d.reports {
+		for _, id := range report.GetLivePeerIds() {
+			if slices.Contains(ids, id) {
+				return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d is not lost: node %d receives its heartbeats", id, report.Node.Id)
+			}
+		}
+	}
+	return nil
+}
+
+// end releases the coordinator's own reservation, which excludes other rebuilds.
+func (d *declaration) end() {
+	d.node.declarations.update(&wire.InspectionRequest{ReleasedId: d.Id}, d.node.config.Runtime.Now())
+}

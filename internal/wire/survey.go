@@ -1,0 +1,31 @@
+package wire
+
+import "slices"
+
+// ListDeclaredIDs returns the nodes that the sender knows to be lost, or that a reserved declaration names. r may be nil.
+func (r *NodeReport) ListDeclaredIDs() []uint64 {
+	ids := slices.Clone(r.GetLostNodeIds())
+	for _, declaration := range r.GetDeclarations() {
+		ids = append(ids, declaration.LostNodeIds...)
+	}
+	return ids
+}
+
+// HeldDescriptors holds the descriptors of the replicas that each node has, by node ID.
+type HeldDescriptors map[uint64][]*Descriptor
+
+// Find returns the descriptor under which member's node holds that member of shard, or nil.
+// It is of another shard if the node has yet to apply the split that creates shard.
+func (h HeldDescriptors) Find(shard *Descriptor, member *Replica) *Descriptor {
+	for _, held := range h[member.NodeId] {
+		if (held.ShardId == shard.ShardId || shard.isSplitFrom(held)) && held.FindByNode(member.Node()).ID() == member.ID() {
+			return held
+		}
+	}
+	return nil
+}
+
+func (d *Descriptor) isSplitFrom(parent *Descriptor) bool {
+	start := d.Span().Start
+	return parent.Generation < d.Generation && parent.Span().Contains(start.Tenant(), start.UserKey())
+}
