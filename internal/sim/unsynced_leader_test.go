@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // A leader applies what its followers have synced. Its flushed engine then holds entries that its log loses.
@@ -14,7 +16,7 @@ func TestLeaderWhoseEngineIsAheadOfItsLogLosesNothing(t *testing.T) {
 	changes := map[string]func(*splitFixture){
 		"put":         func(*splitFixture) {},
 		"split":       func(f *splitFixture) { f.NewClient().MustSplit(f.tenant.ID, "r") },
-		"merge":       func(f *splitFixture) { f.NewClient().MustMerge(f.tenant.ID, "left", "right") },
+		"merge":       (*splitFixture).mergeDespiteRepair,
 		"replacement": func(f *splitFixture) { f.replaceReplica("right", f.findSpare(f.lagging), f.lagging) },
 	}
 	for name, change := range changes {
@@ -49,4 +51,21 @@ func TestLeaderWhoseEngineIsAheadOfItsLogLosesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// mergeDespiteRepair is MustMerge for halves that a repair may have put on different nodes. The right one follows the left one.
+func (f *splitFixture) mergeDespiteRepair() {
+	client := f.NewClient()
+	findExtra := func(shard, other *wire.Descriptor) int {
+		return slices.IndexFunc(shard.Replicas, func(member *wire.Replica) bool { return other.FindByNode(member.Node()) == nil })
+	}
+	isMerged := func(left *wire.Descriptor) bool { return left.Span().Contains(f.tenant.ID, []byte("right")) }
+	client.MustChange(f.tenant.ID, "left", isMerged, func(left *wire.Descriptor) error {
+		right, _ := f.Locate(f.tenant.ID, "right")
+		added, removed := findExtra(left, right), findExtra(right, left)
+		if added < 0 || removed < 0 {
+			return client.Merge(left, right)
+		}
+		return client.ChangeReplicas(right, left.Replicas[added].Node(), right.Replicas[removed].Node())
+	})
 }
