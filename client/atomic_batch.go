@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -31,22 +32,22 @@ func (info TenantInfo) GetGroupRule() (delimiter string, depth int) {
 	return wire.FormatGroupRule(info.ID.GroupRule())
 }
 
-// AtomicItem is one element of [Tenant.WriteAtomic].
+// AtomicItem is one element of [Tenant.WriteAtomic]. It has its own copy of the key and the value.
 type AtomicItem struct{ item kv.AtomicItem }
 
 // PutItem stores value under key. Its options are [IfMatch] and [IfAbsent].
 func PutItem(key, value []byte, options ...WriteOption) AtomicItem {
-	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: key, Value: value}, options)}}
+	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)}, options)}}
 }
 
 // DeleteItem is [PutItem] for a tombstone.
 func DeleteItem(key []byte, options ...WriteOption) AtomicItem {
-	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: key, IsDelete: true}, options)}}
+	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: bytes.Clone(key), IsDelete: true}, options)}}
 }
 
 // CheckItem requires [IfMatch] or [IfAbsent] of key, and does not write it.
 func CheckItem(key []byte, condition WriteOption) AtomicItem {
-	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: key}, []WriteOption{condition}), IsCheck: true}}
+	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: bytes.Clone(key)}, []WriteOption{condition}), IsCheck: true}}
 }
 
 // ConditionError is the [ErrConditionFailed] of [Tenant.WriteAtomic], for [errors.As]. Its field Index identifies the

@@ -9,12 +9,12 @@ import (
 )
 
 // Each error of this package matches one of these with [errors.Is]. Its text names the cause.
-// After a cancellation it also matches [context.Canceled]. A timeout is reported by its cause,
-// shortly before the context's deadline, and does not match [context.DeadlineExceeded].
+// The error of a call that was canceled before it had an answer also matches [context.Canceled].
+// A timeout is reported by its cause, shortly before the context's deadline, and does not match [context.DeadlineExceeded].
 var (
 	// ErrInvalidArgument means that the call is malformed, or reuses the [IdempotencyKey] of another write.
 	ErrInvalidArgument = newSentinel(wire.Code_CODE_INVALID_ARGUMENT, "invalid argument")
-	// ErrFutureTimestamp means that the read or session timestamp is too far ahead of the leader's clock.
+	// ErrFutureTimestamp means that the read or session timestamp is too far ahead of the cluster's time.
 	ErrFutureTimestamp = newSentinel(wire.Code_CODE_FUTURE_TIMESTAMP, "timestamp is in the future")
 	// ErrTooLarge means that a key, value or batch exceeds its limit.
 	ErrTooLarge = newSentinel(wire.Code_CODE_TOO_LARGE, "size limit exceeded")
@@ -59,13 +59,13 @@ func newSentinel(code wire.Code, message string) error {
 // ErrorCode returns the code that the HTTP API has for err, such as "key_not_found", or "ok" for nil.
 func ErrorCode(err error) string { return wire.CodeOf(err).Name() }
 
-// wrapError makes the failure of a canceled call match context.Canceled as well.
+// wrapError makes the failure of a canceled call match context.Canceled as well, unless its code is a definitive answer.
 func wrapError(ctx context.Context, err error) error {
-	if code := wire.CodeOf(err); code != wire.Code_CODE_UNAVAILABLE && code != wire.Code_CODE_OUTCOME_UNKNOWN {
-		return err
-	}
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return fmt.Errorf("%w: %w", err, context.Canceled)
+	switch wire.CodeOf(err) {
+	case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_CEILING_EXHAUSTED, wire.Code_CODE_OVERLOADED:
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return fmt.Errorf("%w: %w", err, context.Canceled)
+		}
 	}
 	return err
 }

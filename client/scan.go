@@ -78,12 +78,14 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ...ReadO
 // An error ends the iteration. If ctx has no deadline, each page has 5 seconds.
 // From the second page on, it fetches the next page while the caller handles the current one.
 func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOption) iter.Seq2[Item, error] {
+	query.Prefix, query.Start, query.End = bytes.Clone(query.Prefix), bytes.Clone(query.Start), bytes.Clone(query.End)
+	readOptions := mergeReadOptions(options)
 	return func(yield func(Item, error) bool) {
 		var readAhead sync.WaitGroup
 		defer readAhead.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		query, readOptions := kv.ScanQuery(query), mergeReadOptions(options)
+		query := kv.ScanQuery(query)
 		var next kv.Page
 		var err error
 		fetchPage := func() { next, err = t.handle.ScanPage(ctx, query, readOptions) }

@@ -47,7 +47,8 @@ func (c *Catalog) raiseAllShards(ctx context.Context, issued hlc.Timestamp) (hlc
 	for {
 		reached, err := c.config.Router.ReadFreshTimestamp(ctx, keyspace.FullSpan(), issued)
 		// A node refuses the timestamp until the cluster's new time has reached it (T7).
-		if wire.CodeOf(err) != wire.Code_CODE_FUTURE_TIMESTAMP || c.config.Runtime.Sleep(ctx, lease.HeartbeatInterval) != nil {
+		code := wire.CodeOf(err)
+		if (code != wire.Code_CODE_FUTURE_TIMESTAMP && code != wire.Code_CODE_UNAVAILABLE) || c.config.Runtime.Sleep(ctx, lease.HeartbeatInterval) != nil {
 			return reached, err
 		}
 	}

@@ -81,11 +81,16 @@ func mergeAttempt(a, b *history.Record, found *results) *history.Record {
 		if found.check(Durability, rankOutcome(b) < finalRank) {
 			found.violate(Durability, "an idempotency key was accepted for two different conditions", a, b)
 		}
+	case !hasSameCondition && b.Condition != wire.Condition_CONDITION_NONE && b.Outcome() == wire.Code_CODE_INVALID_ARGUMENT:
+		// The condition of b may not have held before a was applied.
 	case found.check(Durability, a.Code == b.Code && a.Timestamp == b.Timestamp):
 		found.violate(Durability, "two calls with one idempotency key got different results", a, b)
 	}
 	merged := *a
-	if !hasSameCondition && mayBeApplied(a) && mayBeApplied(b) {
+	switch {
+	case b.IsServed() && a.Condition == wire.Condition_CONDITION_NONE: // The condition of each success has held.
+		merged.Condition, merged.Expected = b.Condition, b.Expected
+	case !hasSameCondition && !a.IsServed() && mayBeApplied(a) && mayBeApplied(b):
 		merged.Condition, merged.Expected = wire.Condition_CONDITION_NONE, 0 // Either condition may be the one that was evaluated.
 	}
 	merged.Invoked, merged.After = min(a.Invoked, b.Invoked), min(a.After, b.After)

@@ -10,6 +10,9 @@ import (
 // estimateLag keeps the estimate below the clock of a leader that is slower than the one observed.
 const estimateLag = time.Second
 
+// maxTransientLead exceeds the lead of one shard's timestamps over another's after a failover, with the default skew bound.
+const maxTransientLead = 2 * time.Second
+
 // clusterClock estimates a recent cluster timestamp from responses and the monotonic clock.
 // The client's wall clock may be arbitrarily wrong, so it has no part in it.
 type clusterClock struct {
@@ -42,4 +45,10 @@ func (c *clusterClock) estimate(now time.Time) hlc.Timestamp {
 		return 0
 	}
 	return hlc.FromTime(time.UnixMilli(c.atOrigin.Load() + c.scaleElapsed(now) - estimateLag.Milliseconds()))
+}
+
+// isNear reports whether timestamp is at most maxTransientLead above the observed timestamps, advanced to now.
+func (c *clusterClock) isNear(timestamp hlc.Timestamp, now time.Time) bool {
+	estimate := c.estimate(now)
+	return estimate != 0 && timestamp <= estimate.Add(estimateLag+maxTransientLead)
 }

@@ -178,6 +178,11 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 		d.request.FirstAttempt = max(d.request.FirstAttempt, response.Timestamp)
 	case wire.Code_CODE_FUTURE_TIMESTAMP:
 		if d.request.FirstAttempt <= d.request.After {
+			// The cluster may have issued such a timestamp itself, and every leader accepts it a moment later.
+			given := hlc.Timestamp(max(d.request.At, d.request.After))
+			if given != 0 && d.router.clock.isNear(given, d.router.runtime.Now()) {
+				response.Code = wire.Code_CODE_UNAVAILABLE
+			}
 			return true
 		}
 		// The estimate may be the cause: the cluster's clocks have stepped back since it was observed.
@@ -213,7 +218,7 @@ const (
 
 func rankRefusal(code wire.Code) refusalRank {
 	switch code {
-	case wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_CEILING_EXHAUSTED, wire.Code_CODE_FUTURE_TIMESTAMP:
+	case wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_CEILING_EXHAUSTED:
 		return rankSpecific
 	case wire.Code_CODE_REDIRECT:
 		return rankRedirect

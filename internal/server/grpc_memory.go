@@ -3,13 +3,13 @@ package server
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"io"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/auth"
@@ -77,12 +77,15 @@ func newCallReservation(ctx context.Context, config *Config) *reservation {
 func receiveRequest(ctx context.Context, config *Config, memory *reservation, request any) error {
 	reader := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
 	header := make([]byte, 5) // A compression flag and a length.
-	if err := reader.ReadMessageHeader(header); err != nil || header[0] != 0 {
-		return status.Error(codes.Internal, "the call has no uncompressed request message")
+	if err := reader.ReadMessageHeader(header); err != nil {
+		return convertToGRPCError(refuseIncompleteMessage(err))
+	}
+	if header[0] != 0 {
+		return convertToGRPCError(wire.InvalidArgumentf("the request is compressed, expected an uncompressed message"))
 	}
 	length := int64(binary.BigEndian.Uint32(header[1:]))
 	if length > wire.MaxMessageBytes {
-		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes; the limit is %d", length, wire.MaxMessageBytes)
+		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE, "the request has %d bytes; the limit is %d", length, wire.MaxMessageBytes))
 	}
 	if length > membudget.SmallBytes && config.Authenticator != nil { // The interceptor needs the decoded request, and so would let anyone hold the memory.
 		if _, err := (grpcGuard{config.Authenticator}).authorize(ctx, auth.AccessAuthenticated, nil); err != nil {
@@ -130,12 +133,20 @@ func readMessage(reader messageReader, length int) ([]byte, error) {
 	for rest := data; len(rest) > 0; {
 		buffers, err := reader.Read(min(len(rest), readStepBytes))
 		if err != nil {
-			return nil, wire.InvalidArgumentf("the request is incomplete: %v", err)
+			return nil, refuseIncompleteMessage(err)
 		}
 		rest = rest[buffers.CopyTo(rest):]
 		buffers.Free()
 	}
 	return data, nil
+}
+
+// refuseIncompleteMessage distinguishes a stream that its client ended early from one that timed out or failed.
+func refuseIncompleteMessage(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return wire.InvalidArgumentf("the request is incomplete: %v", err)
+	}
+	return describeFailedTransfer(err)
 }
 
 type generatedMessage interface {

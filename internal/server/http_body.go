@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -39,8 +41,16 @@ func receiveBody(request *http.Request, route *route, timeout time.Duration, mem
 	})
 }
 
+// refuseIncompleteBody distinguishes a transfer that timed out or failed from a body that is shorter than declared, or badly chunked.
 func refuseIncompleteBody(err error) error {
+	if _, isTransient := errors.AsType[net.Error](err); isTransient {
+		return describeFailedTransfer(err)
+	}
 	return wire.InvalidArgumentf("the body is incomplete: %v", err)
+}
+
+func describeFailedTransfer(err error) error {
+	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the transfer of the request did not complete: %v", err)
 }
 
 func refuseLongBody(route *route, qualifier string, length int64) error {

@@ -28,7 +28,7 @@ const (
 
 // restrictedHeaders change what a request means, so a route that does not implement one refuses it.
 var restrictedHeaders = []string{
-	ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
+	idempotencyHeader, ifMatchHeader, ifNoneMatchHeader, "If-Modified-Since", "If-Unmodified-Since", "If-Range", "Content-Range",
 }
 
 // emptyValueParameters count as absent when they are empty, which changes neither the timestamp of a read nor its guarantees.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -18,7 +19,7 @@ import (
 // decodeOptions permit line breaks in base64. Repeated and differently capitalized field names are refused by default.
 var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.ParseBytesWithLooseRFC4648(true))
 
-// decodeBody decodes the body in one pass, whatever its content type, into the struct that target points to.
+// decodeBody decodes the body, whatever its content type, into the struct that target points to.
 func (in *input) decodeBody(target any) {
 	fieldNames := listFieldNames(reflect.TypeOf(target).Elem())
 	if jsontext.Value(in.body).Kind() != '{' {
@@ -30,21 +31,34 @@ func (in *input) decodeBody(target any) {
 		in.fail(refusal)
 	} else if err != nil {
 		in.failf("request body: %s", describeJSONError(err))
+	} else if pointer, isFound := findNull(in.body); isFound {
+		in.failf("request body: field %s is null; give it a value or omit it", formatField(pointer))
 	}
 }
 
-// optionalField may be absent, but not null: that is what a caller's unset variable becomes, and it would select the default.
+// findNull returns the first null of a valid document. That is what a caller's unset variable becomes, and it would select the default.
+func findNull(document []byte) (jsontext.Pointer, bool) {
+	if !bytes.Contains(document, []byte("null")) {
+		return "", false
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(document))
+	for {
+		token, err := decoder.ReadToken()
+		if err != nil || token.Kind() == 'n' {
+			return decoder.StackPointer(), err == nil
+		}
+	}
+}
+
+// optionalField distinguishes an absent field from the zero value.
 type optionalField[T any] struct {
 	Value T
 	IsSet bool
 }
 
 func (f *optionalField[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	f.IsSet = decoder.PeekKind() != 'n'
-	if err := json.UnmarshalDecode(decoder, &f.Value); err != nil || f.IsSet {
-		return err
-	}
-	return wire.InvalidArgumentf("request body: field %s is null; give it a value or omit it", formatField(decoder.StackPointer()))
+	f.IsSet = true
+	return json.UnmarshalDecode(decoder, &f.Value)
 }
 
 // batchArray is a JSON array that is refused at its first element beyond the limit, before it takes up memory.
@@ -64,9 +78,6 @@ func (b *batchArray[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		var element T
 		if err := json.UnmarshalDecode(decoder, &element); err != nil {
 			return err
-		}
-		if kind == 'n' {
-			return &json.SemanticError{JSONPointer: decoder.StackPointer(), GoType: reflect.TypeFor[T]()}
 		}
 		*b = append(*b, element)
 	}

@@ -14,13 +14,16 @@ import (
 func TestBatchErrorsNameTheField(t *testing.T) {
 	handler := NewHTTPHandler(newUninitializedConfig())
 	for _, test := range []struct{ body, code, message string }{
-		{` {"writes":[{"key":"a2V5\na2V5","delete":true,"value":null}]} `, "unavailable", ""},
+		{` {"writes":[{"key":"a2V5\na2V5","delete":true,"idempotency_key":"null"}]} `, "unavailable", ""},
+		{`{"writes":[{"key":"a2V5","delete":true,"value":null}]}`, "invalid_argument", "field writes[0].value is null"},
+		{`{"writes":[{},{"key":"a2V5","value":"","delete":null}]}`, "invalid_argument", "field writes[1].delete is null"},
+		{`{"writes":[{"key":null,"value":""}]}`, "invalid_argument", "field writes[0].key is null"},
 		{`{"writes":[{}` + strings.Repeat(`,{}`, 999) + `]}`, "unavailable", ""},
 		{`{"writes":[{}` + strings.Repeat(`,{}`, 1000) + `]}`, "too_large", "limit of 1000"},
 		{`[]`, "invalid_argument", "a JSON object with the fields writes"},
 		{`{}`, "invalid_argument", "field writes is absent or empty"},
 		{`{"writes":{}}`, "invalid_argument", "field writes has the wrong JSON type, expected an array"},
-		{`{"writes":[{},null]}`, "invalid_argument", "field writes[1] has the wrong JSON type, expected an object"},
+		{`{"writes":[{},null]}`, "invalid_argument", "field writes[1] is null"},
 		{`{"writes":[{},7]}`, "invalid_argument", "field writes[1] has the wrong JSON type, expected an object"},
 		{`{"writes":[{"Key":""}]}`, "invalid_argument", `unknown field "writes[0].Key", expected one of key, value, delete`},
 		{`{"writes":[{"key":"","key":""}]}`, "invalid_argument", "field writes[0].key is repeated"},

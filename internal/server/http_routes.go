@@ -49,16 +49,17 @@ func listAPIRoutes(config *Config) []route {
 	const tenant = "/v1/tenants/" + tenantVariable
 	pinned := []string{"tenant_id"}
 	read := []string{"tenant_id", "at", "consistency", "allow_follower"}
-	conditions := []string{ifMatchHeader, ifNoneMatchHeader}
+	// A write-batch refuses the idempotency header itself, with the name of the field that replaces it.
+	batchHeaders, writeHeaders := []string{idempotencyHeader}, []string{idempotencyHeader, ifMatchHeader, ifNoneMatchHeader}
 	return []route{
 		{method: "GET", pattern: tenant + "/keys/{key}", access: auth.AccessRead, decode: decodeGet, parameters: read},
-		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: pinned, headers: conditions, maxBodyBytes: keyspace.MaxValueBytes},
-		{method: "DELETE", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodeDelete, parameters: pinned, headers: conditions},
+		{method: "PUT", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodePut, parameters: pinned, headers: writeHeaders, maxBodyBytes: keyspace.MaxValueBytes},
+		{method: "DELETE", pattern: tenant + "/keys/{key}", access: auth.AccessWrite, decode: decodeDelete, parameters: pinned, headers: writeHeaders},
 		{method: "GET", pattern: tenant + "/keys", access: auth.AccessRead, decode: decodeScan, parameters: append([]string{"prefix", "start", "end", "since", "reverse", "keys_only", "limit", "page_token"}, read...)},
 		{method: "GET", pattern: tenant + "/history/{key}", access: auth.AccessRead, decode: decodeHistory, parameters: append([]string{"limit", "page_token"}, read...)},
 		{method: "POST", pattern: tenant + "/multi-get", access: auth.AccessRead, decode: decodeMultiGet, parameters: read, maxBodyBytes: maxBatchBodyBytes},
-		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, maxBodyBytes: maxBatchBodyBytes},
-		{method: "POST", pattern: tenant + "/write-atomic", access: auth.AccessWrite, decode: decodeWriteAtomic, parameters: pinned, maxBodyBytes: maxAtomicBodyBytes},
+		{method: "POST", pattern: tenant + "/write-batch", access: auth.AccessWrite, decode: decodeWriteBatch, parameters: pinned, headers: batchHeaders, maxBodyBytes: maxBatchBodyBytes},
+		{method: "POST", pattern: tenant + "/write-atomic", access: auth.AccessWrite, decode: decodeWriteAtomic, parameters: pinned, headers: batchHeaders, maxBodyBytes: maxAtomicBodyBytes},
 		{method: "POST", pattern: "/v1/tenants", decode: decodeCreateTenant, maxBodyBytes: maxDocumentBytes},
 		{method: "GET", pattern: "/v1/tenants", access: auth.AccessReadAll, decode: decodeListTenants, parameters: []string{"at"}},
 		{method: "GET", pattern: tenant, access: auth.AccessRead, decode: decodeGetTenant, parameters: pinned},

@@ -83,11 +83,16 @@ func (e *evaluator) evaluateAtomicBatch(call *Call, p *proposal, timestamp hlc.T
 }
 
 // repeatBatchResult returns the response of the attempt that left record, which is above the watermark.
-// As for a single write, the conditions count as content only if one failed.
+// As for a single write, the conditions must be the same after a failure, and must have held for a success.
 func (e *evaluator) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wire.Response, error) {
 	steps := call.Request.Steps
 	stepsHash := hashSteps(steps, record.ConditionFailed)
 	if !record.ConditionFailed && record.ContentHash == stepsHash {
+		for _, step := range steps {
+			if hasHeld, err := e.hasConditionHeld(call.tenant(), step.Key, step.Condition, step.ExpectedTimestamp, record.Timestamp); !hasHeld {
+				return refuseReusedBatchKey(call, record), err
+			}
+		}
 		return &wire.Response{Timestamp: uint64(record.Timestamp)}, nil
 	}
 	for index, step := range steps {
@@ -102,10 +107,14 @@ func (e *evaluator) repeatBatchResult(call *Call, record mvcc.RetryRecord) (*wir
 			return describeFailedStep(refusal, index, step, record.Timestamp), nil
 		}
 	}
+	return refuseReusedBatchKey(call, record), nil
+}
+
+func refuseReusedBatchKey(call *Call, record mvcc.RetryRecord) *wire.Response {
 	refusal := wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
-		"the idempotency key was already used in key group %.128q at timestamp %s, for other items; each batch needs its own", call.Request.Key, record.Timestamp)
+		"the idempotency key was already used in key group %.128q at timestamp %s, for other items or conditions; each batch needs its own", call.Request.Key, record.Timestamp)
 	refusal.Timestamp = uint64(record.Timestamp)
-	return refusal, nil
+	return refusal
 }
 
 // hashSteps hashes the writes of steps, in any order. The hash is stored, so it must not change.

@@ -61,18 +61,30 @@ func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
 	}
 }
 
-// hasSameContent reports whether call has the operation and the value of the write that left record, which is above the watermark.
-// The condition counts only if it failed: a caller may have read the key again before it repeats a write that was applied.
+// hasSameContent reports whether the result in record, which is above the watermark, is true of call.
+// After a failure that needs the same write. After a success it needs the same operation and value, and a condition that held.
 func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, error) {
 	request := call.Request
 	if record.ConditionFailed {
 		return record.ContentHash == 0 || record.ContentHash == hashContent(request), nil
+	}
+	if hasHeld, err := e.hasConditionHeld(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp, record.Timestamp); !hasHeld {
+		return false, err
 	}
 	version, isPut, err := e.findVersion(call.tenant(), request.Key, record.Timestamp)
 	if request.Operation == wire.Operation_OPERATION_DELETE {
 		return !isPut, err
 	}
 	return isPut && bytes.Equal(version.Value, request.Value), err
+}
+
+// hasConditionHeld evaluates a condition as a write at writtenAt did. writtenAt is above the watermark, so the state before it is readable.
+func (e *evaluator) hasConditionHeld(tenant keyspace.TenantID, key []byte, condition wire.Condition, expected uint64, writtenAt hlc.Timestamp) (bool, error) {
+	if condition == wire.Condition_CONDITION_NONE {
+		return true, nil
+	}
+	version, err := e.findVersionAt(tenant, key, writtenAt-1)
+	return err == nil && evaluateCondition(condition, expected, version) == nil, err
 }
 
 // hashContent returns a nonzero hash of a write's operation, condition and value. It is stored, so it must not change.
