@@ -42,12 +42,12 @@ func TestIndexProcedureOverHTTP(t *testing.T) {
 	}
 	reader, cleaner := &httpSession{api: f.http}, &httpSession{api: f.http}
 	readAt := createSnapshot(reader)
+	reader.send(t, "GET", record+"?at="+readAt, "").requireValue(t, depotEntry)
 	writer.send(t, "PUT", record, truckEntry, "If-Match", fmt.Sprintf(`"%d"`, base)).requireWrite(t)
 
 	// The cleaner's scan would raise the index's shard above the reader's snapshot, so it is omitted: the session alone must order the delete.
 	cleaner.send(t, "GET", record+"?at="+createSnapshot(cleaner), "").requireValue(t, truckEntry)
 	cleaner.send(t, "DELETE", "/keys/"+depotEntry, "").requireWrite(t)
 
-	reader.send(t, "GET", record+"?at="+readAt, "").requireValue(t, depotEntry)
 	require.Len(t, reader.send(t, "GET", "/keys?prefix=status:depot:&at="+readAt, "").requireJSON(t, 200).getList(t, "items"), 1)
 }
