@@ -62,8 +62,8 @@ func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
 
 // IdempotencyKey makes a repeat of the write, from any client, return the first result. It is scoped to
 // the tenant ID and the key, and is remembered for at least the retention period. Reusing it for another
-// value or operation fails with [ErrInvalidArgument]. An empty key has no effect.
-// The client's own retries are exactly-once without it.
+// value or operation, or with a condition that would have given another result, fails with [ErrInvalidArgument].
+// An empty key has no effect. The client's own retries are exactly-once without it.
 func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
 
 func applyWriteOptions(write kv.Write, options []WriteOption) kv.Write {

@@ -823,7 +823,8 @@ type PutRequest struct {
 	// Protobuf sends an empty value as an unset one, so both store 0 bytes.
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Scoped to the tenant ID and the key, and remembered for at least the retention period.
-	// A repeat returns the first result. Reusing it for another value or operation is invalid_argument.
+	// A repeat returns the first result. Reusing it for another value or operation is invalid_argument,
+	// as is a condition that would have given another result.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Fails with condition_failed unless the key has a value whose version has this timestamp.
 	IfMatch *uint64 `protobuf:"varint,7,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
