@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -27,7 +26,7 @@ func TestNodeBoundsTheTimeout(t *testing.T) {
 	require.NoError(t, err)
 	response := f.sendWire(credentials, &wire.Request{
 		Operation: wire.Operation_OPERATION_GET, ShardId: location.ShardID, TenantId: uint64(tenant.ID), Key: []byte("k"),
-		At: uint64(hlc.Timestamp(tenant.CreatedAt).Add(time.Hour)), TimeoutMs: math.MaxUint32,
+		At: uint64(tenant.CreatedAt.Add(time.Hour)), TimeoutMs: math.MaxUint32,
 	})
 	require.Equal(t, wire.Code_CODE_FUTURE_TIMESTAMP, response.Code)
 }
