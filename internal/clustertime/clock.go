@@ -1,11 +1,14 @@
 // Package clustertime derives the time that a node stamps with from its wall clock (T6, T7).
 //
-// A wall clock counts only after a sample of the whole cluster has agreed with it. Agreement within
-// a shard is too little: two machines with the same error would decide the time. Between checks the
-// monotonic clock exposes a step, which ends the verification at the very next reading.
+// A wall clock counts only after most of the cluster has agreed with it. Agreement within a shard is too
+// little: two machines with the same error would decide the time. A sample of the cluster can confirm a
+// clock, but any disagreement in it goes to all nodes. Between checks the monotonic clock exposes a step,
+// which ends the verification at the very next reading.
 //
-// If most clocks step together, the sample cannot tell an error from its correction. Timestamps
-// then continue from the time before the step for holdoverDuration, so a brief error never reaches them.
+// If most clocks step together, no node can tell an error from its correction. Timestamps then continue
+// from the time before the step, until most nodes report that they have had the new one for holdoverDuration.
+// No node decides that from its own past, which a pause, a restart or an earlier error may have falsified:
+// it stamps with the time that most nodes stamp with, and with none while they contradict each other.
 //
 // After a longer error, timestamps are ahead of the corrected clocks and cannot go back. The cluster's
 // time then continues from them at a slower rate until the clocks catch up. Stopping it instead would
@@ -29,8 +32,10 @@ const (
 	checkInterval = 5 * time.Second
 	// queryInterval separates the queries of a node whose clock is not verified.
 	queryInterval = 100 * time.Millisecond
-	// redrawInterval is how long a check waits for one sample before it draws another.
-	redrawInterval = time.Second
+	// answerTimeout is how long a check waits before it counts the silent nodes as down.
+	answerTimeout = time.Second
+	// maxTickInterval is the longest time between two calls of Tick on a node that is not paused.
+	maxTickInterval = 200 * time.Millisecond
 	// holdoverDuration is NTP's shortest default polling interval, in which a wrong step can be corrected.
 	holdoverDuration = 64 * time.Second
 	// catchUpPercent is the rate of the cluster's time while it is ahead of the clocks. The fastest monotonic
@@ -54,11 +59,11 @@ type Config struct {
 // timeline maps a reading of the source to the cluster's time. It is immutable once published.
 // An offset is a wall clock less the monotonic clock, so it changes only by a step.
 type timeline struct {
-	// isVerified is set if the last conclusive check passed. verifiedOffset is that of the last one that passed, or 0.
-	isVerified     bool
-	verifiedOffset time.Duration
-	// acceptedOffset is the one that timestamps follow. It differs from verifiedOffset only until holdoverEnd, which is otherwise 0.
-	acceptedOffset, holdoverEnd time.Duration
+	// isVerified is set if the last conclusive check passed.
+	isVerified bool
+	// verifiedOffset is that of the last check that passed, and acceptedOffset the one that timestamps follow. They differ only in
+	// a holdover. Both are 0 on a node without a time: before its first check has passed, and after the cluster has refuted its time.
+	verifiedOffset, acceptedOffset time.Duration
 	// minimumOrigin is the value of getMinimum at monotonic time 0, or 0 unless timestamps are ahead.
 	minimumOrigin time.Duration
 }
@@ -84,7 +89,10 @@ type Clock struct {
 	sample sample
 	// checkedOffset is the offset at the start of the last check. nextCheckAt is 0 while that check has no result.
 	checkedOffset, nextCheckAt time.Duration
-	nextQueryAt, nextDrawAt    time.Duration
+	nextQueryAt                time.Duration
+	lastTick                   hlc.Reading
+	// stableSince is the last step, pause or failed check.
+	stableSince time.Duration
 }
 
 // New returns a clock that is not verified yet.
@@ -129,19 +137,12 @@ func (c *Clock) SetSoleVoter(isSoleVoter bool) {
 }
 
 // Tick runs the check, and returns a query and the nodes to send it to, if any.
-// maxGranted is at or above every ceiling that this node has granted.
+// maxGranted is at or above every ceiling that this node has granted, and every floor that it leads from.
 func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, targets []keyspace.NodeID) {
 	c.updateTimeline(func(t *timeline, now hlc.Reading) {
-		// A smaller change is not worth a check before the next regular one.
-		if (now.Offset()-c.checkedOffset).Abs() > c.config.MaxClockSkew/10 || (c.nextCheckAt != 0 && now.Monotonic >= c.nextCheckAt) {
-			c.sample.restart(now)
-			c.checkedOffset, c.nextCheckAt, c.nextQueryAt, c.nextDrawAt = now.Offset(), 0, 0, now.Monotonic+redrawInterval
-		}
-		if c.nextCheckAt == 0 && now.Monotonic >= c.nextQueryAt {
-			query, targets = c.newMessage(t, now, int64(now.Monotonic)), c.selectTargets(t, now)
-		}
-		if c.nextCheckAt == 0 {
-			c.concludeCheck(t, now)
+		c.observeTick(now)
+		if targets = c.runCheck(t, now); len(targets) > 0 {
+			query = c.newMessage(t, now, int64(now.Monotonic))
 		}
 		if c.isVerified(t, now) && t.getMinimum(now) < now.Monotonic+t.acceptedOffset {
 			t.minimumOrigin = 0
@@ -157,69 +158,40 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 func (c *Clock) newMessage(t *timeline, now hlc.Reading, queryMonotonic int64) *wire.ClockMessage {
 	message := &wire.ClockMessage{QueryMonotonic: queryMonotonic}
 	if t.minimumOrigin != 0 && c.isVerified(t, now) {
-		message.Minimum, message.MinimumWall = int64(t.getMinimum(now)), int64(now.Wall)
+		message.Minimum, message.MinimumWall = int64(t.getMinimum(now)), int64(c.getAcceptedTime(t, now))
 	}
 	return message
 }
 
-func (c *Clock) selectTargets(t *timeline, now hlc.Reading) []keyspace.NodeID {
-	// The seed outlasts a conclusive check, so that a healthy node keeps its connections.
-	if c.sample.seed == 0 || now.Monotonic >= c.nextDrawAt {
-		c.sample.seed, c.nextDrawAt = c.config.DrawSeed(), now.Monotonic+redrawInterval
+// getAcceptedTime returns the wall clock without a step that timestamps do not follow.
+func (c *Clock) getAcceptedTime(t *timeline, now hlc.Reading) time.Duration {
+	if c.hasStepped(t, now) {
+		return now.Monotonic + t.acceptedOffset
 	}
-	c.nextQueryAt = c.nextDrawAt
-	if !c.isVerified(t, now) {
-		c.nextQueryAt = now.Monotonic + queryInterval
-	}
-	return c.sample.drawNodes(c.config.Self, c.config.ListNodes())
+	return now.Wall
 }
 
-// concludeCheck keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
-func (c *Clock) concludeCheck(t *timeline, now hlc.Reading) {
-	offset, maxSkew := now.Offset(), c.config.MaxClockSkew
-	switch c.sample.evaluateAnswers(now, func(m measurement) bool { return m.wall.Admits(offset, maxSkew) }) {
-	case checkUndecided:
-	case checkFailed:
-		t.isVerified, c.nextCheckAt = false, now.Monotonic+queryInterval
-	case checkPassed:
-		if t.acceptedOffset == 0 {
-			t.acceptedOffset = c.sample.findHeldOffset(now, maxSkew)
-		}
-		// If only this node's offset has changed, its monotonic clock may have stopped or jumped, as in a frozen virtual machine.
-		isCommonStep := c.hasStepped(t, now) &&
-			c.sample.evaluateAnswers(now, func(m measurement) bool { return m.accepted.Admits(t.acceptedOffset, maxSkew) }) == checkPassed
-		t.isVerified, t.verifiedOffset, c.nextCheckAt = true, offset, now.Monotonic+checkInterval
-		if c.hasStepped(t, now) && !isCommonStep && t.holdoverEnd == 0 {
-			t.minimumOrigin, c.nextCheckAt = 0, now.Monotonic // The next answers replace a minimum that followed that clock.
-		}
-		if isCommonStep && t.holdoverEnd == 0 {
-			t.holdoverEnd = now.Monotonic + holdoverDuration
-		}
-		if isCommonStep && now.Monotonic < t.holdoverEnd {
-			c.nextCheckAt = min(c.nextCheckAt, t.holdoverEnd)
-		} else {
-			t.acceptedOffset, t.holdoverEnd = offset, 0
-		}
+func (c *Clock) newAnswer(t *timeline, now hlc.Reading) *wire.ClockMessage_Answer {
+	answer := &wire.ClockMessage_Answer{Wall: int64(now.Wall), Accepted: int64(c.getAcceptedTime(t, now)), HasNoTime: t.acceptedOffset == 0}
+	if !c.isInterrupted(now) {
+		answer.StableDuration = int64(now.Monotonic - c.stableSince)
 	}
+	return answer
 }
 
 // Receive handles a message from node. It returns the answer to a query, and otherwise nil.
 func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answer *wire.ClockMessage) {
 	c.updateTimeline(func(t *timeline, now hlc.Reading) {
 		// A minimum follows its node's monotonic clock. If that has run ahead, so has the wall clock, or it has stepped.
-		if time.Duration(message.MinimumWall) <= now.Wall+c.config.MaxClockSkew {
+		if time.Duration(message.MinimumWall) <= c.getAcceptedTime(t, now)+c.config.MaxClockSkew {
 			c.adoptMinimum(t, time.Duration(message.Minimum), now)
 		}
 		if message.Answer != nil {
 			c.sample.record(node, message.Answer, time.Duration(message.QueryMonotonic), now)
 			return
 		}
-		clocks := &wire.ClockMessage_Answer{Wall: int64(now.Wall), Accepted: int64(now.Wall)}
-		if c.hasStepped(t, now) {
-			clocks.Accepted = int64(now.Monotonic + t.acceptedOffset)
-		}
 		answer = c.newMessage(t, now, message.QueryMonotonic)
-		answer.Answer = clocks
+		answer.Answer = c.newAnswer(t, now)
 	})
 	return answer
 }

@@ -193,13 +193,16 @@ func TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock(t *testing.T) {
 func TestSlowRoundTripIsNoEvidenceOfSkew(t *testing.T) {
 	for _, delays := range [][2]time.Duration{{2 * time.Second, 0}, {0, 2 * time.Second}, {time.Second, time.Second}} {
 		c := newTestCluster(3, 3)
-		asker, target := c.nodes[0], c.nodes[1]
-		asker.wallOffset, target.wallOffset = 300*time.Millisecond, -300*time.Millisecond
+		asker, targets := c.nodes[0], c.nodes[1:]
+		c.stepAll(-300 * time.Millisecond)
+		asker.wallOffset = 300 * time.Millisecond
 		query, _ := asker.Tick(0)
 		c.elapsed += delays[0]
-		answer := target.Receive(asker.id, query)
+		answers := []*wire.ClockMessage{targets[0].Receive(asker.id, query), targets[1].Receive(asker.id, query)}
 		c.elapsed += delays[1]
-		asker.Receive(target.id, answer)
+		for index, target := range targets {
+			asker.Receive(target.id, answers[index])
+		}
 		asker.Tick(0)
 		require.False(t, asker.Read().IsUnverified, delays)
 	}

@@ -75,12 +75,13 @@ func TestRequestOfAnUndetectedWrongClockIsRefused(t *testing.T) {
 	skewed, grantor := nodes[0], nodes[1]
 	network.runRounds(int(estimateLifetime/HeartbeatInterval), nodes[1:]...)
 	require.False(t, skewed.Snapshot().AgreesWithClock(grantor.id, skewed.read()))
-	skewed.wallOffset = time.Hour
-	frame := skewed.send(grantor)
-	require.NotZero(t, frame.heartbeat.RequestedCeiling)
-	grantor.receive(frame)
-	grantor.sync()
-	require.Less(t, grantor.Snapshot().MaxGranted.Sub(grantor.read().Timestamp()), 2*time.Second)
+	for _, skewed.wallOffset = range []time.Duration{time.Hour, 3 * time.Second} {
+		frame := skewed.send(grantor)
+		require.NotZero(t, frame.heartbeat.RequestedCeiling)
+		grantor.receive(frame)
+		grantor.sync()
+		require.Less(t, grantor.Snapshot().MaxGranted.Sub(grantor.read().Timestamp()), 2*time.Second)
+	}
 }
 
 func TestSlowRoundTripIsNoEvidenceOfSkew(t *testing.T) {

@@ -33,6 +33,11 @@ func (t *Table) Demand(timestamp hlc.Timestamp, now hlc.Reading) (isUnrequested 
 	return uint64(timestamp) > t.lastRequested.Load()
 }
 
+// GetHighestTimestamp returns the highest ceiling that this node has granted, or timestamp that its leaders must continue from.
+func (t *Table) GetHighestTimestamp() hlc.Timestamp {
+	return max(t.Snapshot().MaxGranted, hlc.Timestamp(t.demand.Load()))
+}
+
 // ComputeMaxCeilingLead returns how far a node's max_granted can be ahead of its clock while no clock has been wrong:
 // a peer's clock, that peer's request as chooseCeiling bounds it, and the slack.
 func ComputeMaxCeilingLead(maxClockSkew time.Duration) time.Duration {
@@ -164,7 +169,7 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	if peer.isAdmitting {
 		t.receiveGrant(peer, heartbeat)
 		peer.measure(heartbeat, now)
-		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) {
+		if !now.IsUnverified && peer.clock.Admits(now.Offset(), t.maxClockSkew) && t.isPlausible(heartbeat, now) {
 			peer.requested = max(peer.requested, hlc.Timestamp(heartbeat.RequestedCeiling))
 			// The disk covers a full window whatever the lease, so that a short lease does not make reads depend on fast syncs.
 			t.nextMaxGranted = max(t.nextMaxGranted, hlc.Timestamp(heartbeat.ReservedCeiling))
@@ -175,6 +180,13 @@ func (t *Table) ReceiveHeartbeat(node keyspace.NodeID, boot BootID, heartbeat *w
 	}
 	t.publish()
 	return reaction
+}
+
+// isPlausible reports whether the heartbeat's request fits this node's cluster time. Equal wall clocks do not show that:
+// the sender may follow a step that this node does not, and its grant would move the time of the whole cluster.
+func (t *Table) isPlausible(heartbeat *wire.Heartbeat, now hlc.Reading) bool {
+	ceiling := hlc.Timestamp(max(heartbeat.RequestedCeiling, heartbeat.ReservedCeiling))
+	return ceiling <= now.Timestamp().Add(ComputeMaxCeilingLead(t.maxClockSkew)-grantSlack)
 }
 
 // receiveGrant measures the lease from when this node sent the heartbeat that the grant answers (B4).

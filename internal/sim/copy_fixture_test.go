@@ -56,6 +56,10 @@ func (f *splitFixture) restoreAfterWrite(copied, witness *Node, image DiskImage)
 	copied.Start()
 	f.Sleep(time.Second)
 	f.HealNetwork()
+	if f.config.CommonClockError > 0 { // Until the holdover ends, the refusal may be for the clocks.
+		require.Contains(f, []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_CLOCK_SKEW}, f.client.Get(f.tenant, "right", Read{}).Code)
+		f.Sleep(70 * time.Second)
+	}
 	f.requireUnavailable()
 	copied.CutPower(1)
 	copied.Start()

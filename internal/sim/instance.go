@@ -64,7 +64,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 	disk.runSync, disk.getUsage = i.runSync, i.getDiskUsage
 	var err error
 	i.core, err = core.Open(core.Config{
-		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(node.index%c.config.ZoneCount), Seeds: c.addresses,
+		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(c.config.getZone(node.index)), Seeds: c.addresses,
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
 		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, CacheBytes: c.config.CacheBytes,
 		Engine: mvcc.Options{

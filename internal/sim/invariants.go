@@ -10,7 +10,9 @@ import (
 
 	"github.com/driftproof/driftproof/internal/checker"
 	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/mvcc"
 	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -59,6 +61,11 @@ func (i *instance) recordDurableMetadata() {
 	// A rollback does not undo that the node once covered a timestamp.
 	record.MaxGranted = max(record.MaxGranted, c.monitor.durableRecords[i.components.Node].GetMaxGranted())
 	c.monitor.durableRecords[i.components.Node] = record
+	// A ceiling moves the cluster's time even if no write uses it.
+	limit := c.config.CommonClockError + maxOffset + maxDrift + lease.ComputeMaxCeilingLead(maxClockSkew)
+	if lead := hlc.Timestamp(record.MaxGranted).Sub(c.Now().Timestamp()); lead > limit {
+		c.Errorf("T6: %s has recorded a ceiling %s ahead of true time", i.node, lead)
+	}
 }
 
 // arrival is a shard's state in the whole cluster when a request reaches a node.

@@ -43,6 +43,8 @@ type Config struct {
 	NodeCount, ZoneCount, ShardCount, WorkerCount int
 	Retention, GCInterval, RepairDelay            time.Duration
 	Placement                                     controller.Policy
+	// ZoneSizes, if set, replaces NodeCount and ZoneCount, and fills one zone after the other.
+	ZoneSizes []int
 	// MinLease defaults to lease.Period, so that a script knows when an epoch ends.
 	MinLease time.Duration
 	// SegmentBytes is the size of a log segment, and of the flushed log that a node keeps.
@@ -69,7 +71,23 @@ type Config struct {
 	CommonClockError time.Duration
 }
 
+func (c Config) getZone(nodeIndex int) int {
+	for zone, size := range c.ZoneSizes {
+		if nodeIndex < size {
+			return zone
+		}
+		nodeIndex -= size
+	}
+	return nodeIndex % c.ZoneCount
+}
+
 func (c Config) withDefaults() Config {
+	if len(c.ZoneSizes) > 0 {
+		c.NodeCount, c.ZoneCount = 0, len(c.ZoneSizes)
+		for _, size := range c.ZoneSizes {
+			c.NodeCount += size
+		}
+	}
 	c.NodeCount, c.ZoneCount = cmp.Or(c.NodeCount, 3), cmp.Or(c.ZoneCount, 3)
 	c.ShardCount, c.WorkerCount = cmp.Or(c.ShardCount, 1), cmp.Or(c.WorkerCount, 2)
 	c.Retention, c.GCInterval = cmp.Or(c.Retention, 2*time.Second), cmp.Or(c.GCInterval, 500*time.Millisecond)

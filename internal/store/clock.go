@@ -27,7 +27,7 @@ func (s *Store) hasSkewedMember(descriptor *wire.Descriptor, now hlc.Reading) bo
 }
 
 func (s *Store) tickClock() {
-	query, targets := s.config.Clock.Tick(s.peers.Snapshot().MaxGranted)
+	query, targets := s.config.Clock.Tick(s.peers.GetHighestTimestamp())
 	for _, node := range targets {
 		s.sendUrgent(node, frameClock, query)
 	}

@@ -283,7 +283,7 @@ type ClockMessage struct {
 	Minimum int64 `protobuf:"varint,2,opt,name=minimum,proto3" json:"minimum,omitempty"`
 	// Unset in a query.
 	Answer *ClockMessage_Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
-	// With minimum: the sender's wall clock.
+	// With minimum: the sender's clock, as in Answer.accepted.
 	MinimumWall   int64 `protobuf:"varint,4,opt,name=minimum_wall,json=minimumWall,proto3" json:"minimum_wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -595,9 +595,13 @@ type ClockMessage_Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
 	// The wall clock without a step that the sender's timestamps do not follow.
-	Accepted      int64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Accepted int64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// The sender stamps with no time, so accepted is only its wall clock.
+	HasNoTime bool `protobuf:"varint,3,opt,name=has_no_time,json=hasNoTime,proto3" json:"has_no_time,omitempty"`
+	// For how long the sender has been running without a step of wall or a failed check.
+	StableDuration int64 `protobuf:"varint,4,opt,name=stable_duration,json=stableDuration,proto3" json:"stable_duration,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClockMessage_Answer) Reset() {
@@ -644,6 +648,20 @@ func (x *ClockMessage_Answer) GetAccepted() int64 {
 	return 0
 }
 
+func (x *ClockMessage_Answer) GetHasNoTime() bool {
+	if x != nil {
+		return x.HasNoTime
+	}
+	return false
+}
+
+func (x *ClockMessage_Answer) GetStableDuration() int64 {
+	if x != nil {
+		return x.StableDuration
+	}
+	return 0
+}
+
 var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
@@ -681,15 +699,17 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
-	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xf3\x01\n" +
+	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xbd\x02\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
 	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x12!\n" +
-	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a8\n" +
+	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\x81\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\x03R\baccepted\"\x8a\x02\n" +
+	"\baccepted\x18\x02 \x01(\x03R\baccepted\x12\x1e\n" +
+	"\vhas_no_time\x18\x03 \x01(\bR\thasNoTime\x12'\n" +
+	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\"\x8a\x02\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +

@@ -78,6 +78,8 @@ func (m *ClockMessage_Answer) CloneVT() *ClockMessage_Answer {
 	r := new(ClockMessage_Answer)
 	r.Wall = m.Wall
 	r.Accepted = m.Accepted
+	r.HasNoTime = m.HasNoTime
+	r.StableDuration = m.StableDuration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +474,21 @@ func (m *ClockMessage_Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StableDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableDuration))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.HasNoTime {
+		i--
+		if m.HasNoTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Accepted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Accepted))
@@ -877,6 +894,12 @@ func (m *ClockMessage_Answer) SizeVT() (n int) {
 	}
 	if m.Accepted != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Accepted))
+	}
+	if m.HasNoTime {
+		n += 2
+	}
+	if m.StableDuration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StableDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1583,6 +1606,45 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Accepted |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoTime = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableDuration", wireType)
+			}
+			m.StableDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StableDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2900,6 +2962,45 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Accepted |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoTime = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableDuration", wireType)
+			}
+			m.StableDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StableDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,4 +35,5 @@ var (
 	skipClusterClockCheck = edit{"internal/clustertime/clock.go", "t.getCorrection(now), !c.isVerified(t, now)", "t.getCorrection(now), false"}
 	skipPeerClockCheck    = edit{"internal/lease/clock.go", " && peer.clock.Admits(now.Offset(), s.maxClockSkew)", ""}
 	skipGrantClockCheck   = edit{"internal/lease/heartbeat.go", " && peer.clock.Admits(now.Offset(), t.maxClockSkew)", ""}
+	skipGrantLimit        = edit{"internal/lease/heartbeat.go", " && t.isPlausible(heartbeat, now)", ""}
 )

@@ -3,6 +3,8 @@ package main
 const (
 	clusterClockFile = "internal/clustertime/clock.go"
 	clockSampleFile  = "internal/clustertime/sample.go"
+	clockCheckFile   = "internal/clustertime/check.go"
+	clockPollFile    = "internal/clustertime/poll.go"
 )
 
 // clockSafeguards verify a node's clock (T6), and derive the cluster's time from it.
@@ -24,19 +26,19 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "T6-new-measurements", guard: test{"internal/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `Not equal`,
-		edits: []edit{{clusterClockFile, "c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }"}},
+		edits: []edit{{clockCheckFile, "c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }"}},
 	},
 	{
 		name: "T6-half-of-the-weight", guard: test{"internal/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
-		edits: []edit{{clockSampleFile, "return own.count > other.count && ", "return own.count > other.count+1 || "}},
+		edits: []edit{{clockPollFile, "return own.count > other.count && ", "return own.count > other.count+1 || "}},
 	},
 	{
 		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
-		edits: []edit{{clockSampleFile, "weightPerZone / sampledCounts[member.Zone]", "1"}},
+		edits: []edit{{clockSampleFile, "1 / float64(zoneSizes[member.Zone])", "float64(len(zoneSizes)) / float64(len(members))"}},
 	},
 	{
 		name: "T6-drift", guard: test{"internal/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
-		edits: []edit{{clusterClockFile, "t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "}},
+		edits: []edit{{clockCheckFile, "t.isVerified, c.stableSince, c.nextCheckAt = false, ", "c.stableSince, c.nextCheckAt = "}, {clockCheckFile, "t.acceptedOffset, t.verifiedOffset = 0, 0", ""}},
 	},
 	{
 		name: "T6-grant-needs-agreement", guard: test{"internal/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,
@@ -44,19 +46,31 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-holdover", guard: inSimulation("TestBriefErrorOfAllClocksReachesNoTimestamp/1h0m0s"), expected: wrongTimestamp,
-		edits: []edit{{clusterClockFile, "isCommonStep && now.Monotonic < t.holdoverEnd", "false"}},
+		edits: []edit{{clockPollFile, "a.stableDuration >= holdoverDuration", "true"}},
 	},
 	{
 		name: "time-holdover-ends", guard: test{"internal/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `expected: 1h0m0s\s+actual  : 0s`,
-		edits: []edit{{clusterClockFile, " && now.Monotonic < t.holdoverEnd", ""}},
+		edits: []edit{{clockPollFile, "a.stableDuration >= holdoverDuration", "false"}},
 	},
 	{
 		name: "time-common-step", guard: test{"internal/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `Should be zero, but was -1m`,
-		edits: []edit{{clusterClockFile, "m.accepted.Admits(t.acceptedOffset, maxSkew)", "true"}},
+		edits: []edit{{clockCheckFile, "	if p.isWallEstablished() {", "	if t.acceptedOffset != 0 { return t.acceptedOffset }\n	if p.isWallEstablished() {"}},
 	},
 	{
-		name: "time-verified-alone", guard: inSimulation("TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp"), expected: wrongTimestamp,
-		edits: []edit{{clockSampleFile, " && s.isSoleVoter", ""}},
+		name: "time-verified-alone", guard: inSimulation("TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp"), expected: `expected success.* clock_skew`,
+		edits: []edit{{clockPollFile, " && p.isSoleVoter", ""}},
+	},
+	{
+		name: "time-whole-cluster", guard: test{"internal/clustertime", "TestMinorityOfWrongClocksIsNeverFollowed"}, expected: `wrong time|should have 23 item\(s\), but has (1?\d|2[0-2])\s`,
+		edits: []edit{{clockSampleFile, "s.nodes = append(s.nodes, sampledNode", "s.isPartial, zoneSizes[member.Zone] = false, sampleSize/s.zoneCount\n		s.nodes = append(s.nodes, sampledNode"}},
+	},
+	{
+		name: "time-contradiction", guard: test{"internal/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
+		edits: []edit{{clockPollFile, "return p.isFinal() && following > contradicting", "return true"}},
+	},
+	{
+		name: "time-grant-limit", guard: test{"internal/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
+		edits: []edit{skipGrantLimit},
 	},
 	{
 		name: "time-sole-voter", guard: test{"test/knownfailures", "TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer"}, expected: `clock_skew`,

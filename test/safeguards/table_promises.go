@@ -30,7 +30,7 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "skew-check", guard: inSimulation("TestLeaderWithWrongClockIssuesNoTimestamp"), expected: wrongTimestamp,
-		edits: []edit{skipClusterClockCheck, skipPeerClockCheck, skipGrantClockCheck},
+		edits: []edit{skipClusterClockCheck, skipPeerClockCheck, skipGrantClockCheck, skipGrantLimit},
 	},
 	{
 		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,

@@ -1,0 +1,161 @@
+package clustertime
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runChecked runs for duration, and requires that no verified node ever stamps more than the skew bound from true time.
+func (c *testCluster) runChecked(t *testing.T, duration time.Duration) {
+	t.Helper()
+	for end := c.elapsed + duration; c.elapsed < end; {
+		c.run(testTickInterval)
+		for index, node := range c.nodes {
+			if clockError := node.getError(); !node.Read().IsUnverified && clockError.Abs() > testMaxClockSkew {
+				require.Failf(t, "wrong time", "node %d stamps with an error of %s at %s", index, clockError, c.elapsed)
+			}
+		}
+	}
+}
+
+func setWallOffsets(nodes []*testNode, offset time.Duration) {
+	for _, node := range nodes {
+		node.wallOffset = offset
+	}
+}
+
+// slew moves both clocks, so the node sees no step.
+func (n *testNode) slew(change time.Duration) {
+	n.wallOffset, n.monotonicOffset = n.wallOffset+change, n.monotonicOffset+change
+}
+
+// newZonedCluster returns a running cluster with the given zone sizes, in that order.
+func newZonedCluster(zoneSizes ...int) *testCluster {
+	var zones []string
+	for zone, size := range zoneSizes {
+		zones = append(zones, strings.Fields(strings.Repeat(strconv.Itoa(zone)+" ", size))...)
+	}
+	c := newTestCluster(len(zones), 1)
+	for index, zone := range zones {
+		c.members[index].Zone = zone
+	}
+	c.run(time.Second)
+	return c
+}
+
+func TestBriefErrorOfMostClocksIsIgnoredWhateverCameBefore(t *testing.T) {
+	for name, prepare := range map[string]func(*testCluster){
+		"one clock has drifted": func(c *testCluster) {
+			c.nodes[0].slew(2 * time.Second)
+			c.run(2 * checkInterval)
+		},
+		"one clock is wrong since its start": func(c *testCluster) {
+			c.nodes[0].wallOffset = time.Hour
+			c.nodes[0].restart()
+			c.run(20 * time.Second)
+		},
+		"one clock is wrong since an earlier error": func(c *testCluster) {
+			setWallOffsets(c.nodes[:2], time.Hour)
+			c.run(3 * time.Second)
+			c.nodes[1].wallOffset = 0
+			c.run(70 * time.Second)
+		},
+		"one node has missed the correction of an earlier error": func(c *testCluster) {
+			c.stepAll(time.Hour)
+			c.run(3 * time.Second)
+			c.nodes[0].partition = 1
+			setWallOffsets(c.nodes[1:], 0)
+			c.run(70 * time.Second)
+			c.nodes[0].partition = 0
+		},
+		"another step is about to be followed": func(c *testCluster) {
+			c.stepAll(2 * time.Second)
+			c.run(holdoverDuration - 2*time.Second)
+		},
+		"one node restarts": func(c *testCluster) { c.nodes[0].restart() },
+	} {
+		for _, wrongCount := range []int{2, 3} {
+			t.Run(name+"/"+strconv.Itoa(wrongCount), func(t *testing.T) {
+				c := newZonedCluster(1, 1, 1)
+				prepare(c)
+				setWallOffsets(c.nodes[:wrongCount], time.Hour)
+				c.runChecked(t, holdoverDuration-time.Second)
+				require.NotContains(t, c.listUnverified(), 0)
+				c.stepAll(0)
+				c.runChecked(t, time.Second)
+				require.Empty(t, c.listUnverified())
+			})
+		}
+	}
+}
+
+func TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	for _, node := range c.nodes[:2] {
+		node.wallOffset = time.Hour
+		node.restart()
+	}
+	c.runChecked(t, holdoverDuration-time.Second)
+	c.run(2 * time.Second)
+	require.Equal(t, []int{2}, c.listUnverified())
+}
+
+func TestMinorityOfWrongClocksIsNeverFollowed(t *testing.T) {
+	for _, zoneSizes := range [][]int{{16, 16, 16}, {2, 2, 36}} {
+		c := newZonedCluster(zoneSizes...)
+		var wrong []*testNode
+		for index, node := range c.nodes {
+			if (zoneSizes[0] == 2 && index < 4) || (zoneSizes[0] == 16 && index%2 == 1 && index > 1) {
+				wrong = append(wrong, node)
+			}
+		}
+		setWallOffsets(wrong, time.Hour)
+		c.runChecked(t, holdoverDuration+10*time.Second)
+		require.Len(t, c.listUnverified(), len(wrong), zoneSizes)
+		for _, node := range wrong {
+			node.restart()
+		}
+		c.runChecked(t, 10*time.Second)
+	}
+}
+
+func TestSmallZonesThatAreCutOffDoNotFollowTheirStep(t *testing.T) {
+	c := newZonedCluster(2, 2, 36)
+	for _, node := range c.nodes[:4] {
+		node.wallOffset, node.partition = time.Hour, 1
+	}
+	c.runChecked(t, 2*holdoverDuration)
+	require.Empty(t, c.listUnverified())
+}
+
+func TestDriftOfAMinorityEndsItsVerification(t *testing.T) {
+	for _, zoneSizes := range [][]int{{2, 2, 36}, {2, 2, 1}} {
+		c := newZonedCluster(zoneSizes...)
+		c.nodes[len(c.nodes)-1].partition = 1
+		drifting := c.nodes[:min(4, len(c.nodes)/2)]
+		for _, node := range drifting {
+			node.slew(3 * time.Second)
+		}
+		c.run(checkInterval + 2*answerTimeout)
+		c.runChecked(t, time.Second)
+	}
+}
+
+func TestAllNodesFollowAStepWithinOneRetry(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	for _, node := range c.nodes {
+		node.wallOffset = time.Hour
+		c.run(3 * time.Second)
+	}
+	for c.nodes[0].getError() == 0 && c.elapsed < 2*holdoverDuration {
+		c.run(testTickInterval)
+	}
+	c.run(2 * queryInterval)
+	for _, node := range c.nodes {
+		require.Equal(t, time.Hour, node.getError())
+	}
+}

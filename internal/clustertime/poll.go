@@ -1,0 +1,134 @@
+package clustertime
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// minDecidingCount keeps two nodes that are alone in their zones from deciding for a larger cluster.
+	minDecidingCount = 3
+	// joinTimeout is how long a starting node waits for a contradiction of a time that is in use. It cannot vote yet anyway.
+	joinTimeout = 300 * time.Millisecond
+	// weightTolerance is above the rounding error of a sum of zone weights, and below any node's weight.
+	weightTolerance = 1e-9
+)
+
+type answer struct {
+	measurement
+	zoneWeight float64
+}
+
+// poll judges the local wall clock, whose offset it has, by the answers of one check. answers starts with this node's.
+type poll struct {
+	*sample
+	answers         []answer
+	offset, maxSkew time.Duration
+}
+
+// tally sums the nodes that gave the same answer.
+type tally struct {
+	count      int
+	zoneWeight float64
+}
+
+func (p *poll) sumAnswers(matches func(answer) bool) (sum tally) {
+	for _, answer := range p.answers {
+		if matches(answer) {
+			sum.count, sum.zoneWeight = sum.count+1, sum.zoneWeight+answer.zoneWeight
+		}
+	}
+	return sum
+}
+
+func (p *poll) hasWaited() bool { return p.waitDuration >= answerTimeout }
+
+// isFinal reports whether the check expects no further answer.
+func (p *poll) isFinal() bool { return len(p.answers) == len(p.nodes) || p.hasWaited() }
+
+func (p *poll) hasSameWall(a answer) bool { return a.wall.Admits(p.offset, p.maxSkew) }
+
+// followsWall reports whether a node stamps with the time of the local wall clock. One in a holdover does not, however slow its answer.
+func (p *poll) followsWall(a answer) bool {
+	return a.hasTime && a.accepted.Admits(p.offset, p.maxSkew) && (!a.hasStepped || !p.hasSameWall(a))
+}
+
+func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
+
+// compareWalls sums the wall clocks within and beyond maxSkew of the local one.
+func (p *poll) compareWalls() (agreeing, disagreeing tally) {
+	return p.sumAnswers(p.hasSameWall), p.sumAnswers(func(a answer) bool { return !p.hasSameWall(a) })
+}
+
+// compareTimes sums the nodes that stamp with the time of offset, and those that stamp with another.
+func (p *poll) compareTimes(offset time.Duration) (agreeing, disagreeing tally) {
+	return p.sumAnswers(func(a answer) bool { return a.hasTime && a.accepted.Admits(offset, p.maxSkew) }),
+		p.sumAnswers(func(a answer) bool { return a.hasTime && !a.accepted.Admits(offset, p.maxSkew) })
+}
+
+// isQuorum requires that own outnumbers other, and is half of the zones and most of the nodes. Of three zones, one alone is too
+// little. Shards stay available without the largest zone, or one node of two, so after answerTimeout the other nodes suffice.
+func (p *poll) isQuorum(own, other tally) bool {
+	zoneExcess := 2*own.zoneWeight - float64(p.zoneCount)
+	isLargeEnough := own.count >= minDecidingCount || 2*own.count >= len(p.nodes)
+	isRemainder := (zoneExcess > weightTolerance && isLargeEnough) || (len(p.nodes) == 2 && p.isSoleVoter)
+	return own.count > other.count && zoneExcess > -weightTolerance && (2*own.count > len(p.nodes) || (p.hasWaited() && isRemainder))
+}
+
+// isRefuted needs no zones: most nodes suffice to stop a clock.
+func (p *poll) isRefuted(agreeing, disagreeing tally) bool {
+	return 2*disagreeing.count > len(p.nodes) || p.isQuorum(disagreeing, agreeing)
+}
+
+// hasDissent reports whether any node, this one included, has another wall clock or stamps with another time.
+func (p *poll) hasDissent() bool {
+	return slices.ContainsFunc(p.answers, func(a answer) bool { return !p.hasSameWall(a) || p.contradictsWall(a) })
+}
+
+// isWallEstablished reports whether most of the cluster stamps with the local wall clock, or has had it for holdoverDuration.
+// Half of the nodes suffice if no other answers.
+func (p *poll) isWallEstablished() bool {
+	count := p.sumAnswers(func(a answer) bool {
+		return p.followsWall(a) || (p.hasSameWall(a) && a.stableDuration >= holdoverDuration)
+	}).count
+	return 2*count > len(p.nodes) || (2*count == len(p.nodes) && count == len(p.answers) && p.hasWaited())
+}
+
+// isWallUncontested reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
+func (p *poll) isWallUncontested() bool {
+	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
+	if contradicting == 0 {
+		return p.isFinal() || (following > 0 && p.waitDuration >= joinTimeout)
+	}
+	return p.isFinal() && following > contradicting
+}
+
+// findHeldOffset returns the offset that a quorum stamps with, or 0. It prefers own, this node's, which may be 0.
+func (p *poll) findHeldOffset(own time.Duration) time.Duration {
+	if own != 0 && p.isQuorum(p.compareTimes(own)) {
+		return own
+	}
+	var offsets []time.Duration
+	for _, answer := range p.answers {
+		// The error of a slow answer would stay in this node's timestamps.
+		if p.contradictsWall(answer) && answer.accepted.High-answer.accepted.Low <= p.maxSkew/2 {
+			offsets = append(offsets, answer.accepted.Low)
+		}
+	}
+	slices.Sort(offsets)
+	if len(offsets) > 0 && p.isQuorum(p.compareTimes(offsets[len(offsets)/2])) {
+		return offsets[len(offsets)/2]
+	}
+	return 0
+}
+
+// getRemainingHoldover returns the time until the first node will have had the local wall clock for holdoverDuration.
+func (p *poll) getRemainingHoldover() time.Duration {
+	remaining := holdoverDuration
+	for _, answer := range p.answers {
+		if p.hasSameWall(answer) {
+			remaining = min(remaining, holdoverDuration-answer.stableDuration)
+		}
+	}
+	return remaining
+}
