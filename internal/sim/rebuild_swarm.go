@@ -16,6 +16,15 @@ import (
 // RunRebuildSeed destroys two disks of a random cluster during a split, a merge or a change of members, and
 // rebuilds its shards while the workload continues (S8). trace may be nil.
 func RunRebuildSeed(seed uint64, trace io.Writer) Result {
+	return runRebuildSeed(seed, trace, (*reshaper).loseNodesInTurn, (*reshaper).loseNodesTogether)
+}
+
+// RunMergeRebuildSeed is RunRebuildSeed, and always loses the nodes during a merge.
+func RunMergeRebuildSeed(seed uint64, trace io.Writer) Result {
+	return runRebuildSeed(seed, trace, (*reshaper).loseNodesInMerge)
+}
+
+func runRebuildSeed(seed uint64, trace io.Writer, losses ...func(*reshaper) []*Node) Result {
 	random := rand.New(rand.NewPCG(seed, 3))
 	config := drawConfig(random)
 	config.NodeCount, config.ShardCount, config.CommonClockError = drawElement(random, 5, 5, 6, 7), drawElement(random, 1, 1, 2), 0
@@ -28,7 +37,7 @@ func RunRebuildSeed(seed uint64, trace io.Writer) Result {
 		s.monitor.rebuilds.mayRefuseReads = true
 		r.forceChanges(r.random.IntN(4), r.splitShard)
 		r.assignRoles()
-		r.rebuildWithout(drawElement(s.random, r.loseNodesInTurn, r.loseNodesTogether)())
+		r.rebuildWithout(drawElement(s.random, losses...)(r))
 	})
 }
 
@@ -61,6 +70,17 @@ func (r *reshaper) loseNodesTogether() (lost []*Node) {
 	} else {
 		drawElement(r.random, r.interruptAnyChange, r.interruptMerge)()
 	}
+	return r.killOtherMembers()
+}
+
+func (r *reshaper) loseNodesInMerge() (lost []*Node) {
+	r.monitor.rebuilds.mayLoseWrites = true
+	r.interruptMerge()
+	return r.killOtherMembers()
+}
+
+// killOtherMembers kills two members of one shard, but not the lagging node.
+func (r *reshaper) killOtherMembers() (lost []*Node) {
 	for _, route := range r.ListRoutes() {
 		if len(lost) == 0 || !route.Shard.IsStable() || r.drawBool(0.7) {
 			lost = r.listFollowers(route.Shard, r.lagging)

@@ -148,8 +148,15 @@ func TestRebuildSeeds(t *testing.T) {
 	if *seedCount > 0 || isQuickRun() {
 		return
 	}
-	for _, name := range []string{"shard rebuilt", "log tail committed", "survivor in a merge", "survivor in a change of members"} {
+	for _, name := range []string{"shard rebuilt", "log tail committed", "survivor in a change of members"} {
 		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
+func TestMergeRebuildSeeds(t *testing.T) {
+	totals := runSeeds(t, RunMergeRebuildSeed, listSeeds(*firstSeed, getSeedCount(defaultReshapeSeedCount/2, 1)))
+	if *seedCount == 0 && !isQuickRun() {
+		require.Positive(t, totals["survivor in a merge"])
 	}
 }
 
