@@ -39,12 +39,18 @@ func (s *stamper) getTimeUntilPlausible(timestamp hlc.Timestamp) time.Duration {
 	return timestamp.Sub(s.readClock().Add(s.config.MaxClockSkew))
 }
 
+// getMaxFutureWait bounds the wait of T7, during which a request holds memory and can outlive its token.
+func (s *stamper) getMaxFutureWait() time.Duration {
+	return max(wire.DefaultTimeout, 4*s.config.MaxClockSkew)
+}
+
 // acquire raises highWater to timestamp, which depends on the client's timestamp
 // given. If T2 or T7 forbid that for now, it blocks or refuses call and returns false.
 func (s *stamper) acquire(call *Call, given, timestamp hlc.Timestamp) bool {
 	if wait := s.getTimeUntilPlausible(given); wait > 0 {
 		// A first attempt's timestamp is only the client's estimate of the time, which it discards after a refusal.
-		if isEstimate := call.Request.IsFirstAttempt && uint64(given) > call.Request.After; isEstimate || wait >= call.Deadline-s.now() {
+		if isEstimate := call.Request.IsFirstAttempt && uint64(given) > call.Request.After; isEstimate ||
+			wait >= min(call.Deadline-s.now(), s.getMaxFutureWait()) {
 			call.Finish(s.describeBlockage(given))
 		} else {
 			s.blocked = append(s.blocked, blockedCall{call: call, timestamp: given})
@@ -92,8 +98,8 @@ func (s *stamper) describeBlockage(timestamp hlc.Timestamp) *wire.Response {
 	switch {
 	case s.getTimeUntilPlausible(timestamp) > 0:
 		return wire.Refusef(wire.Code_CODE_FUTURE_TIMESTAMP,
-			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) before the deadline",
-			timestamp, timestamp.Sub(s.readClock()), s.config.Node, s.config.MaxClockSkew)
+			"timestamp %s is %s ahead of the clock of node %d, and cannot come within max_clock_skew (%s) before the deadline or within %s",
+			timestamp, timestamp.Sub(s.readClock()), s.config.Node, s.config.MaxClockSkew, s.getMaxFutureWait())
 	case s.state.Shard.HasQuorum(s.member.IsAlive) && !s.state.Shard.HasQuorum(s.member.AgreesWithClock):
 		return s.describeClockSkew()
 	}

@@ -24,11 +24,13 @@ func TestNodeBoundsTheTimeout(t *testing.T) {
 	credentials, _ := f.createToken(client.RoleReadOnly, "own")
 	location, err := f.admin.OpenTenant(tenant).Locate(f.ctx, []byte("k"))
 	require.NoError(t, err)
-	response := f.sendWire(credentials, &wire.Request{
-		Operation: wire.Operation_OPERATION_GET, ShardId: location.ShardID, TenantId: uint64(tenant.ID), Key: []byte("k"),
-		At: uint64(tenant.CreatedAt.Add(time.Hour)), TimeoutMs: math.MaxUint32,
-	})
-	require.Equal(t, wire.Code_CODE_FUTURE_TIMESTAMP, response.Code)
+	for _, distance := range []time.Duration{time.Hour, 55 * time.Second} {
+		response := f.sendWire(credentials, &wire.Request{
+			Operation: wire.Operation_OPERATION_GET, ShardId: location.ShardID, TenantId: uint64(tenant.ID), Key: []byte("k"),
+			At: uint64(tenant.CreatedAt.Add(distance)), TimeoutMs: math.MaxUint32,
+		})
+		require.Equal(t, wire.Code_CODE_FUTURE_TIMESTAMP, response.Code, distance)
+	}
 }
 
 // The body of the put ends only after the revocation, so the node has authorized its header before.
