@@ -14,16 +14,16 @@ type stamper struct {
 	*shardData
 	member *consensus.Member
 	leader *consensus.Leader
-	// blocked calls wait for the ceiling, the clock or a split-off shard.
+	// blocked calls wait for the ceiling, the clock, a split-off shard or a watermark.
 	blocked []blockedCall
 }
 
-// blockedCall waits until the leader may use timestamp, or for a shard that it split off.
+// blockedCall waits until the leader may use timestamp, for a shard that it split off, or for its due watermark.
 type blockedCall struct {
 	call *Call
-	// timestamp is unused if awaitsSplitOffShard.
-	timestamp           hlc.Timestamp
-	awaitsSplitOffShard bool
+	// timestamp is unused if a flag is set.
+	timestamp                            hlc.Timestamp
+	awaitsSplitOffShard, awaitsWatermark bool
 }
 
 // getTimestampLimit returns the highest timestamp that every later leader is known to start above.
@@ -135,9 +135,12 @@ func (s *stamper) expireBlockedCalls(now time.Duration) {
 		if blocked.call.Deadline > now {
 			return false
 		}
-		if blocked.awaitsSplitOffShard {
+		switch {
+		case blocked.awaitsSplitOffShard:
 			blocked.call.Finish(s.describeSplitOffWait())
-		} else {
+		case blocked.awaitsWatermark:
+			blocked.call.Finish(s.describeWatermarkWait())
+		default:
 			blocked.call.Finish(s.describeBlockage(blocked.timestamp))
 		}
 		return true

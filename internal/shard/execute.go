@@ -16,6 +16,8 @@ type Read struct {
 
 	view  *View
 	route *wire.Route
+	// watermarkBound is at or above the leader's watermark, for a follower's history. It is otherwise 0.
+	watermarkBound hlc.Timestamp
 	// fences are those of the span, for a checksum.
 	fences []*wire.Fence
 	// cache takes the result of a get, unless reservation is 0.
@@ -62,16 +64,7 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 		}
 		return read.fetchScanPage(reader)
 	case wire.Operation_OPERATION_HISTORY:
-		// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
-		watermark := hlc.Timestamp(read.view.watermark.Load())
-		newest, before := read.Timestamp, hlc.Timestamp(request.HistoryBefore)
-		if before != 0 {
-			newest = min(newest, before-1)
-		}
-		// A history ends with its first version at or below the watermark, which may have risen since the previous page.
-		if before == 0 || before > watermark {
-			response.Items, response.HasMore, err = reader.History(tenant, request.Key, newest, watermark, int(request.Limit))
-		}
+		return read.fetchHistoryPage(reader)
 	case wire.Operation_OPERATION_CHECKSUM:
 		response.Checksum, response.ItemCount, err = read.computeChecksum(reader)
 	default:
@@ -87,6 +80,34 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 			read.cache.fill(read.reservation, tenant, request.Key, version)
 		}
 		return read.describeVersion(version), err
+	}
+	return response, err
+}
+
+// fetchHistoryPage redirects the read if a watermark up to watermarkBound would shorten the page.
+func (read Read) fetchHistoryPage(reader *mvcc.Reader) (*wire.Response, error) {
+	// The watermark is read after the reader has pinned its state, so it covers every sweep in that state.
+	watermark := hlc.Timestamp(read.view.watermark.Load())
+	response, err := read.fetchHistoryUntil(reader, watermark)
+	if err != nil || read.watermarkBound <= watermark {
+		return response, err
+	}
+	shortest, err := read.fetchHistoryUntil(reader, read.watermarkBound)
+	if len(shortest.Items) != len(response.Items) || shortest.HasMore != response.HasMore {
+		return &wire.Response{Code: wire.Code_CODE_REDIRECT}, err
+	}
+	return response, err
+}
+
+func (read Read) fetchHistoryUntil(reader *mvcc.Reader, watermark hlc.Timestamp) (response *wire.Response, err error) {
+	request, response := read.Call.Request, &wire.Response{}
+	newest, before := read.Timestamp, hlc.Timestamp(request.HistoryBefore)
+	if before != 0 {
+		newest = min(newest, before-1)
+	}
+	// A history ends with its first version at or below the watermark, which may have risen since the previous page.
+	if before == 0 || before > watermark {
+		response.Items, response.HasMore, err = reader.History(read.Call.tenant(), request.Key, newest, watermark, int(request.Limit))
 	}
 	return response, err
 }

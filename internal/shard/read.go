@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -154,6 +155,14 @@ func (r *Replica) submitReplicaRead(call *Call) {
 	// Only a leader with a lease knows the shard's watermark; others need a bound on it, above or below.
 	// A checksum is about this replica alone.
 	knowsWatermark := isChecksum || read.isRefused() || r.isPermittedEverywhere(read) || (r.leader.isServing() && r.leader.HasLease())
+	if call.Request.Operation == wire.Operation_OPERATION_HISTORY && !read.isRefused() {
+		// A history also depends on the watermark's value.
+		if r.leader == nil {
+			read.watermarkBound, _ = r.host.GetWatermarkBound(keyspace.TenantSpan(call.tenant()))
+		} else {
+			knowsWatermark = r.leader.isServing() && r.leader.HasLease()
+		}
+	}
 	switch at := call.Request.At; {
 	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
 		r.startRead(read)
@@ -174,10 +183,6 @@ func (r *Replica) startRead(read Read) {
 	call := read.Call
 	fence := r.fences[call.tenant()]
 	r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
-	var implicitRefusal *wire.Response
-	if r.leader != nil {
-		implicitRefusal = r.cleanup.checkImplicitWatermark(read)
-	}
 	switch operation := call.Request.Operation; {
 	case read.view != r.view:
 		r.host.Redirect(call)
@@ -188,8 +193,9 @@ func (r *Replica) startRead(read Read) {
 		call.Finish(describeFence(fence))
 	case read.isRefused():
 		call.Finish(read.describeWatermark(read.view.watermark.Load(), read.view.getHolds()))
-	case implicitRefusal != nil:
-		call.Finish(implicitRefusal)
+	case r.leader != nil && r.cleanup.precedesDueWatermark(read):
+		r.cleanup.isAwaited = !r.leader.hasPendingWatermark()
+		r.leader.stamper.blocked = append(r.leader.stamper.blocked, blockedCall{call: call, awaitsWatermark: true})
 	case operation == wire.Operation_OPERATION_CHECKSUM:
 		read.route, read.fences = r.makeRoute(), r.listFences(read.view.Span)
 		r.host.StartRead(read)

@@ -27,7 +27,7 @@ type Status struct {
 	View             *View
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
-	// ImplicitWatermarkAt is the monotonic time from which a leader refuses reads below Host.GetWatermarkLimit.
+	// ImplicitWatermarkAt is the monotonic time from which an idle leader reports Host.GetWatermarkLimit.
 	ImplicitWatermarkAt time.Duration
 }
 

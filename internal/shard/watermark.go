@@ -9,7 +9,7 @@ import (
 )
 
 // A shard with no garbage, whose watermark no read depends on, logs no watermark at all. From implicitDelay after an entry
-// was possible, its leader instead refuses and reports as if it had logged the highest one that the catalog permits.
+// was possible, its leader reports the due one, which it logs before it would answer a read below it.
 const implicitDelay = 30 * time.Second
 
 // cleanup schedules a shard's watermark entries.
@@ -17,41 +17,50 @@ type cleanup struct {
 	*shardData
 	// nextAt is the earliest time for the next entry.
 	nextAt time.Duration
-	// isWatched is set by a read that depends on the watermark, until the next entry.
-	isWatched bool
+	// isWatched is set by a read that depends on the watermark, and isAwaited by one that waits for it, until the next entry.
+	isWatched, isAwaited bool
 	// comparedVersion is the last safe point whose holds were compared with the shard's, and endedHoldVersion the last that lacked one.
 	comparedVersion, endedHoldVersion uint64
 }
 
 func (c *cleanup) scheduleWatermark(delay time.Duration) {
 	c.nextAt = c.now() + delay
-	c.isWatched = false
+	c.isWatched, c.isAwaited = false, false
 }
 
-// checkImplicitWatermark returns the leader's refusal of read, although the versions that it needs are still stored, or nil.
-func (c *cleanup) checkImplicitWatermark(read Read) *wire.Response {
-	if c.now() < c.nextAt+implicitDelay || read.Call.Request.Operation == wire.Operation_OPERATION_CHECKSUM {
-		return nil
+// getDueWatermark returns the highest watermark that the leader may log now.
+func (c *cleanup) getDueWatermark() hlc.Timestamp {
+	return min(c.host.GetWatermarkLimit(c.view.Span), c.readClock())
+}
+
+// precedesDueWatermark reports whether the leader's next entry will refuse read. A refusal
+// waits for that entry, because a later leader or process knows only the logged watermark.
+func (c *cleanup) precedesDueWatermark(read Read) bool {
+	request := read.Call.Request
+	if (request.At == 0 && request.Since == 0) || request.Operation == wire.Operation_OPERATION_CHECKSUM {
+		return false
 	}
-	watermark := c.host.GetWatermarkLimit(c.view.Span)
-	if hlc.Timestamp(read.getOldestTimestamp()) >= watermark {
-		return nil
+	watermark := c.getDueWatermark()
+	if max(read.getOldestTimestamp(), c.state.Watermark) >= uint64(watermark) {
+		return false
 	}
 	holds, _ := c.host.ListHolds(c.view.Span)
-	if read.isHeld(watermark, holds) {
-		return nil
-	}
-	return read.describeWatermark(uint64(watermark), holds)
+	return !read.isHeld(watermark, holds)
 }
 
-// proposeWatermark raises the watermark toward the safe point, at most once per GC interval (G2).
+func (d *shardData) describeWatermarkWait() *wire.Response {
+	return wire.Refusef(wire.Code_CODE_UNAVAILABLE,
+		"the read's timestamp is below the safe point, and shard %d could not log that as its watermark before the deadline", d.state.Shard.ShardId)
+}
+
+// proposeWatermark raises the watermark toward the safe point, at most once per GC interval unless a read waits for that (G2).
 func (c *cleanup) proposeWatermark(l *leadership) {
 	current := hlc.Timestamp(c.state.Watermark)
-	isDue := c.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched || c.hasEndedHold())
+	isDue := c.isAwaited || (c.now() >= c.nextAt && (current < c.garbageUntil || c.isWatched || c.hasEndedHold()))
 	if !isDue || !l.hasCapacity() || c.state.Merge != nil || l.hasPendingDescriptor() {
 		return
 	}
-	watermark := min(c.host.GetWatermarkLimit(c.state.Shard.Span()), c.readClock())
+	watermark := c.getDueWatermark()
 	if watermark <= current || l.hasPendingWatermark() {
 		return
 	}
