@@ -55,7 +55,7 @@ func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Cont
 	defer cluster.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), *f.timeout)
 	defer cancel()
-	if err := resolveRelativeTimestamps(ctx, command.Flags(), cluster); err != nil {
+	if err := resolveRelativeTimestamps(ctx, command, cluster); err != nil {
 		return err
 	}
 	return run(ctx, &connection{Client: cluster, printer: printer{writer: command.OutOrStdout(), format: *f.output}, timeout: *f.timeout})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/kv"
 )
 
 // dataFlags are the flags of the commands that read or write a tenant's keys.
@@ -40,11 +41,11 @@ func (f *dataFlags) decodeKey(text string) ([]byte, error) {
 	return key, nil
 }
 
-// runOnTenant calls run with the tenant that had the name at --at, or else has it now.
+// runOnTenant calls run with the tenant of openTenant.
 func (f *dataFlags) runOnTenant(command *cobra.Command, run func(context.Context, *connection, *client.Tenant) error) error {
 	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
 		cluster.Observe(*f.after)
-		tenant, err := f.tenant.openTenant(ctx, cluster.Client, getAtFlag(command))
+		tenant, err := f.openTenant(ctx, command, cluster.Client)
 		if err != nil {
 			return err
 		}
@@ -54,12 +55,7 @@ func (f *dataFlags) runOnTenant(command *cobra.Command, run func(context.Context
 
 // runWrite calls write with the tenant, and prints the timestamp.
 func (f *dataFlags) runWrite(command *cobra.Command, write func(context.Context, *client.Tenant) (client.Timestamp, error)) error {
-	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
-		cluster.Observe(*f.after)
-		tenant, err := f.openForWrite(ctx, command, cluster.Client)
-		if err != nil {
-			return err
-		}
+	return f.runOnTenant(command, func(ctx context.Context, cluster *connection, tenant *client.Tenant) error {
 		timestamp, err := write(ctx, tenant)
 		if errors.Is(err, client.ErrConditionFailed) {
 			return fmt.Errorf("%w (evaluated at timestamp %s)", err, timestamp)
@@ -71,12 +67,18 @@ func (f *dataFlags) runWrite(command *cobra.Command, write func(context.Context,
 	})
 }
 
-// openForWrite does not resolve the name if the write has --tenant-id and --idempotency-key, because a deleted tenant may hold its result.
-func (f *dataFlags) openForWrite(ctx context.Context, command *cobra.Command, cluster *client.Client) (*client.Tenant, error) {
-	if command.Flags().Changed("tenant-id") && command.Flags().Changed("idempotency-key") {
+// openTenant returns the tenant that had the name at --at, or else has it now. A page token, and a repeat with --tenant-id,
+// refer to a tenant that may have been deleted since, so their requests check the name themselves.
+func (f *dataFlags) openTenant(ctx context.Context, command *cobra.Command, cluster *client.Client) (*client.Tenant, error) {
+	flags := command.Flags()
+	pageToken, _ := flags.GetString("page-token") // It is empty if the command has no such flag.
+	if flags.Changed("tenant-id") && (flags.Changed("idempotency-key") || pageToken != "") {
 		return cluster.OpenTenantID(f.tenant.name, client.TenantID(f.tenant.id))
 	}
-	return f.tenant.openTenant(ctx, cluster, 0)
+	if id := kv.PeekPageTokenTenant(pageToken); id != 0 {
+		return cluster.OpenTenantID(f.tenant.name, id)
+	}
+	return f.tenant.openTenant(ctx, cluster, getAtFlag(command))
 }
 
 // readFlags are the flags of get, scan and history.

@@ -38,11 +38,19 @@ func validateFlags(command *cobra.Command, arguments []string) error {
 		switch {
 		case value == "" && !slices.Contains(emptyValueFlags, flag.Name):
 			return fmt.Errorf("--%s is empty; give it a value or omit it", flag.Name)
-		case strings.HasPrefix(next, "--") && flags.Lookup(next[2:]) != nil && !slices.Contains(arguments, "--"+flag.Name+"="+value):
+		case isFlag(flags, next) && !slices.Contains(arguments, "--"+flag.Name+"="+value):
 			return fmt.Errorf("--%s has no value before the flag %s; if that is the value, write --%[1]s=VALUE", flag.Name, next)
 		case isRepeated && previous != value && !isList && !isOverridable && !slices.Contains(overridableFlags, flag.Name):
 			return fmt.Errorf("--%s is given twice with different values, expected once", flag.Name)
 		}
 		return nil
 	})
+}
+
+// isFlag reports whether argument is a long flag of flags, or starts with one of their shorthands.
+func isFlag(flags *pflag.FlagSet, argument string) bool {
+	if name, isLong := strings.CutPrefix(argument, "--"); isLong {
+		return flags.Lookup(name) != nil
+	}
+	return len(argument) >= 2 && argument[0] == '-' && flags.ShorthandLookup(argument[1:2]) != nil
 }

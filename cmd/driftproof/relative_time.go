@@ -11,7 +11,8 @@ import (
 )
 
 // resolveRelativeTimestamps counts relative flags from the cluster's time, which can be far from this machine's clock.
-func resolveRelativeTimestamps(ctx context.Context, flags *pflag.FlagSet, cluster *client.Client) (err error) {
+func resolveRelativeTimestamps(ctx context.Context, command *cobra.Command, cluster *client.Client) (err error) {
+	flags := command.Flags()
 	var relative []*timestampValue
 	flags.Visit(func(flag *pflag.Flag) {
 		if value, isTimestamp := flag.Value.(*timestampValue); isTimestamp && value.offset != nil {
@@ -22,7 +23,11 @@ func resolveRelativeTimestamps(ctx context.Context, flags *pflag.FlagSet, cluste
 		return nil
 	}
 	// A read of the catalog sets the session timestamp, even if it finds no tenant. A tenant's token may read only its own name.
-	if name, _ := flags.GetString("tenant"); name != "" {
+	name, _ := flags.GetString("tenant")
+	if command.Parent().Name() == "tenant" {
+		name = flags.Arg(0)
+	}
+	if name != "" {
 		_, err = cluster.Tenant(ctx, name)
 	} else {
 		_, err = cluster.ListTenants(ctx)

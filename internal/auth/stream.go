@@ -52,6 +52,8 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
 		case g.principal.token != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
 			g.submitControl(request, respond)
+		case g.view != nil && request.Resolved:
+			go g.submitResolvedRead(request, respond)
 		case g.principal.token != nil && isRead(request):
 			reads = append(slices.Grow(reads, len(requests)-index), request)
 		default:
@@ -71,8 +73,8 @@ func (g *guard) authorizeRequest(request *wire.Request) error {
 	if token == nil {
 		return nil
 	}
-	if g.view != nil {
-		request.Resolved = false // The fence ends a tenant token's access, whatever the client claims.
+	if g.view != nil && (request.At == 0 || !isRead(request)) {
+		request.Resolved = false // submitResolvedRead checks the other claims.
 	}
 	if request.RelayToNodeId != 0 { // A leader of a newer build would accept these fields as a node's.
 		request.ProtoReflect().SetUnknown(nil)

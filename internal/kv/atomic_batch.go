@@ -91,8 +91,17 @@ func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, idempotenc
 
 // checkCommonGroup never refuses by a cached tenant's rule alone: a successor of that name may have another.
 func (t *Tenant) checkCommonGroup(ctx context.Context, steps []*wire.TransactionStep) error {
-	if _, err := wire.FindCommonGroup(cmp.Or(t.pinnedID, t.awaitKnown(ctx).ID), steps); err == nil {
+	hasCommonGroup := func() bool {
+		_, err := wire.FindCommonGroup(cmp.Or(t.pinnedID, t.awaitKnown(ctx).ID), steps)
+		return err == nil
+	}
+	if hasCommonGroup() {
 		return nil
+	}
+	if t.pinnedID == 0 && t.findKnown().ID != 0 {
+		if t.loadName(ctx); hasCommonGroup() {
+			return nil
+		}
 	}
 	id, err := t.resolveID(ctx)
 	if err == nil {

@@ -28,7 +28,7 @@ type DB struct {
 	listPastTenants PastTenantsFunction
 	// releaseCount counts the tasks of startRelease.
 	releaseCount atomic.Int64
-	// isRevalidating is set while a task of revalidateName runs.
+	// isRevalidating is set while a task of startRevalidation runs.
 	isRevalidating atomic.Bool
 }
 

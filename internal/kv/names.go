@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -87,13 +88,50 @@ func (t *resolutionTable) finish(name string) {
 	finished.Set()
 }
 
-// revalidateName refreshes the cached name in the background, unless a shard checked for a fence before it sent response.
-// Otherwise the name would stay unusable for as long as a deleted tenant's shard is unavailable.
-// Refreshes are at least maxResolutionWait apart, so that an outage does not flood the catalog.
-func (t *Tenant) revalidateName(response *wire.Response) {
+// sendToKnown calls send with the pinned or cached tenant, and again after a refusal if the name has a later tenant (N3). It needs
+// no majority of the catalog. It returns the last tenant and its response, or zero and nil if no tenant is known. send may return nil.
+func (t *Tenant) sendToKnown(ctx context.Context, send func(context.Context, TenantInfo) *wire.Response) (TenantInfo, *wire.Response) {
+	known := t.awaitKnown(ctx)
+	switch {
+	case known.ID == 0:
+		return known, nil
+	case t.pinnedID != 0:
+		return known, send(ctx, known)
+	}
+	return t.sendByName(ctx, known, send)
+}
+
+// sendByName is sendToKnown for a handle without a pin, whose cached tenant is known.
+func (t *Tenant) sendByName(ctx context.Context, known TenantInfo, send func(context.Context, TenantInfo) *wire.Response) (TenantInfo, *wire.Response) {
+	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		isReplaced := func() bool { return t.findKnown().CreatedAt > known.CreatedAt }
+		// A deleted tenant's shard that is unavailable reports no fence.
+		response := send(router.WithRetryCheck(ctx, func() bool {
+			t.startRevalidation()
+			return isReplaced()
+		}), known)
+		switch code := response.GetCode(); {
+		case response == nil, isReadComplete(response), code == wire.Code_CODE_CONDITION_FAILED, code == wire.Code_CODE_BELOW_WATERMARK: // These follow the check for a fence.
+			return known, response
+		case !isFenced(response):
+			t.startRevalidation()
+		case !isReplaced() && t.session.db.listPastTenants != nil:
+			t.loadName(ctx)
+		}
+		successor := t.findKnown()
+		if successor.CreatedAt <= known.CreatedAt || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
+			return known, response
+		}
+		known = successor
+	}
+}
+
+// startRevalidation refreshes the cached name in the background. Refreshes are at least maxResolutionWait apart, so that an outage does not flood the catalog.
+func (t *Tenant) startRevalidation() {
 	db := t.session.db
-	isConfirmed := isReadComplete(response) || response.Code == wire.Code_CODE_CONDITION_FAILED || response.Code == wire.Code_CODE_BELOW_WATERMARK
-	if isConfirmed || t.pinnedID != 0 || !db.isRevalidating.CompareAndSwap(false, true) {
+	if !db.isRevalidating.CompareAndSwap(false, true) {
 		return
 	}
 	name := strings.Clone(t.name) // The original may alias the request's buffer.
@@ -101,7 +139,7 @@ func (t *Tenant) revalidateName(response *wire.Response) {
 		defer db.isRevalidating.Store(false)
 		ctx, cancel := db.runtime.WithTimeout(context.Background(), wire.DefaultTimeout)
 		defer cancel()
-		_, _ = db.NewSession(0).GetTenant(ctx, name) // After a failure, the next refusal starts another refresh.
+		db.NewSession(0).Tenant(name, 0).loadName(ctx) // After a failure, the next refusal starts another refresh.
 		_ = db.runtime.Sleep(ctx, maxResolutionWait)
 	})
 }

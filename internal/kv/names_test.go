@@ -94,11 +94,9 @@ func TestUnavailablePredecessorDoesNotBlockItsName(t *testing.T) {
 				}
 				return nil
 			}
-			for _, expected := range []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OK} {
-				_, err = call(stale.Tenant("acme", 0), written)
-				require.Equal(t, expected, wire.CodeOf(err), name)
-				time.Sleep(time.Second)
-			}
+			_, err = call(stale.Tenant("acme", 0), written)
+			require.NoError(t, err, name)
+			time.Sleep(time.Second)
 		})
 	}
 }

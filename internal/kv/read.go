@@ -80,16 +80,19 @@ func isReadComplete(response *wire.Response) bool {
 func isFenced(response *wire.Response) bool { return response.Code == wire.Code_CODE_TENANT_NOT_FOUND }
 
 func (t *Tenant) readAt(ctx context.Context, key []byte, options ReadOptions, execute readFunction) (*wire.Response, keyspace.TenantID) {
-	known, at := t.awaitKnown(ctx), options.At.Encode()
-	if known.ID != 0 && at >= known.CreatedAt {
-		response := execute(ctx, readView{tenant: known.ID, createdAt: known.CreatedAt, at: at, allowFollower: options.AllowFollower})
-		if !isFenced(response) {
-			t.revalidateName(response)
-			return response, known.ID
+	at := options.At.Encode()
+	known, response := t.sendToKnown(ctx, func(ctx context.Context, known TenantInfo) *wire.Response {
+		if at < known.CreatedAt {
+			return nil
 		}
-		if t.pinnedID == 0 {
-			known = TenantInfo{} // A deleted tenant's watermark does not apply to its name.
-		}
+		return execute(ctx, readView{tenant: known.ID, createdAt: known.CreatedAt, at: at, allowFollower: options.AllowFollower})
+	})
+	switch {
+	case response == nil:
+	case !isFenced(response):
+		return response, known.ID
+	case t.pinnedID == 0:
+		known = TenantInfo{} // A deleted tenant's watermark does not apply to its name.
 	}
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
@@ -111,22 +114,18 @@ func (t *Tenant) readAt(ctx context.Context, key []byte, options ReadOptions, ex
 func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute readFunction) (*wire.Response, keyspace.TenantID) {
 	after := t.session.Timestamp()
 	var fencedID keyspace.TenantID
-	// executeUnlessFenced returns nil at a fence, whose timestamp the next catalog read must exceed.
-	executeUnlessFenced := func(ctx context.Context, info TenantInfo) *wire.Response {
+	// executeCurrent records a fence, whose timestamp the next catalog read must exceed.
+	executeCurrent := func(ctx context.Context, info TenantInfo) *wire.Response {
 		response := execute(ctx, readView{
 			tenant: info.ID, createdAt: info.CreatedAt, after: max(after, info.CreatedAt), requireQuorum: requireQuorum,
 		})
-		if !isFenced(response) {
-			return response
+		if isFenced(response) {
+			fencedID, after = info.ID, max(after, hlc.Timestamp(response.Timestamp))
 		}
-		fencedID, after = info.ID, max(after, hlc.Timestamp(response.Timestamp))
-		return nil
+		return response
 	}
-	if known := t.awaitKnown(ctx); known.ID != 0 {
-		if response := executeUnlessFenced(ctx, known); response != nil {
-			t.revalidateName(response)
-			return response, known.ID
-		}
+	if known, response := t.sendToKnown(ctx, executeCurrent); response != nil && !isFenced(response) {
+		return response, known.ID
 	}
 	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
 	defer cancel()
@@ -139,7 +138,7 @@ func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute re
 			// The deletion has not committed at timestamp, which is above the fence and so above every write.
 			return execute(ctx, readView{tenant: info.ID, createdAt: info.CreatedAt, at: timestamp, isResolved: true}), info.ID
 		}
-		if response := executeUnlessFenced(ctx, info); response != nil {
+		if response := executeCurrent(ctx, info); !isFenced(response) {
 			return response, info.ID
 		}
 	}

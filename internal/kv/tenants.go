@@ -172,14 +172,19 @@ func (t *Tenant) awaitKnown(ctx context.Context) TenantInfo {
 // loadName fills the name cache from the catalog or, if that does not answer in time, from the fallback.
 // A stale entry is as safe as any cached one: the fences of a deleted tenant are permanent (N2, N3).
 func (t *Tenant) loadName(ctx context.Context) {
-	db, timeout := t.session.db, maxResolutionWait
+	db, timeout, cachedID := t.session.db, maxResolutionWait, t.findKnown().ID
+	if db.listPastTenants == nil {
+		_, _, _ = t.resolveName(ctx, 0, 0) // It fills the cache.
+		return
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, deadline.Sub(db.runtime.Now())/3)
 	}
 	catalogContext, cancel := db.runtime.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, _, err := t.resolveName(catalogContext, 0, 0)
-	if code := wire.CodeOf(err); code == wire.Code_CODE_TENANT_NOT_FOUND || code == wire.Code_CODE_INVALID_ARGUMENT || t.findKnown().ID != 0 {
+	code := wire.CodeOf(err)
+	if err == nil || code == wire.Code_CODE_TENANT_NOT_FOUND || code == wire.Code_CODE_INVALID_ARGUMENT || t.findKnown().ID != cachedID {
 		return
 	}
 	fallbackContext, cancel := db.runtime.WithTimeout(ctx, timeout)

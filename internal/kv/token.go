@@ -81,6 +81,15 @@ func decodePageToken(text string, query queryDigest) (pageToken, error) {
 	return token, nil
 }
 
+// PeekPageTokenTenant returns the tenant that a page token claims to continue, or 0. The query that takes the token verifies it.
+func PeekPageTokenTenant(text string) keyspace.TenantID {
+	data, err := tokenEncoding.DecodeString(text)
+	if err != nil || len(data) < tokenHeaderBytes {
+		return 0
+	}
+	return keyspace.TenantID(binary.BigEndian.Uint64(data[9:]))
+}
+
 func decodePageTokenAt(text string, query queryDigest, at OptionalTimestamp) (pageToken, error) {
 	token, err := decodePageToken(text, query)
 	if err == nil && at.IsSet && at.Value != token.timestamp {

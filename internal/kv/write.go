@@ -80,20 +80,19 @@ func (t *Tenant) sendWrite(ctx context.Context, fillRequest func(*wire.Request))
 	if t.absence != nil {
 		return t.findEarlierResult(ctx, newRequest(TenantInfo{ID: t.pinnedID}), t.absence)
 	}
-	info := t.awaitKnown(ctx)
-	if info.ID != 0 {
-		request := newRequest(info)
+	var checksFenceFirst bool
+	info, response := t.sendToKnown(ctx, func(ctx context.Context, known TenantInfo) *wire.Response {
+		request := newRequest(known)
 		// An earlier call's result in a fenced tenant says nothing about the tenant that has the name now.
-		checksFenceFirst := t.pinnedID == 0 && request.RequestId != nil
+		checksFenceFirst = t.pinnedID == 0 && request.RequestId != nil
 		request.ChecksFenceFirst = checksFenceFirst
-		response := db.sendRequest(ctx, request)
-		if !isFenced(response) || t.pinnedID != 0 {
-			t.revalidateName(response)
-			return response
-		}
-		if checksFenceFirst {
-			info = TenantInfo{} // If the tenant still has the name, it may hold that result.
-		}
+		return db.sendRequest(ctx, request)
+	})
+	if response != nil && (!isFenced(response) || t.pinnedID != 0) {
+		return response
+	}
+	if checksFenceFirst {
+		info = TenantInfo{} // If the tenant still has the name, it may hold that result.
 	}
 	ctx, cancel := db.router.WithDefaultTimeout(ctx)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -17,7 +18,12 @@ func (r *Router) Control(ctx context.Context, request *wire.ControlRequest) (*wi
 		request.RequestId = r.NewRequestID()
 		defer func() { request.RequestId = nil }()
 	}
-	return exchangeControl(request, func(encoded *wire.Request) *wire.Response { return r.deliverToLeader(ctx, encoded, class) })
+	response, err := exchangeControl(request, func(encoded *wire.Request) *wire.Response { return r.deliverToLeader(ctx, encoded, class) })
+	// Without an estimate, a first write would carry its tenant's created_at, and could not be retried once the watermark has passed that.
+	if resolution := request.GetResolveTenant(); err == nil && ((resolution != nil && resolution.At == 0) || request.GetCreateTenant() != nil) {
+		r.clock.observe(hlc.Timestamp(response.Timestamp), r.runtime.Now)
+	}
+	return response, err
 }
 
 // RelayControl makes one attempt to send a read-only request through a follower of the catalog, which index selects.

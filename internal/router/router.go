@@ -81,7 +81,7 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 	defer delivery.close()
 	search := leaderSearch{router: r, allowsFollower: request.AllowFollower}
 	defer search.close()
-	for delivery.canAttempt(ctx) {
+	for delivery.canAttempt(ctx) && !delivery.isObsolete(ctx) {
 		route := r.cache.findRoute(keyspace.TenantID(request.TenantId), request.Key)
 		if route == nil {
 			delivery.awaitDirectory(ctx)

@@ -13,11 +13,14 @@ import (
 // maxAtomicBodyBytes admits wire.MaxAtomicBatchBytes in base64.
 const maxAtomicBodyBytes = 8 << 20
 
-// writeAtomic refuses a put whose Value is nil, which both APIs distinguish from an empty one.
+// writeAtomic requires a Value for exactly the puts. Both APIs distinguish nil from an empty one.
 func writeAtomic(ctx context.Context, tenant *kv.Tenant, items []kv.AtomicItem, idempotencyKey string) (hlc.Timestamp, error) {
 	for index, item := range items {
 		if item.Value == nil && !item.IsDelete && !item.IsCheck {
 			return 0, wire.InvalidArgumentf("items[%d] has no value; set value, which may be empty, or set delete or check to true", index)
+		}
+		if item.Value != nil && (item.IsDelete || item.IsCheck) {
+			return 0, wire.InvalidArgumentf("items[%d] has a value, but a delete or a check excludes a value", index)
 		}
 	}
 	timestamp, err := tenant.WriteAtomic(ctx, items, idempotencyKey)

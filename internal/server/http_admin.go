@@ -17,6 +17,9 @@ func decodeCreateTenant(in *input) operation {
 		GroupDepth     optionalField[int64]  `json:"group_depth"`
 	}
 	in.decodeBody(&body)
+	if (body.GroupDelimiter.IsSet || body.GroupDepth.IsSet) && body.GroupDelimiter.Value == "" && body.GroupDepth.Value == 0 {
+		in.failf("request body: field group_delimiter is empty or group_depth is 0; omit both for a tenant without key groups")
+	}
 	return func(ctx context.Context, session *kv.Session) (response, error) {
 		info, err := session.CreateGroupedTenant(ctx, body.Name, body.GroupDelimiter.Value, body.GroupDepth.Value)
 		return response{status: http.StatusCreated, timestamp: info.CreatedAt, document: apijson.NewTenant(info)}, err

@@ -56,6 +56,9 @@ func decodeWriteBatch(in *input) operation {
 		if decoded.Value == nil && !decoded.IsDelete && len(decoded.Key) > 0 {
 			in.failf(`request body: writes[%d] has no value; give "value", which may be "", or "delete": true`, index)
 		}
+		if decoded.Value != nil && len(decoded.Value) == 0 && decoded.IsDelete { // A longer value is that write's own error.
+			in.failf(`request body: writes[%d] has both "value" and "delete": true`, index)
+		}
 		if decoded.IdempotencyKey.IsSet && decoded.IdempotencyKey.Value == "" {
 			in.failf("request body: field writes[%d].idempotency_key is empty; give it a value or omit it", index)
 		}

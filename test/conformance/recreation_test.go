@@ -16,6 +16,7 @@ func TestRecreatedTenants(t *testing.T) {
 	f := startAtomicFixture(t)
 	t.Run("snapshot", f.testSnapshotAcrossRecreation)
 	t.Run("repeat", f.testRepeatAfterDeletion)
+	t.Run("page token", f.testCLIPageTokenAfterDeletion)
 }
 
 func (f atomicFixture) testSnapshotAcrossRecreation(t *testing.T) {
@@ -99,4 +100,24 @@ func (f atomicFixture) testRepeatAfterDeletion(t *testing.T) {
 	for _, emptyPath := range []string{path, otherPath, laterPath} {
 		require.Empty(t, f.http.readPages(t, emptyPath+"/keys?limit=10"))
 	}
+}
+
+func (f atomicFixture) testCLIPageTokenAfterDeletion(t *testing.T) {
+	path, id := f.http.createTenant(t, "paged")
+	for _, key := range []string{"a", "a", "b"} {
+		f.http.send(t, "PUT", path+"/keys/"+key, "v").requireWrite(t)
+	}
+	tokens := map[string]string{}
+	for _, line := range []string{"scan -t paged", "history a -t paged"} {
+		tokens[line] = f.readJSON(t, line+" --limit 1")["next_page_token"].(string)
+	}
+	requireSecondPages := func() {
+		for line, token := range tokens {
+			require.Len(t, f.readJSON(t, line+" --page-token", token).getList(t, "items"), 1, line)
+		}
+	}
+	f.http.send(t, "DELETE", path+"?id="+id, "").requireJSON(t, 200)
+	requireSecondPages()
+	f.http.createTenant(t, "paged")
+	requireSecondPages()
 }
