@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -20,6 +21,10 @@ const (
 	MaxBatchBytes = 32 << 20
 	// batchConcurrency bounds the outstanding requests of one call.
 	batchConcurrency = 256
+	// maxShedDuration is how long a MultiGet repeats shed keys without reading any. The lowest rate limit admits one a second.
+	maxShedDuration = 2 * time.Second
+	// shedRetryDelay exceeds a round trip, and lets a rate limit admit many keys in each round.
+	shedRetryDelay = 200 * time.Millisecond
 )
 
 func (db *DB) runParallel(count int, function func(index int)) {
@@ -87,16 +92,22 @@ func (t *Tenant) coverKeys(tenant keyspace.TenantID, keys [][]byte) (spans []key
 //
 // The first round gets only the length of a value above an equal share of MaxBatchBytes, so an oversized batch is refused without reading it.
 func (t *Tenant) readKeys(ctx context.Context, view readView, keys [][]byte, results []Result) *wire.Response {
+	db := t.session.db
 	var refusal atomic.Pointer[wire.Response]
 	var valueBytes atomic.Int64
 	omittedBytes := make([]int, len(keys))
-	readKey := func(index, maxValueBytes int) {
+	// readKey returns the response if a node has shed the request.
+	readKey := func(index, maxValueBytes int) *wire.Response {
 		if refusal.Load() != nil {
-			return
+			return nil
 		}
 		request := view.newRequest(wire.Operation_OPERATION_GET, keys[index])
 		request.MaxValueBytes = uint32(maxValueBytes)
-		response := t.session.db.sendRequest(ctx, request)
+		response := db.routeRequest(ctx, request)
+		if response.Code == wire.Code_CODE_OVERLOADED {
+			return response
+		}
+		response = reserveResult(ctx, response)
 		countedBytes := omittedBytes[index]
 		omittedBytes[index] = int(response.OmittedValueBytes)
 		if total := valueBytes.Add(int64(len(response.Value) + omittedBytes[index] - countedBytes)); total > MaxBatchBytes {
@@ -104,22 +115,54 @@ func (t *Tenant) readKeys(ctx context.Context, view readView, keys [][]byte, res
 		}
 		if !isReadComplete(response) {
 			refusal.CompareAndSwap(nil, response)
-			return
+			return nil
 		}
 		results[index] = decodeResult(response)
+		return nil
 	}
-	t.session.db.runParallel(len(keys), func(index int) { readKey(index, MaxBatchBytes/len(keys)) })
-	var omittedIndexes []int
-	for index, byteCount := range omittedBytes {
-		if byteCount > 0 {
-			omittedIndexes = append(omittedIndexes, index)
+	indexes := listIndexes(len(keys))
+	shed := db.repeatShedReads(ctx, indexes, false, func(index int) *wire.Response { return readKey(index, MaxBatchBytes/len(keys)) })
+	if shed == nil {
+		indexes = slices.DeleteFunc(indexes, func(index int) bool { return omittedBytes[index] == 0 })
+		shed = db.repeatShedReads(ctx, indexes, true, func(index int) *wire.Response { return readKey(index, 0) })
+	}
+	return cmp.Or(refusal.Load(), shed, &wire.Response{Timestamp: uint64(view.at)})
+}
+
+// repeatShedReads calls read for each of indexes, and again for those that return a refusal. It returns one of these if no read has passed
+// at all, or for maxShedDuration. A caller could only start again from the first key, and so never complete more keys than its rate limit admits at once.
+func (db *DB) repeatShedReads(ctx context.Context, indexes []int, hasProgressed bool, read func(index int) *wire.Response) *wire.Response {
+	for progressedAt := db.runtime.Now(); ; {
+		refusals := make([]*wire.Response, len(indexes))
+		db.runParallel(len(indexes), func(position int) { refusals[position] = read(indexes[position]) })
+		var shedIndexes []int
+		for position, refusal := range refusals {
+			if refusal != nil {
+				shedIndexes = append(shedIndexes, indexes[position])
+			}
 		}
+		if len(shedIndexes) == 0 {
+			return nil
+		}
+		now := db.runtime.Now()
+		if len(shedIndexes) < len(indexes) {
+			hasProgressed, progressedAt = true, now
+		}
+		deadline, _ := ctx.Deadline()
+		isNearDeadline := deadline.Sub(now) < 2*shedRetryDelay // The last round would report a timeout in place of the cause.
+		if !hasProgressed || now.Sub(progressedAt) >= maxShedDuration || isNearDeadline || db.runtime.Sleep(ctx, shedRetryDelay) != nil {
+			return cmp.Or(refusals...)
+		}
+		indexes = shedIndexes
 	}
-	t.session.db.runParallel(len(omittedIndexes), func(position int) { readKey(omittedIndexes[position], 0) })
-	if response := refusal.Load(); response != nil {
-		return response
+}
+
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
 	}
-	return &wire.Response{Timestamp: uint64(view.at)}
+	return indexes
 }
 
 // WriteResult is what Write returns, for one write of a batch.
@@ -175,10 +218,7 @@ func (t *Tenant) writeChain(ctx context.Context, writes []Write, indexes []int, 
 
 // groupByKey returns the indexes of the writes to each key, in ascending order.
 func groupByKey(writes []Write) (chains [][]int) {
-	indexes := make([]int, len(writes))
-	for index := range indexes {
-		indexes[index] = index
-	}
+	indexes := listIndexes(len(writes))
 	slices.SortStableFunc(indexes, func(a, b int) int { return bytes.Compare(writes[a].Key, writes[b].Key) })
 	start := 0
 	for end := 1; end <= len(indexes); end++ {

@@ -48,12 +48,17 @@ func NewWithFallback(router *router.Router, runtime task.Runtime, listPastTenant
 // requestPool recycles requests, which are otherwise half of the bytes that a put allocates.
 var requestPool = sync.Pool{New: func() any { return &wire.Request{} }}
 
-// sendRequest routes a request from requestPool, and returns it to the pool.
+// sendRequest is routeRequest with memory reserved for the result.
 func (db *DB) sendRequest(ctx context.Context, request *wire.Request) *wire.Response {
+	return reserveResult(ctx, db.routeRequest(ctx, request))
+}
+
+// routeRequest routes a request from requestPool, and returns it to the pool.
+func (db *DB) routeRequest(ctx context.Context, request *wire.Request) *wire.Response {
 	response := db.router.Do(ctx, request)
 	*request = wire.Request{}
 	requestPool.Put(request)
-	return reserveResult(ctx, response)
+	return response
 }
 
 // Session orders operations: each write and current read gets a timestamp above

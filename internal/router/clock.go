@@ -23,9 +23,9 @@ type clusterClock struct {
 	atOrigin atomic.Int64
 }
 
-// scaleElapsed returns 99% of the time since origin, which allows for a fast monotonic clock.
+// scaleElapsed returns 89% of the time since origin. The cluster's time runs at 90% while it is ahead of the clocks, and the monotonic clock may be fast.
 func (c *clusterClock) scaleElapsed(now time.Time) int64 {
-	return now.Sub(c.origin).Milliseconds() * 99 / 100
+	return now.Sub(c.origin).Milliseconds() * 89 / 100
 }
 
 // observe records the timestamp of a write or a current read. It stores at most once a millisecond.

@@ -118,7 +118,7 @@ func TestFirstAttemptFollowsObservedTimestamps(t *testing.T) {
 		time.Sleep(100 * time.Second)
 		router.Do(t.Context(), newRequest(put, "k"))
 		require.Zero(t, caller.requests[0].FirstAttempt)
-		require.EqualValues(t, observed.Add(98*time.Second), caller.requests[1].FirstAttempt)
+		require.EqualValues(t, observed.Add(88*time.Second), caller.requests[1].FirstAttempt)
 	})
 }
 

@@ -17,6 +17,7 @@ func TestUsageCommandNeedsNoAdministrator(t *testing.T) {
 	f.createTenant("own")
 	owner, _ := f.createToken(client.RoleReadOnly, "own")
 	require.Regexp(t, `own +2 +1 +1 +3 `, f.runCommand(owner.Token, "tenant", "usage", "own"))
+	require.Regexp(t, `own +2 `, f.runCommand(owner.Token, "tenant", "usage", "own", "--at", "-0s"))
 	billing, _ := f.createToken(client.RoleReadAll, "")
 	require.Regexp(t, `other +1 +1 +1 +5 .*\nown +2 +1 +1 +3 `, f.runCommand(billing.Token, "tenant", "usage"))
 }
