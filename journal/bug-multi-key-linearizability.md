@@ -18,4 +18,4 @@ A current read of several shards takes the highest of their timestamps before it
 | Block writes on all shards while the timestamp is chosen | One slow reader or shard would stop the writes of the others |
 
 **Change.** The manual and the API's comments now state what holds: each key is linearizable, and the keys are at one timestamp. Writes that must be seen in order need a session.
-The behaviour is unchanged.
+The behaviour is unchanged, and `TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites` in `internal/kv` shows it as an expected failure.
