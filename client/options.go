@@ -6,7 +6,7 @@ import (
 	"github.com/driftproof/driftproof/internal/kv"
 )
 
-// ReadOption modifies a read. Without any, a read is current: it is linearizable. The zero value has no effect.
+// ReadOption modifies a read. Without any, a read is current: it is linearizable for each key. The zero value has no effect.
 type ReadOption struct {
 	at            kv.OptionalTimestamp
 	requireQuorum bool

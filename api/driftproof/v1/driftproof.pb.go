@@ -37,7 +37,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Consistency selects how a leader confirms that a current read is current. Both are linearizable.
+// Consistency selects how a leader confirms that a current read is current. Both are linearizable for each key.
 type Consistency int32
 
 const (
