@@ -28,7 +28,7 @@ func TestVersionRisesOnlyWithEveryMember(t *testing.T) {
 		require.Equal(f, clusterversion.State{Active: 2, Required: 2}, f.catalog.GetClusterVersion())
 
 		require.NoError(f, f.restartWithBuild(nodes[1], 3))
-		_, err := f.catalog.SetNodeMode(f.ctx, 3, wire.NodeMode_NODE_MODE_DECOMMISSIONED)
+		_, err := f.catalog.SetNodeMode(f.ctx, f.newOrigin(), 3, wire.NodeMode_NODE_MODE_DECOMMISSIONED)
 		require.NoError(f, err)
 		_, err = f.catalog.RetireEmptyNode(f.ctx, 3)
 		require.NoError(f, err)

@@ -133,7 +133,7 @@ func (c *Catalog) ResumeDeletions(ctx context.Context) error {
 		id, version := keyspace.TenantID(deletions[index].TenantId), hlc.Timestamp(items[index].Timestamp)
 		switch deletion := deletions[index]; {
 		case deletion.DueRunningNs != 0:
-			errs[index] = c.expireReservation(ctx, id)
+			errs[index] = c.endReservation(ctx, id, true)
 		case deletion.Committed:
 			errs[index] = c.announceDeletion(ctx, deletion, version)
 		default:

@@ -38,6 +38,7 @@ const (
 	resultDeleteTenant   resultKind = "delete-tenant/"
 	resultCreateSnapshot resultKind = "create-snapshot/"
 	resultDeleteSnapshot resultKind = "delete-snapshot/"
+	resultSetNodeMode    resultKind = "set-node-mode/"
 	resultChangeSettings resultKind = "change-settings/"
 )
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -121,39 +123,47 @@ func (c *Catalog) ListNodes(ctx context.Context) ([]*wire.NodeRecord, error) {
 	return decodeItems[wire.NodeRecord](items)
 }
 
-// SetNodeMode returns the node's record with mode, or unchanged if the node is retired.
-func (c *Catalog) SetNodeMode(ctx context.Context, id keyspace.NodeID, mode wire.NodeMode) (*wire.NodeRecord, error) {
-	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) {
-		if !stored.Retired {
+// SetNodeMode applies the request once, so that a delayed attempt cannot undo a later one.
+// It returns the node's record, which is unchanged if the node is retired.
+func (c *Catalog) SetNodeMode(ctx context.Context, origin Origin, id keyspace.NodeID, mode wire.NodeMode) (*wire.NodeRecord, error) {
+	resultKey := makeResultKey(resultSetNodeMode, origin.Request)
+	return c.updateNode(ctx, id, func(t *transaction, stored *wire.NodeRecord) {
+		if !stored.Retired && t.getItem(resultKey) == nil {
 			stored.Mode = mode
+			t.putResult(resultKey, &wire.ResultRecord{})
 		}
-	})
+	}, resultKey)
 }
 
 // RetireEmptyNode permanently retires a node that no shard lists, if it is still displaced or being decommissioned. It returns the node's record.
 func (c *Catalog) RetireEmptyNode(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
-	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) {
+	return c.updateNode(ctx, id, func(_ *transaction, stored *wire.NodeRecord) {
 		stored.Retired, stored.Displaced = stored.Retired || stored.Mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED, false
 	})
 }
 
 // MarkNodeLost retires the node permanently, and returns its record.
 func (c *Catalog) MarkNodeLost(ctx context.Context, id keyspace.NodeID) (*wire.NodeRecord, error) {
-	return c.updateNode(ctx, id, func(stored *wire.NodeRecord) { stored.Retired, stored.Displaced, stored.Lost = true, false, true })
+	return c.updateNode(ctx, id, func(_ *transaction, stored *wire.NodeRecord) {
+		stored.Retired, stored.Displaced, stored.Lost = true, false, true
+	})
 }
 
-func (c *Catalog) updateNode(ctx context.Context, id keyspace.NodeID, change func(*wire.NodeRecord)) (*wire.NodeRecord, error) {
+func (c *Catalog) updateNode(ctx context.Context, id keyspace.NodeID, change func(*transaction, *wire.NodeRecord), readKeys ...string) (*wire.NodeRecord, error) {
 	key := makeIDKey(nodePrefix, uint64(id))
 	var stored *wire.NodeRecord
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		if stored, _ = getRecord[wire.NodeRecord](t, key); stored == nil {
 			return wire.InvalidArgumentf("no node has ID %d", id)
 		}
-		change(stored)
-		stored.Version++
-		t.put(key, stored)
+		// An unchanged record keeps its version, which a leaving node confirms.
+		previous := stored.CloneVT()
+		if change(t, stored); !proto.Equal(previous, stored) {
+			stored.Version++
+			t.put(key, stored)
+		}
 		return nil
-	}, key)
+	}, append(readKeys, key)...)
 	if err != nil {
 		return nil, err
 	}

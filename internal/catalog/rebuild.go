@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -49,6 +50,30 @@ func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) e
 			default:
 				shard.TenantNames = append(shard.TenantNames, tenant.Name)
 			}
+		}
+	}
+	return nil
+}
+
+// EndReservations begins the deletion of each reserved tenant ID that overlaps one of shards, so that a
+// restore whose writes a rebuild may lose cannot publish its tenant. It must precede AddTenants, which fences them.
+func (c *Catalog) EndReservations(ctx context.Context, shards []*wire.RebuiltShard) error {
+	items, err := c.scanPrefix(ctx, deletionPrefix, 0)
+	if err != nil {
+		return err
+	}
+	deletions, err := decodeItems[wire.DeletionRecord](items)
+	if err != nil {
+		return err
+	}
+	for _, deletion := range deletions {
+		span := keyspace.TenantSpan(keyspace.TenantID(deletion.TenantId))
+		if deletion.DueRunningNs == 0 || !slices.ContainsFunc(shards, func(shard *wire.RebuiltShard) bool { return shard.Shard.Span().Overlaps(span) }) {
+			continue
+		}
+		c.config.Logger.Warn("a rebuild ends the restore of a tenant", "tenant_id", deletion.TenantId)
+		if err := c.endReservation(ctx, keyspace.TenantID(deletion.TenantId), false); err != nil {
+			return err
 		}
 	}
 	return nil

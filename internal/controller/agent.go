@@ -296,6 +296,7 @@ func (a *Agent) buildReport() *wire.NodeReport {
 		DirectoryVersion: a.directoryVersion, SafePointVersion: a.safePointVersion, Metrics: a.sampler.getMetrics(&a.config, replicas, a.meter.tenants.getLoads()),
 	}
 	a.limiter.addDemands(report, a.config.Runtime.Now())
+	report.VacatedVersion = a.config.Store.GetVacatedVersion()
 	a.addServedShards(report, replicas)
 	report.WaitingReplicas = listWaitingReplicas(replicas)
 	report.LostNodeIds, report.NeedsSeedsToGrow = a.listUnstoredLostNodes(), a.config.NeedsSeedsToGrow != nil && a.config.NeedsSeedsToGrow()
@@ -321,6 +322,7 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 		a.safePointVersion = safePoint.Version
 	}
 	a.limiter.applyResponse(response)
+	a.config.Store.SetLeaving(response.GetRecordVersion(), response.GetIsLeaving())
 	if a.config.OnTokenLog != nil && response.TokenEntryCount != nil {
 		a.config.OnTokenLog(*response.TokenEntryCount)
 	}

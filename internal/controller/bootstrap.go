@@ -50,7 +50,7 @@ func PlanBootstrap(clusterID string, nodes []*wire.Node, shardCount int, splitKe
 		return nil, err
 	}
 	zones := groupByZone(numbered)
-	catalogNodes := placeCatalog(zones, len(numbered))
+	catalogNodes := placeCatalog(zones, numbered)
 	placements := placeDataShards(removeReservedNodes(zones, len(numbered), catalogNodes), len(numbered), len(starts))
 	assignFirstLeaders(placements, len(numbered))
 
@@ -128,8 +128,12 @@ func groupByZone(nodes []*wire.Node) [][]keyspace.NodeID {
 }
 
 // placeCatalog takes nodes from the zones in turn. It starts at their last nodes, which have the fewest data replicas.
-func placeCatalog(zones [][]keyspace.NodeID, nodeCount int) []keyspace.NodeID {
-	factor := getReplicationFactor(keyspace.CatalogShard, nodeCount)
+func placeCatalog(zones [][]keyspace.NodeID, nodes []*wire.Node) []keyspace.NodeID {
+	zoneSizes := zoneCounts{}
+	for _, node := range nodes {
+		zoneSizes[node.Zone]++
+	}
+	factor := getReplicationFactor(keyspace.CatalogShard, zoneSizes.countUsableNodes())
 	var placement []keyspace.NodeID
 	for round := 1; len(placement) < factor; round++ {
 		for _, zone := range zones {

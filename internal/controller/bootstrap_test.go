@@ -68,6 +68,9 @@ func TestBootstrapPlanIsValidForAnyShape(t *testing.T) {
 				replicaCounts[replica.NodeId-1] += min(index, 1)
 			}
 			factor := getReplicationFactor(shard.ID(), len(plan.Nodes))
+			if hasDominantZone(zoneSizes) {
+				factor = 3
+			}
 			require.Len(t, shard.Replicas, factor)
 			require.Len(t, nodes, factor)
 			require.Len(t, zones, min(factor, len(zoneSizes)))

@@ -41,6 +41,8 @@ type Store interface {
 	ReadMonotonic() time.Duration
 	ConfirmSafePoint(askedAt, age time.Duration)
 	ObserveDescriptor(*wire.Descriptor)
+	SetLeaving(recordVersion uint64, isLeaving bool)
+	GetVacatedVersion() uint64
 	SampleKeys(keyspace.ShardID) []keyspace.Key
 	ClockStatus() (offset time.Duration, healthy bool)
 }

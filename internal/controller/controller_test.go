@@ -82,6 +82,10 @@ func (n *testNode) TakeTenantCounts() map[keyspace.TenantID]uint64 { return nil 
 
 func (n *testNode) ObserveDescriptor(*wire.Descriptor) {}
 
+func (n *testNode) SetLeaving(uint64, bool) {}
+
+func (n *testNode) GetVacatedVersion() uint64 { return 0 }
+
 func (n *testNode) SampleKeys(keyspace.ShardID) []keyspace.Key { return nil }
 
 func (n *testNode) EstimateSize(keyspace.Span) (uint64, error) { return 0, nil }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -24,27 +25,47 @@ func (p *planner) makeSpreadFilter(shard *shardView, source *nodeLoad) zoneFilte
 	return func(_ *zoneNodes, voterCount int) bool { return voterCount <= otherCount }
 }
 
-// hasSurplusVoter is true only for the catalog, once fewer than five nodes remain. No shard shrinks below three voters.
+// hasSurplusVoter is true only for the catalog, once its nodes cannot hold five voters. No shard shrinks below three.
 func (p *planner) hasSurplusVoter(shard *shardView) bool {
-	return len(shard.descriptor.Replicas) > max(3, getReplicationFactor(shard.descriptor.ID(), p.nodeCount))
+	voterCount := 0
+	for _, replica := range shard.descriptor.Replicas {
+		if replica.IsVoter() {
+			voterCount++
+		}
+	}
+	return voterCount > max(3, getReplicationFactor(shard.descriptor.ID(), p.usableNodeCount))
 }
 
-// removeSurplusVoter prefers a voter that is leaving, then one that is not live, then one in the zone with the most.
-func (p *planner) removeSurplusVoter(shard *shardView) {
-	if !p.hasSurplusVoter(shard) {
-		return
+// findSurplusVoter prefers a voter that is retired, then one that is leaving, then one that is not live, then one in the
+// zone with the most. It returns nil rather than a live voter that stays, as long as another voter is down.
+func (p *planner) findSurplusVoter(shard *shardView) *nodeLoad {
+	if !p.hasSurplusVoter(shard) || slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return node.state == nodeStarting }) {
+		return nil
 	}
 	rank := func(node *nodeLoad) int {
 		switch {
+		case !p.keepsZoneSpread(shard.descriptor, 0, node.id):
+			return -1
+		case node.state == nodeRetired:
+			return len(shard.members) + 2
 		case node.isLeaving():
 			return len(shard.members) + 1
 		case node.state != nodeLive:
 			return len(shard.members)
+		case slices.ContainsFunc(shard.members, func(other *nodeLoad) bool { return other.state != nodeLive }):
+			return -1
 		}
 		return p.countVoters(shard.descriptor, node.zone, node.id)
 	}
-	if !slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return node.state == nodeStarting }) {
-		p.emitChange(shard, 0, slices.MaxFunc(shard.members, func(a, b *nodeLoad) int { return rank(a) - rank(b) }).id)
+	if surplus := slices.MaxFunc(shard.members, func(a, b *nodeLoad) int { return rank(a) - rank(b) }); rank(surplus) >= 0 {
+		return surplus
+	}
+	return nil
+}
+
+func (p *planner) removeSurplusVoter(shard *shardView) {
+	if surplus := p.findSurplusVoter(shard); surplus != nil {
+		p.emitChange(shard, 0, surplus.id)
 	}
 }
 
@@ -52,29 +73,33 @@ func (p *planner) removeSurplusVoter(shard *shardView) {
 func (p *planner) findBlocker(shard *shardView, node *nodeLoad) string {
 	id := shard.descriptor.ShardId
 	isUp := func(replica *wire.Replica) bool { return p.getNode(replica.Node()).state <= nodeStarting }
+	accepts := p.makeSpreadFilter(shard, node)
+	if node.state == nodeRetired {
+		accepts = p.makeRepairFilter(shard, node)
+	}
 	switch {
-	case !node.isLeaving():
-		if shard.leader == node.id && shard.isReady && p.findSuccessor(shard) == nil {
-			return fmt.Sprintf("shard %d has no other voter on a node that is live, not drained and has a healthy clock", id)
+	case !node.isLeaving() && node.state != nodeRetired:
+		if successor := p.findSuccessor(shard); shard.leader == node.id && shard.isReady && (successor == nil || successor.isDegraded) {
+			return fmt.Sprintf("shard %d has no other voter on a node that is live, not drained, not slow and has a healthy clock", id)
 		}
 	case !shard.descriptor.HasQuorum(isUp):
 		return fmt.Sprintf("shard %d has no live majority, so its replicas cannot be changed or confirmed", id)
 	case shard.stalledNode != 0 && shard.descriptor.FindByNode(node.id) != nil && findChangingReplica(shard.descriptor) != nil:
 		return describeStalledLearner(shard.descriptor, shard.stalledNode)
-	case slices.Contains(shard.members, node) && !p.hasSurplusVoter(shard) && p.selectTarget(shard, node, p.makeSpreadFilter(shard, node)) == nil:
+	case slices.Contains(shard.members, node) && p.findSurplusVoter(shard) == nil && p.selectTarget(shard, node, accepts) == nil:
 		return fmt.Sprintf("no node can take the replica of shard %d: that needs another live node, with free disk space and a healthy clock, "+
 			"in zone %q or in a zone that the shard does not use", id, node.zone)
 	}
 	return ""
 }
 
-func (s *session) setNodeMode(ctx context.Context, request *wire.SetNodeModeRequest) (*wire.NodeProgress, error) {
+func (s *session) setNodeMode(ctx context.Context, origin catalog.Origin, request *wire.SetNodeModeRequest) (*wire.NodeProgress, error) {
 	id := keyspace.NodeID(request.NodeId)
 	if request.Mode != nil {
 		if _, isKnown := wire.NodeMode_name[int32(*request.Mode)]; !isKnown {
 			return nil, wire.InvalidArgumentf("node mode %d is unknown", *request.Mode)
 		}
-		stored, err := s.catalog.SetNodeMode(ctx, id, *request.Mode)
+		stored, err := s.catalog.SetNodeMode(ctx, origin, id, *request.Mode)
 		if err != nil {
 			return nil, err
 		}
@@ -123,28 +148,4 @@ func (p *placer) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgr
 		}
 	}
 	return progress, nil
-}
-
-// retireEmptyNodes retires the displaced and the decommissioned nodes permanently, once they hold no replica.
-func (s *session) retireEmptyNodes(ctx context.Context) error {
-	for _, id := range s.cluster.listEmptyLeavingNodes(s.config.Runtime.Now()) {
-		stored, err := s.catalog.RetireEmptyNode(ctx, id)
-		if err != nil {
-			return err
-		}
-		s.cluster.mergeNode(stored, s.config.Runtime.Now())
-	}
-	return nil
-}
-
-func (c *cluster) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, entry := range c.nodes {
-		isLeaving := entry.isDisplaced || (entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && !entry.isRetired)
-		if id := keyspace.NodeID(entry.node.Id); isLeaving && c.isNodeEmpty(id, now) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

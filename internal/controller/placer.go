@@ -28,6 +28,8 @@ type placer struct {
 	// The last pass saw plannedNodes. One task uses these.
 	plannedNodes []nodeView
 	plannedAt    time.Time
+	// additions holds the time of each request that may be unresolved. The cluster's mutex guards it.
+	additions map[addition]time.Time
 }
 
 // planPass returns the actions to execute, which then count as pending.
@@ -66,6 +68,11 @@ func (p *placer) markPending(actions []action, now time.Time) {
 			entry.movedAt = now
 		}
 		switch planned.operation {
+		case wire.Operation_OPERATION_CHANGE_REPLICAS:
+			if p.additions == nil {
+				p.additions = map[addition]time.Time{}
+			}
+			p.additions[addition{shard: planned.descriptor.ID(), generation: planned.descriptor.Generation, node: planned.add}] = now
 		case wire.Operation_OPERATION_TRANSFER_LEADER:
 			entry.transferredAt = now
 		case wire.Operation_OPERATION_MERGE:

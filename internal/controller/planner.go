@@ -152,8 +152,10 @@ type planner struct {
 	// active holds the nodes that take part in balancing, in input order.
 	active []*nodeLoad
 	// nodeCount excludes nodes that are retired or leaving.
-	nodeCount    int
-	replicaCount int
+	nodeCount int
+	// usableNodeCount is their zoneCounts.countUsableNodes.
+	usableNodeCount int
+	replicaCount    int
 	// meanRate is the mean leader load of the active nodes.
 	meanRate float64
 	// moveCount counts the shards that have or are about to get a learner.
@@ -189,7 +191,7 @@ func planActions(input planInput) []action {
 
 func newPlanner(input planInput) *planner {
 	p := &planner{planInput: input, nodesByID: make(map[keyspace.NodeID]*nodeLoad, len(input.nodes))}
-	zonesByName := map[string]*zoneNodes{}
+	zonesByName, zoneSizes := map[string]*zoneNodes{}, zoneCounts{}
 	for _, view := range input.nodes {
 		node := &nodeLoad{nodeView: view}
 		p.nodesByID[view.id] = node
@@ -198,6 +200,7 @@ func newPlanner(input planInput) *planner {
 		}
 		if !view.isLeaving() {
 			p.nodeCount++
+			zoneSizes[view.zone]++
 		}
 		zone := zonesByName[view.zone]
 		if zone == nil {
@@ -206,6 +209,7 @@ func newPlanner(input planInput) *planner {
 		}
 		zone.all = append(zone.all, node)
 	}
+	p.usableNodeCount = zoneSizes.countUsableNodes()
 	for index := range p.shards {
 		p.countShard(&p.shards[index])
 	}
@@ -347,7 +351,11 @@ func (p *planner) emit(shard *shardView, planned action) {
 	p.actions = append(p.actions, planned)
 }
 
+// emitChange drops a change that would reduce the shard's spread over zones.
 func (p *planner) emitChange(shard *shardView, add, remove keyspace.NodeID) {
+	if !p.keepsZoneSpread(shard.descriptor, add, remove) {
+		return
+	}
 	p.emit(shard, action{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, add: add, remove: remove, destination: shard.destination})
 }
 

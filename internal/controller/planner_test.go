@@ -175,6 +175,9 @@ func TestPlannerConvergesAfterAnyFailuresAndJoins(t *testing.T) {
 			for _, shard := range m.shards {
 				zoneCounts, voterCounts = append(zoneCounts, m.countZones(shard.descriptor)), append(voterCounts, len(shard.descriptor.Replicas))
 			}
+			if hasDominantZone(m.listZoneSizes()) {
+				voterCounts[0] = min(voterCounts[0], 3)
+			}
 			m.converge(t)
 			for index, shard := range m.shards {
 				require.GreaterOrEqual(t, m.countZones(shard.descriptor), zoneCounts[index])
@@ -242,11 +245,13 @@ func TestSingleNodeGrowsIntoThreeZones(t *testing.T) {
 		m.addNode(zone)
 		m.converge(t)
 	}
-	require.Len(t, m.shards[0].descriptor.Replicas, 5)
-	for _, shard := range m.shards[1:] {
+	for _, shard := range m.shards {
 		require.Len(t, shard.descriptor.Replicas, 3)
 		require.Equal(t, 3, m.countZones(shard.descriptor))
 	}
+	m.addNode("b")
+	m.converge(t)
+	require.Len(t, m.shards[0].descriptor.Replicas, 5)
 }
 
 func TestLeadersReturnOnlyToAHealthyNode(t *testing.T) {

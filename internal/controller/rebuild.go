@@ -12,6 +12,9 @@ func (s *session) prepareRebuild(ctx context.Context, request *wire.PrepareRebui
 		return err
 	}
 	if request.AllocateIds {
+		if err := s.catalog.EndReservations(ctx, request.Shards); err != nil {
+			return err
+		}
 		first, err := s.catalog.AllocateShardIDs(ctx, len(request.Shards))
 		if err != nil {
 			return err

@@ -40,26 +40,36 @@ func (p *planner) removeLostLearner(shard *shardView) {
 	node := p.getNode(changing.Node())
 	// A learner that only balances is not worth waiting for: the shard cannot be repaired meanwhile.
 	isAbandoned := node.state == nodeSilent && changing.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(changing.ReplacesNodeId)).state == nodeLive
-	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned || shard.hasLearnerTimedOut) {
+	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned || p.delaysRepair(shard, changing) || shard.hasLearnerTimedOut) {
 		shard.destination = nil
 		p.emitChange(shard, 0, node.id)
 	}
 }
 
-// replaceLostVoter stays in the voter's zone or goes to one that the shard does not use. Another zone
-// would add no tolerance of a zone failure, so it is the last resort for a voter that cannot return.
+// delaysRepair reports whether the shard could get rid of a lost voter now, but for a learner that replaces none.
+func (p *planner) delaysRepair(shard *shardView, learner *wire.Replica) bool {
+	if learner.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(learner.ReplacesNodeId)).isLost() {
+		return false
+	}
+	return slices.ContainsFunc(shard.members, func(node *nodeLoad) bool {
+		return node.isLost() && (p.findSurplusVoter(shard) == node || p.selectTarget(shard, node, p.makeRepairFilter(shard, node)) != nil)
+	})
+}
+
 func (p *planner) replaceLostVoter(shard *shardView) {
 	for _, replica := range shard.descriptor.Replicas {
-		lost := p.getNode(replica.Node())
-		if !lost.isLost() {
-			continue
-		}
-		acceptsAnyZone := lost.state == nodeRetired && !p.hasSpareNode(lost.zone, shard.descriptor)
-		if p.moveReplica(shard, lost, func(zone *zoneNodes, voterCount int) bool {
-			return zone.name == lost.zone || voterCount == 0 || acceptsAnyZone
-		}) {
+		if lost := p.getNode(replica.Node()); lost.isLost() && p.moveReplica(shard, lost, p.makeRepairFilter(shard, lost)) {
 			return
 		}
+	}
+}
+
+// makeRepairFilter stays in the lost voter's zone or goes to one that the shard does not use. Another zone
+// would add no tolerance of a zone failure, so it is the last resort for a voter that cannot return.
+func (p *planner) makeRepairFilter(shard *shardView, lost *nodeLoad) zoneFilter {
+	acceptsAnyZone := lost.state == nodeRetired && !p.hasSpareNode(lost.zone, shard.descriptor)
+	return func(zone *zoneNodes, voterCount int) bool {
+		return zone.name == lost.zone || voterCount == 0 || acceptsAnyZone
 	}
 }
 
@@ -70,7 +80,8 @@ func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor) bool {
 }
 
 func (p *planner) addMissingVoter(shard *shardView) {
-	if len(shard.descriptor.Replicas) < getReplicationFactor(shard.descriptor.ID(), p.nodeCount) {
+	voterCount, factor := len(shard.descriptor.Replicas), getReplicationFactor(shard.descriptor.ID(), p.usableNodeCount)
+	if voterCount < factor && (voterCount != 3 || p.canReachVoterCount(shard.descriptor, factor)) {
 		p.moveReplica(shard, &nodeLoad{}, func(*zoneNodes, int) bool { return true })
 	}
 }
@@ -123,7 +134,7 @@ func (p *planner) selectTarget(shard *shardView, source *nodeLoad, accepts zoneF
 	var bestRank [3]int
 	for _, zone := range p.zones {
 		rank := [3]int{p.countVoters(descriptor, zone.name, source.id), 1}
-		if !accepts(zone, rank[0]) {
+		if !accepts(zone, rank[0]) || !p.keepsZoneSpread(descriptor, zone.all[0].id, source.id) {
 			continue
 		}
 		if zone.name == source.zone {

@@ -50,6 +50,7 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	response := &wire.ReportResponse{
 		IntervalMs: uint32(c.getReportInterval(now).Milliseconds()), SplitBytes: c.policy.SplitBytes, SplitRate: c.policy.getSplitRate(c.meanRate),
 	}
+	response.RecordVersion, response.IsLeaving = entry.version, entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED
 	response.Directory, response.DirectoryVersion = c.listDirectoryChanges(report.DirectoryVersion, now)
 	if len(response.Directory.GetNodes())+len(response.Directory.GetRemovedNodeIds()) > 0 {
 		response.AbsentNodes = c.listAbsentNodes()
@@ -99,6 +100,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		NeedsSeedsToGrow: report.NeedsSeedsToGrow, WaitingReplicas: report.WaitingReplicas,
 		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
 	}
+	entry.report.VacatedVersion = report.VacatedVersion
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	if report.BaseSequence == 0 {
 		entry.servedTerms = make(map[keyspace.ShardID]uint64, len(report.Serving))

@@ -41,9 +41,6 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		s.awaitFirstReports(ctx)
 		directory, loads := s.cluster.getDirectory(true)
 		return &wire.ControlResponse{Directory: directory, ShardLoads: loads}, nil
-	case *wire.ControlRequest_SetNodeMode:
-		progress, err := s.setNodeMode(ctx, operation.SetNodeMode)
-		return &wire.ControlResponse{NodeProgress: progress}, err
 	case *wire.ControlRequest_SplitShard:
 		route, err := s.splitShard(ctx, operation.SplitShard)
 		return &wire.ControlResponse{Directory: &wire.Directory{Routes: []*wire.Route{route}}}, err
@@ -106,6 +103,9 @@ func (s *session) handleChange(ctx context.Context, request *wire.ControlRequest
 	case *wire.ControlRequest_DeleteSnapshot:
 		deletedAt, err := s.catalog.DeleteSnapshot(ctx, origin, operation.DeleteSnapshot)
 		return &wire.ControlResponse{Timestamp: uint64(deletedAt)}, err
+	case *wire.ControlRequest_SetNodeMode:
+		progress, err := s.setNodeMode(ctx, origin, operation.SetNodeMode)
+		return &wire.ControlResponse{NodeProgress: progress}, err
 	case *wire.ControlRequest_ChangeSettings:
 		err := s.catalog.ChangeSettings(ctx, origin, operation.ChangeSettings)
 		if err == nil {

@@ -80,8 +80,7 @@ func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) 
 			}
 		}
 	}
-	// The loss of a node lowers c.nodeCount, but no shard shrinks below three voters.
-	return liveCount < getReplicationFactor(descriptor.ID(), max(c.nodeCount, min(len(descriptor.Replicas), 3)))
+	return liveCount < c.getExpectedVoterCount(descriptor)
 }
 
 // getDirectory returns the nodes, and in key order the route and the load of the catalog or of every shard.

@@ -27,6 +27,7 @@ type claims struct {
 	// ordered is sorted by start key, and its spans do not overlap.
 	ordered []*claim
 	byShard map[keyspace.ShardID]*claim
+	leaving leavingState
 }
 
 // findOverlapping returns the bounds in ordered of the claims that overlap span.
@@ -118,6 +119,9 @@ func (c *claims) reserve(state *wire.ShardState, shouldClaim bool) (reservation,
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	descriptor := state.Shard
+	if err := c.leaving.checkSnapshot(descriptor); err != nil {
+		return reservation{}, err
+	}
 	result := reservation{span: descriptor.Span()}
 	start, end := c.findOverlapping(result.span)
 	for _, other := range c.ordered[start:end] {
