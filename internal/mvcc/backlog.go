@@ -41,6 +41,22 @@ type backlog struct {
 	// unsweptWriteCount is the writes committed less the writes swept since the last EndSweepPass.
 	unsweptWriteCount atomic.Int64
 	isSaturated       atomic.Bool
+	// urgentFlushCount is the number of calls of FlushUrgently in progress.
+	urgentFlushCount atomic.Int32
+}
+
+// FlushUrgently is Flush for a caller that blocks requests meanwhile, so the flush yields to them as little as possible.
+func (e *Engine) FlushUrgently() error {
+	e.backlog.urgentFlushCount.Add(1)
+	defer e.backlog.urgentFlushCount.Add(-1)
+	return e.Flush()
+}
+
+func (e *Engine) getFlushUrgency() float64 {
+	if e.backlog.urgentFlushCount.Load() > 0 {
+		return 1
+	}
+	return computeUrgency(e.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables)
 }
 
 // SampleBacklog updates the urgency of compactions. It is called about once a second.
@@ -71,7 +87,7 @@ func (e *Engine) paceTableWrite(category vfs.DiskWriteCategory) {
 	case vfs.WriteCategoryUnspecified: // A staged snapshot.
 		e.options.Pace(0)
 	case flushCategory:
-		e.options.Pace(computeUrgency(e.countUnflushedMemtables(), minUrgentMemtables, maxUrgentMemtables))
+		e.options.Pace(e.getFlushUrgency())
 	default:
 		e.options.Pace(e.computeSecondaryUrgency(float64(e.backlog.sublevelCount.Load()), minUrgentSublevels, maxUrgentSublevels))
 	}

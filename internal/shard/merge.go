@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,15 +25,16 @@ import (
 // learns the other shard's committed state from its own node, and neither the
 // catalog nor the controller is needed to finish.
 
-// freezeTimeout bounds how long a frozen shard waits for all of its replicas.
-const freezeTimeout = 2 * time.Second
+// A frozen shard waits for all of its replicas for minFreezeTimeout. While all of them are alive, it waits up to
+// maxFreezeTimeout for the first flush, and twice as long as that took for the others.
+const minFreezeTimeout, maxFreezeTimeout = 2 * time.Second, 10 * time.Second
 
 // mergeProgress is a replica's local part of the merge step in its state.
 type mergeProgress struct {
 	// isFlushed is set once this node's engine durably holds the freeze and the partner's lock.
 	isFlushing, isFlushed bool
-	// abortAt is 0 until a leader starts to wait for the flushes.
-	abortAt time.Duration
+	// waitingSince is 0 until a leader starts to wait for the flushes, and firstFlushAt until it knows of one.
+	waitingSince, firstFlushAt time.Duration
 }
 
 // MergeOutcome is the right shard's decision. The zero value means that there is none yet.
@@ -123,21 +125,31 @@ func (r *Replica) decideMerge() {
 	if merge.GetPhase() != wire.MergePhase_MERGE_PHASE_FROZEN || !r.mayProposeReshape() {
 		return
 	}
-	if r.merge.abortAt == 0 {
-		r.merge.abortAt = r.now() + freezeTimeout
-	}
-	isComplete := r.merge.isFlushed
+	r.merge.waitingSince = cmp.Or(r.merge.waitingSince, r.now())
+	flushedCount := 0
 	for _, member := range r.state.Shard.Replicas {
-		if member.ID() != r.Member.ID() && !r.leader.PollFlushedGeneration(member, r.state.Shard.Generation) {
-			isComplete = false
+		isLocal := member.ID() == r.Member.ID()
+		if (isLocal && r.merge.isFlushed) || (!isLocal && r.leader.PollFlushedGeneration(member, r.state.Shard.Generation)) {
+			flushedCount++
+			r.merge.firstFlushAt = cmp.Or(r.merge.firstFlushAt, r.now())
 		}
 	}
 	switch {
-	case isComplete:
+	case flushedCount == len(r.state.Shard.Replicas):
 		r.leader.reshaper.proposeMergePhase(wire.MergePhase_MERGE_PHASE_SEALED, merge.Partner)
-	case r.now() >= r.merge.abortAt:
+	case r.now()-r.merge.waitingSince >= r.getFreezeTimeout():
 		r.leader.reshaper.proposeMergeEnd()
 	}
+}
+
+func (r *Replica) getFreezeTimeout() time.Duration {
+	switch {
+	case slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return !r.Member.IsAlive(member) }):
+		return minFreezeTimeout
+	case r.merge.firstFlushAt == 0:
+		return maxFreezeTimeout
+	}
+	return min(max(2*(r.merge.firstFlushAt-r.merge.waitingSince), minFreezeTimeout), maxFreezeTimeout)
 }
 
 // ObserveMergeOutcome tells a left replica, locked at generation, what the right shard has decided.

@@ -115,7 +115,7 @@ func (w *worker) QueryMergeOutcome(left *shard.Status, right *wire.Descriptor) {
 func (w *worker) FlushEngine(replica *shard.Replica) {
 	s, descriptor := w.store, replica.State().Shard
 	s.tasks.Go(func() {
-		if s.check(s.config.Engine.Flush()) {
+		if s.check(s.config.Engine.FlushUrgently()) {
 			w.postForReplica(descriptor.ID(), func(current *shard.Replica) { current.ReportFlush(descriptor.Generation) })
 		}
 	})

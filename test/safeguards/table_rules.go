@@ -130,7 +130,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-seal-needs-every-replica", guard: inSimulation("TestMergeWaitsForEveryReplicaOfTheRightShard"), expected: wrongRead,
-		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "isComplete = false", ""}},
+		edits: []edit{skipAbsorbCheck, {"internal/shard/merge.go", "case flushedCount == len(r.state.Shard.Replicas):", "case r.merge.isFlushed:"}},
 	},
 	{
 		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
