@@ -142,7 +142,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
-		edits: []edit{skipAbsorbCheck, {"internal/store/reshape.go", "s.check(s.config.Engine.Flush())", "true"}},
+		edits: []edit{skipAbsorbCheck, {"internal/store/reshape.go", "s.check(s.config.Engine.FlushUrgently())", "true"}},
 	},
 	{
 		name: "S2-state-only-snapshot", guard: inSimulation("TestSnapshotOfAFrozenReplicaKeepsLaterWrites"), expected: lostWrite,
