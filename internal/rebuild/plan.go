@@ -17,9 +17,16 @@ type segment struct {
 	newest *wire.ReplicaProgress
 }
 
+// compareProgress prefers a replica to a remainder with the same entries.
 func compareProgress(a, b *wire.ReplicaProgress) int {
+	rank := func(progress *wire.ReplicaProgress) int {
+		if progress.GetIsRemainder() {
+			return 0
+		}
+		return 1
+	}
 	return cmp.Or(cmp.Compare(a.GetShard().GetGeneration(), b.GetShard().GetGeneration()),
-		a.GetLastEntry().Compare(b.GetLastEntry()), cmp.Compare(a.GetNodeId(), b.GetNodeId()))
+		a.GetLastEntry().Compare(b.GetLastEntry()), cmp.Compare(rank(a), rank(b)), cmp.Compare(a.GetNodeId(), b.GetNodeId()))
 }
 
 // listSegments divides the key space. A replica that has missed splits can be the newest of several segments.
@@ -72,7 +79,9 @@ func newSurvey(inactiveIDs []uint64) *survey {
 
 func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	for _, replica := range inventory.Replicas {
-		s.held[node] = append(s.held[node], replica.Shard)
+		if !replica.IsRemainder {
+			s.held[node] = append(s.held[node], replica.Shard)
+		}
 	}
 	s.replicas, s.floor = append(s.replicas, inventory.Replicas...), max(s.floor, inventory.Floor)
 	for _, excluded := range inventory.Excluded {
@@ -89,12 +98,12 @@ func (s *survey) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.De
 	return s.held.Find(shard, member)
 }
 
-// hasMajority counts the members that their nodes hold. One that is still part of the shard
+// hasMajority counts the members that their nodes hold with keys of span. One that is still part of the shard
 // from which descriptor's has split counts only if canSplit reports that it can catch up with that.
-func (s *survey) hasMajority(descriptor *wire.Descriptor, canSplit func(parent *wire.Descriptor, node uint64) bool) bool {
+func (s *survey) hasMajority(descriptor *wire.Descriptor, span keyspace.Span, canSplit func(parent *wire.Descriptor, node uint64) bool) bool {
 	return descriptor.HasQuorum(func(member *wire.Replica) bool {
 		held := s.findHeld(descriptor, member)
-		return held != nil && (held.ShardId == descriptor.ShardId || (canSplit != nil && canSplit(held, member.NodeId)))
+		return held != nil && held.Span().Overlaps(span) && (held.ShardId == descriptor.ShardId || (canSplit != nil && canSplit(held, member.NodeId)))
 	})
 }
 
@@ -117,6 +126,9 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 	hasMajority := map[uint64]bool{}
 	for _, segment := range listSegments(s.replicas) {
 		newest := segment.newest
+		if newest.GetIsRemainder() { // A majority may have only logged the removal that left it.
+			newest = s.findLongestLog(newest, segment.span)
+		}
 		var unsplit *wire.ReplicaProgress
 		canSplit := func(parent *wire.Descriptor, node uint64) bool {
 			if hasMajority[parent.ShardId] {
@@ -124,9 +136,9 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 			}
 			return hasMajority[parent.ShardId]
 		}
-		if newest != nil && (s.hasMajority(newest.Shard, nil) || s.hasMajority(newest.Shard, canSplit)) {
+		if newest != nil && !newest.IsRemainder && (s.hasMajority(newest.Shard, segment.span, nil) || s.hasMajority(newest.Shard, segment.span, canSplit)) {
 			hasMajority[newest.Shard.ShardId], lagging = true, cmp.Or(unsplit, lagging)
-			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard, canSplit) {
+			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard, segment.span, canSplit) {
 				lagging = newest
 			}
 			continue
@@ -137,14 +149,14 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 		if segment.span.Overlaps(keyspace.TenantSpan(keyspace.CatalogTenant)) {
 			return nil, nil, wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the catalog has lost its majority, and cannot be rebuilt: restore a backup into a new cluster")
 		}
-		survivor := s.findLongestLog(newest)
+		survivor := s.findLongestLog(newest, segment.span)
 		shards = append(shards, &wire.RebuiltShard{Survivor: survivor, Shard: &wire.Descriptor{
 			StartKey: segment.span.Start, EndKey: segment.span.End,
 			Replicas: []*wire.Replica{{NodeId: cmp.Or(survivor.GetNodeId(), spareNode), ReplicaId: 1}}, NextReplicaId: 2,
 		}})
 	}
 	for _, shard := range shards {
-		if hasMajority[shard.Survivor.GetShard().GetShardId()] {
+		if hasMajority[shard.Survivor.GetShard().GetShardId()] && !shard.Survivor.IsRemainder {
 			lagging = shard.Survivor
 		}
 	}
@@ -152,9 +164,9 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 }
 
 // findLongestLog returns newest, which may be nil, or the replica of its shard that overtakes it by applying its log.
-func (s *survey) findLongestLog(newest *wire.ReplicaProgress) *wire.ReplicaProgress {
+func (s *survey) findLongestLog(newest *wire.ReplicaProgress, span keyspace.Span) *wire.ReplicaProgress {
 	for _, other := range s.replicas {
-		if other.HasLogTail && other.Shard.ShardId == newest.GetShard().GetShardId() && other.LastEntry.Compare(newest.LastEntry) > 0 {
+		if other.HasLogTail && other.Shard.Span().Overlaps(span) && other.Shard.ShardId == newest.GetShard().GetShardId() && other.LastEntry.Compare(newest.LastEntry) > 0 {
 			newest = other
 		}
 	}
@@ -168,7 +180,9 @@ func planReplacements(result *wire.RebuildResult) (steps []*wire.RebuildStep) {
 	for _, shard := range slices.SortedStableFunc(slices.Values(result.Shards), func(a, b *wire.RebuiltShard) int {
 		return cmp.Or(compareProgress(a.Survivor, b.Survivor), cmp.Compare(a.Survivor.GetShard().GetShardId(), b.Survivor.GetShard().GetShardId()))
 	}) {
-		if shard.Survivor == nil || !proto.Equal(shard.Survivor, previous) {
+		if shard.Survivor == nil || shard.Survivor.IsRemainder {
+			steps = append(steps, &wire.RebuildStep{Replacement: &wire.RebuildResult{Floor: result.Floor}})
+		} else if !proto.Equal(shard.Survivor, previous) {
 			steps = append(steps, &wire.RebuildStep{Survivor: shard.Survivor.GetShard(), Replacement: &wire.RebuildResult{Floor: result.Floor}})
 		}
 		replacement := steps[len(steps)-1].Replacement

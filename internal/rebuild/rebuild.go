@@ -61,7 +61,7 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 func (r *Rebuild) checkDirectory(ctx context.Context, plan *wire.RebuildResult) error {
 	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}}})
 	for _, route := range response.GetDirectory().GetRoutes() {
-		if r.survey.hasMajority(route.Shard, nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
+		if r.survey.hasMajority(route.Shard, route.Shard.Span(), nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
 			isNewer := route.Shard.Generation > shard.Survivor.GetShard().GetGeneration()
 			return isNewer && !shard.Survivor.GetHasLogTail() && shard.Shard.Span().Overlaps(route.Shard.Span())
 		}) {
@@ -99,7 +99,7 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 	}
 	for _, step := range planReplacements(plan) {
 		for _, shard := range step.Replacement.Shards {
-			r.Logger.Warn("rebuilding a shard that has lost its majority", "shard", shard.Shard.ShardId, "former_shard", step.Survivor.GetShardId(),
+			r.Logger.Warn("rebuilding a shard that has lost its majority", "shard", shard.Shard.ShardId, "former_shard", shard.Survivor.GetShard().GetShardId(),
 				"complete_until", shard.Survivor.GetStamp(), "readable_from", plan.Floor, "tenants", shard.TenantNames)
 		}
 		if _, err := r.sendStep(ctx, step.Replacement.Shards[0].Shard.Replicas[0].NodeId, step); err != nil {

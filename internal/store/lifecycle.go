@@ -90,7 +90,7 @@ func (s *Store) loadReplicas(tombstones map[keyspace.ShardID]keyspace.ReplicaID)
 			s.tombstones.recordDestroyed(group, minReplica)
 		}
 	}
-	return nil
+	return s.loadRemainders()
 }
 
 func (w *worker) openReplica(slot *slot, stored mvcc.StoredShard) error {
@@ -132,8 +132,15 @@ func (w *worker) closeReplica(slot *slot) {
 func (w *worker) destroyReplica(slot *slot) {
 	s, id := w.store, slot.replica.Member.ID()
 	var span keyspace.Span
+	var kept []*wire.ReplicaProgress
 	if owned := s.claims.get(slot.id); owned != nil {
-		span = owned.span
+		// Only a replica that has applied its own departure is known to have missed no split.
+		if self := slot.replica.State().Shard.FindByID(id); self != nil && self.Role != wire.Role_ROLE_DEPARTING {
+			kept = s.describeRemainder(slot, owned.span)
+		}
+		if kept == nil {
+			span = owned.span
+		}
 	}
 	s.config.Logger.Debug("destroying a replica", "shard", slot.id, "replica", id)
 	s.registry.recordDestroyed(slot.id)
@@ -141,7 +148,7 @@ func (w *worker) destroyReplica(slot *slot) {
 	minReplica := max(slot.minReplica, id+1)
 	slot.minReplica, slot.isBusy = minReplica, true
 	s.tasks.Go(func() {
-		if s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
+		if s.check(s.addRemainders(kept)) && s.check(s.config.Engine.DestroyShard(slot.id, span, minReplica)) {
 			s.tombstones.recordDestroyed(raftlog.GroupID{Shard: slot.id, Replica: id}, minReplica)
 			s.claims.release(slot.id)
 			w.post(input{action: func() { slot.isBusy = false }})

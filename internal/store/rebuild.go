@@ -33,7 +33,12 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 	if now := s.config.Clock.Read(); !now.IsUnverified {
 		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
 	}
-	for _, owned := range s.claims.listOverlapping(keyspace.FullSpan()) {
+	claims := s.claims.listOverlapping(keyspace.FullSpan())
+	// A span is a remainder before its claim ends, so this order misses none.
+	for _, remainder := range s.remainders.list() {
+		inventory.Floor, inventory.Replicas = max(inventory.Floor, remainder.Stamp+1), append(inventory.Replicas, remainder)
+	}
+	for _, owned := range claims {
 		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
 			progress := s.describeProgress(slot)
 			inventory.Floor, inventory.Replicas = max(inventory.Floor, progress.Stamp+1), append(inventory.Replicas, progress)
@@ -78,7 +83,7 @@ func (s *Store) CommitLog(survivor *wire.Descriptor) error {
 	})
 }
 
-// ReplaceSurvivor durably creates the shards of replacement from the replica of survivor, which is nil for one empty shard.
+// ReplaceSurvivor durably creates the shards of replacement from the replica of survivor, which is nil for one shard that is empty or takes a remainder.
 func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.RebuildResult) (err error) {
 	var created []mvcc.StoredShard
 	var states []*wire.ShardState
@@ -94,7 +99,7 @@ func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.Reb
 	case slices.ContainsFunc(states, func(state *wire.ShardState) bool { return state.Shard.FindByNode(s.config.Node) == nil }):
 		err = wire.InvalidArgumentf("a new shard has no replica on node %d", s.config.Node)
 	case survivor == nil:
-		_, err = s.claims.reserve(states[0], true)
+		err = s.reserveUnheldSpan(states[0], replacement.Shards[0].Survivor.GetIsRemainder())
 	default:
 		err = s.runForReplica(survivor, func(w *worker, slot *slot) error {
 			s.registry.recordDestroyed(slot.id)
@@ -135,7 +140,7 @@ func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.Sto
 		batch.SplitShard(keyspace.ShardID(survivor.GetShardId()), stored.State.Shard, hlc.Timestamp(stored.State.Stamp))
 	}
 	if survivor == nil {
-		return errors.Join(batch.Commit(), engine.Flush())
+		return errors.Join(batch.Commit(), engine.Flush(), s.trimRemainders(created[0].State.Shard.Span()))
 	}
 	// Newer shards on other nodes hold the rest of the survivor's span.
 	rest := survivor.Span()

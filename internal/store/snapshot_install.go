@@ -18,6 +18,8 @@ type installation struct {
 	slot *slot
 	reservation
 	isStateOnly bool
+	// kept is the part of the reservation beyond the snapshot, if that becomes a remainder.
+	kept []*wire.ReplicaProgress
 }
 
 // installSnapshot replaces the replica by one that starts from the staged state.
@@ -75,6 +77,9 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 		if plan.reservation, err = w.store.claims.reserve(state, true); err != nil {
 			return plan, err
 		}
+		if excess := (keyspace.Span{Start: state.Shard.EndKey, End: plan.span.End}); len(excess.Start) > 0 && !excess.IsEmpty() {
+			plan.kept = w.store.describeRemainder(slot, excess)
+		}
 	}
 	w.closeReplica(slot)
 	slot.isBusy, plan.slot = true, slot
@@ -111,7 +116,17 @@ func (s *Store) writeSnapshot(plan installation, t *transfer) error {
 		batch.PutState(t.header.State)
 		return errors.Join(batch.Commit(), s.config.Engine.Flush())
 	}
+	span := t.header.State.Shard.Span()
+	if plan.kept != nil {
+		plan.span = span
+	}
+	if err := s.addRemainders(plan.kept); err != nil {
+		return err
+	}
 	if err := t.staged.Install(plan.span); err != nil {
+		return err
+	}
+	if err := s.trimRemainders(span); err != nil {
 		return err
 	}
 	s.claims.update(nil, t.header.State)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/bootmemory"
 	"github.com/driftproof/driftproof/internal/clustertime"
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -78,6 +79,7 @@ type Config struct {
 	IsIdentityNew bool
 	Members       Members
 	Controller    Controller
+	VersionGate   clusterversion.Gate
 	IsDiskFull    func() bool
 	// GetDiskHeadroom returns the bytes that can be written until IsDiskFull.
 	GetDiskHeadroom func() uint64
@@ -113,6 +115,7 @@ type Store struct {
 	confirmations confirmations
 	health        nodeHealth
 	tombstones    tombstones
+	remainders    remainders
 	checkpointer  checkpointer
 	heartbeats    *heartbeats
 	reads         *readExecutor

@@ -212,7 +212,9 @@ type ReplicaProgress struct {
 	// RebuildStep.commit_log would apply more entries, or has not finished.
 	HasLogTail bool `protobuf:"varint,5,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
 	// The result of the last change of members in those entries, if there is one.
-	LoggedShard   *Descriptor `protobuf:"bytes,6,opt,name=logged_shard,json=loggedShard,proto3" json:"logged_shard,omitempty"`
+	LoggedShard *Descriptor `protobuf:"bytes,6,opt,name=logged_shard,json=loggedShard,proto3" json:"logged_shard,omitempty"`
+	// The node keeps these keys without a replica. shard is the former replica's descriptor, with their span.
+	IsRemainder   bool `protobuf:"varint,7,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,58 @@ func (x *ReplicaProgress) GetLoggedShard() *Descriptor {
 	return nil
 }
 
+func (x *ReplicaProgress) GetIsRemainder() bool {
+	if x != nil {
+		return x.IsRemainder
+	}
+	return false
+}
+
+// Remainders is an engine's record of the keys that belong to none of its replicas.
+type Remainders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*ReplicaProgress     `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remainders) Reset() {
+	*x = Remainders{}
+	mi := &file_internal_wire_rebuild_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remainders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remainders) ProtoMessage() {}
+
+func (x *Remainders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rebuild_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remainders.ProtoReflect.Descriptor instead.
+func (*Remainders) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Remainders) GetSpans() []*ReplicaProgress {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 type ReplicaInventory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*ReplicaProgress     `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -301,7 +355,7 @@ type ReplicaInventory struct {
 
 func (x *ReplicaInventory) Reset() {
 	*x = ReplicaInventory{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[4]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +367,7 @@ func (x *ReplicaInventory) String() string {
 func (*ReplicaInventory) ProtoMessage() {}
 
 func (x *ReplicaInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[4]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +380,7 @@ func (x *ReplicaInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInventory.ProtoReflect.Descriptor instead.
 func (*ReplicaInventory) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaInventory) GetReplicas() []*ReplicaProgress {
@@ -362,7 +416,7 @@ type ExcludedReplicas struct {
 
 func (x *ExcludedReplicas) Reset() {
 	*x = ExcludedReplicas{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +428,7 @@ func (x *ExcludedReplicas) String() string {
 func (*ExcludedReplicas) ProtoMessage() {}
 
 func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[5]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +441,7 @@ func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcludedReplicas.ProtoReflect.Descriptor instead.
 func (*ExcludedReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExcludedReplicas) GetShardId() uint64 {
@@ -407,7 +461,7 @@ func (x *ExcludedReplicas) GetEndReplicaId() uint64 {
 // RebuildStep is a request to one node. An empty one asks for its ReplicaInventory.
 type RebuildStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The replica to change, at the generation that it must have. Unset for an empty new shard.
+	// The replica to change, at the generation that it must have. Unset for a new shard that is empty, or takes a remainder.
 	Survivor *Descriptor `protobuf:"bytes,1,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	// Treat the survivor's log as committed, up to an entry that removes the survivor.
 	CommitLog bool `protobuf:"varint,2,opt,name=commit_log,json=commitLog,proto3" json:"commit_log,omitempty"`
@@ -419,7 +473,7 @@ type RebuildStep struct {
 
 func (x *RebuildStep) Reset() {
 	*x = RebuildStep{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +485,7 @@ func (x *RebuildStep) String() string {
 func (*RebuildStep) ProtoMessage() {}
 
 func (x *RebuildStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +498,7 @@ func (x *RebuildStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildStep.ProtoReflect.Descriptor instead.
 func (*RebuildStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RebuildStep) GetSurvivor() *Descriptor {
@@ -481,7 +535,7 @@ type PrepareRebuildRequest struct {
 
 func (x *PrepareRebuildRequest) Reset() {
 	*x = PrepareRebuildRequest{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +547,7 @@ func (x *PrepareRebuildRequest) String() string {
 func (*PrepareRebuildRequest) ProtoMessage() {}
 
 func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +560,7 @@ func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRebuildRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareRebuildRequest) GetShards() []*RebuiltShard {
@@ -545,7 +599,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
 	"\ftenant_names\x18\x03 \x03(\tR\vtenantNames\x125\n" +
-	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xa3\x02\n" +
+	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xc6\x02\n" +
 	"\x0fReplicaProgress\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12>\n" +
@@ -554,7 +608,11 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x12 \n" +
 	"\fhas_log_tail\x18\x05 \x01(\bR\n" +
 	"hasLogTail\x12E\n" +
-	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\"\xb3\x01\n" +
+	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\x12!\n" +
+	"\fis_remainder\x18\a \x01(\bR\visRemainder\"K\n" +
+	"\n" +
+	"Remainders\x12=\n" +
+	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\xb3\x01\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12D\n" +
@@ -584,38 +642,40 @@ func file_internal_wire_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_wire_rebuild_proto_rawDescData
 }
 
-var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*RebuildRequest)(nil),        // 0: driftproof.internal.v1.RebuildRequest
 	(*RebuildResult)(nil),         // 1: driftproof.internal.v1.RebuildResult
 	(*RebuiltShard)(nil),          // 2: driftproof.internal.v1.RebuiltShard
 	(*ReplicaProgress)(nil),       // 3: driftproof.internal.v1.ReplicaProgress
-	(*ReplicaInventory)(nil),      // 4: driftproof.internal.v1.ReplicaInventory
-	(*ExcludedReplicas)(nil),      // 5: driftproof.internal.v1.ExcludedReplicas
-	(*RebuildStep)(nil),           // 6: driftproof.internal.v1.RebuildStep
-	(*PrepareRebuildRequest)(nil), // 7: driftproof.internal.v1.PrepareRebuildRequest
-	(*Descriptor)(nil),            // 8: driftproof.internal.v1.Descriptor
-	(*Fence)(nil),                 // 9: driftproof.internal.v1.Fence
-	(*EntryID)(nil),               // 10: driftproof.internal.v1.EntryID
+	(*Remainders)(nil),            // 4: driftproof.internal.v1.Remainders
+	(*ReplicaInventory)(nil),      // 5: driftproof.internal.v1.ReplicaInventory
+	(*ExcludedReplicas)(nil),      // 6: driftproof.internal.v1.ExcludedReplicas
+	(*RebuildStep)(nil),           // 7: driftproof.internal.v1.RebuildStep
+	(*PrepareRebuildRequest)(nil), // 8: driftproof.internal.v1.PrepareRebuildRequest
+	(*Descriptor)(nil),            // 9: driftproof.internal.v1.Descriptor
+	(*Fence)(nil),                 // 10: driftproof.internal.v1.Fence
+	(*EntryID)(nil),               // 11: driftproof.internal.v1.EntryID
 }
 var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	2,  // 0: driftproof.internal.v1.RebuildResult.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	8,  // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
+	9,  // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 2: driftproof.internal.v1.RebuiltShard.survivor:type_name -> driftproof.internal.v1.ReplicaProgress
-	9,  // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
-	8,  // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
-	10, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
-	8,  // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
-	3,  // 7: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
-	5,  // 8: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
-	8,  // 9: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
-	1,  // 10: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
-	2,  // 11: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
+	9,  // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
+	11, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
+	9,  // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
+	3,  // 7: driftproof.internal.v1.Remainders.spans:type_name -> driftproof.internal.v1.ReplicaProgress
+	3,  // 8: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
+	6,  // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
+	9,  // 10: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
+	1,  // 11: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
+	2,  // 12: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rebuild_proto_init() }
@@ -630,7 +690,7 @@ func file_internal_wire_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_rebuild_proto_rawDesc), len(file_internal_wire_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ var rebuildSafeguards = []safeguard{
 	},
 	{
 		name: "S8-longest-log", guard: test{"internal/rebuild", "TestLongerLogPrecedesANewerDescriptor"}, expected: `Not equal`,
-		edits: []edit{{"internal/rebuild/plan.go", "s.findLongestLog(newest)", "newest"}},
+		edits: []edit{{"internal/rebuild/plan.go", "survivor := s.findLongestLog(newest, segment.span)", "survivor := newest"}},
 	},
 	{
 		name: "S8-removed-member", guard: inSimulation("TestRebuildDoesNotCountAMemberThatWasRemoved"), expected: `Should NOT be empty`,
@@ -31,6 +31,14 @@ var rebuildSafeguards = []safeguard{
 	{
 		name: "S8-logged-promotion", guard: inSimulation("TestRebuildWaitsForALoggedChangeThatEndsAMajority"), expected: `Should NOT be empty`,
 		edits: []edit{{"internal/rebuild/plan.go", "newest.LoggedShard != nil", "false"}},
+	},
+	{
+		name: "S9-remainder", guard: inSimulation("TestRebuildUsesTheKeysOfAMissedSplit"), expected: `Should not be zero`,
+		edits: []edit{{"internal/store/remainders.go", "slot.replica == nil || gate == nil", "true || gate == nil"}},
+	},
+	{
+		name: "S3-leaving-node", guard: inSimulation("TestLeavingNodeReceivesNoReplica"), expected: `Should be empty`,
+		edits: []edit{{"internal/store/leaving.go", "member != nil && !member.IsVoter()", "member != nil && false"}},
 	},
 	{
 		name: "S8-watermark", guard: inSimulation("TestRebuiltShardRefusesReadsThatAMissedWriteWouldChange"), expected: `Not equal`,

@@ -120,6 +120,7 @@ func (c *incarnation) open() (err error) {
 		IsIdentityNew:     directory.IsIdentityNew(),
 		Members:           c.node.member,
 		Controller:        c.node.router,
+		VersionGate:       c.node.GetVersionGate(),
 		IsDiskFull:        c.node.isDiskFull.Load,
 		GetDiskHeadroom:   func() uint64 { return c.node.space.Load().HeadroomBytes() },
 		Logger:            c.logger,
@@ -133,6 +134,7 @@ func (c *incarnation) open() (err error) {
 	}
 	c.startControl()
 	c.tasks.start(c.maintainDirectory)
+	c.tasks.start(c.deleteServedRemainders)
 	return nil
 }
 

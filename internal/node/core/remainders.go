@@ -1,0 +1,38 @@
+package core
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// remainderCheckInterval separates the checks of a node that has remainders, and bounds the reads of each.
+	remainderCheckInterval    = time.Second
+	remainderCheckConcurrency = 16
+)
+
+// deleteServedRemainders deletes the keys that this node keeps without a replica, once a shard elsewhere serves them (S9).
+func (c *incarnation) deleteServedRemainders(ctx context.Context) error {
+	runtime := c.node.config.Runtime
+	for runtime.WaitForTick(ctx, remainderCheckInterval) == nil {
+		spans := c.store.ListRemainders()
+		if len(spans) == 0 {
+			continue
+		}
+		served := make([][]*wire.Descriptor, len(spans))
+		task.RunParallel(runtime, len(spans), remainderCheckConcurrency, func(index int) {
+			ctx, cancel := runtime.WithTimeout(ctx, remainderCheckInterval)
+			defer cancel()
+			// The keys of a shard that fails stay until a later check.
+			_ = c.node.router.VisitShards(ctx, spans[index], &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP}, func(response *wire.Response) {
+				served[index] = append(served[index], response.Route.Shard)
+			})
+		})
+		c.store.DeleteRemainders(slices.Concat(served...))
+	}
+	return nil
+}
