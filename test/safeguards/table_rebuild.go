@@ -18,7 +18,7 @@ var rebuildSafeguards = []safeguard{
 	},
 	{
 		name: "S8-removed-member", guard: inSimulation("TestRebuildDoesNotCountAMemberThatWasRemoved"), expected: `Should NOT be empty`,
-		edits: []edit{{rebuildStepsFile, ", Excluded: s.tombstones.listExcluded()", ""}},
+		edits: []edit{{"internal/rebuild/plan.go", "return held != nil && held.Span()", "return held == nil || held.Span()"}},
 	},
 	{
 		name: "S8-rebooted-only-voter", guard: inSimulation("TestRepeatedRebuildReplacesAnOnlyVoterThatHasRebooted"), expected: `Should NOT be empty`,
