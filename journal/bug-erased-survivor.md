@@ -9,10 +9,12 @@ Suspected by a review of the storage code, and shown by an independent model tha
 **Fix.** Those keys stay in the engine as a *remainder* (S9), with a record of their span and stamp. A rebuild uses it like a replica that has no vote.
 It ends when a replica on that node takes the keys, or when a newer shard without that node has answered a read.
 
+Five nodes also keep the last plan that was shown, and `--accept-data-loss` with the same IDs refuses one that may lose more.
+
 Refusing the snapshot instead would have kept the left half from its majority for as long as the right half is down.
 
-**Tests.** `TestRebuildUsesTheKeysOfAMissedSplit` and `TestRemainderIsDeletedOnceAnotherShardServesItsKeys` in `internal/sim`, and `TestRemainderDoesNotReplaceAShardWithAMajority` in `internal/rebuild`.
+**Tests.** `TestRebuildUsesTheKeysOfAMissedSplit`, `TestRebuildRefusesAPlanThatHasBecomeWorse` and `TestRemainderIsDeletedOnceAnotherShardServesItsKeys` in `internal/sim`, and `TestRemainderDoesNotReplaceAShardWithAMajority` in `internal/rebuild`.
 
 **Cost.** The disk space stays in use for a second or more, and its release takes one more flush. The engine has a new record, so remainders need cluster version 3.
 
-**Limits.** A remainder has only the applied writes, which is what the plan states. `--accept-data-loss` makes a new plan, and does not compare it with one that an earlier command printed.
+**Limits.** A remainder has only the applied writes, which is what the plan states. A shown plan is forgotten if all five of its nodes restart.

@@ -67,8 +67,9 @@ type survey struct {
 	replicas    []*wire.ReplicaProgress
 	held        wire.HeldDescriptors
 	// excluded holds each ExcludedReplicas.EndReplicaId.
-	excluded map[nodeShard]uint64
-	floor    uint64
+	excluded   map[nodeShard]uint64
+	floor      uint64
+	shownPlans []*wire.ShownPlan
 }
 
 type nodeShard struct{ node, shard uint64 }
@@ -84,6 +85,9 @@ func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 		}
 	}
 	s.replicas, s.floor = append(s.replicas, inventory.Replicas...), max(s.floor, inventory.Floor)
+	if inventory.ShownPlan != nil {
+		s.shownPlans = append(s.shownPlans, inventory.ShownPlan)
+	}
 	for _, excluded := range inventory.Excluded {
 		key := nodeShard{node, excluded.ShardId}
 		s.excluded[key] = max(s.excluded[key], excluded.EndReplicaId)

@@ -27,6 +27,8 @@ type Rebuild struct {
 	// Nodes are all that may hold a replica, apart from LostIDs, which is in ascending order.
 	Nodes   []*wire.Node
 	LostIDs []uint64
+	// NamedIDs are those of LostIDs that the command has named.
+	NamedIDs []uint64
 	// InactiveIDs are the other silent nodes, which are displaced, or dead and replaced.
 	InactiveIDs []uint64
 	Router      *router.Router
@@ -89,6 +91,9 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 	plan, err := r.commitLogs(ctx)
 	if err != nil || len(plan.Shards) == 0 {
 		return &wire.RebuildResult{}, err
+	}
+	if err := r.CheckShownPlan(plan); err != nil {
+		return nil, err
 	}
 	if err := r.Prepare(ctx, plan, true); err != nil {
 		return nil, err

@@ -347,8 +347,10 @@ type ReplicaInventory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*ReplicaProgress     `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// At or above the node's time, and every ceiling that it has granted.
-	Floor         uint64              `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	Excluded      []*ExcludedReplicas `protobuf:"bytes,3,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	Floor    uint64              `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Excluded []*ExcludedReplicas `protobuf:"bytes,3,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	// The last RebuildStep.shown_plan since the node's start.
+	ShownPlan     *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,128 @@ func (x *ReplicaInventory) GetExcluded() []*ExcludedReplicas {
 	return nil
 }
 
+func (x *ReplicaInventory) GetShownPlan() *ShownPlan {
+	if x != nil {
+		return x.ShownPlan
+	}
+	return nil
+}
+
+// ShownPlan is the loss that a plan has announced to an operator.
+type ShownPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that the command named, in ascending order.
+	NamedNodeIds  []uint64     `protobuf:"varint,1,rep,packed,name=named_node_ids,json=namedNodeIds,proto3" json:"named_node_ids,omitempty"`
+	Spans         []*ShownSpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShownPlan) Reset() {
+	*x = ShownPlan{}
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShownPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShownPlan) ProtoMessage() {}
+
+func (x *ShownPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShownPlan.ProtoReflect.Descriptor instead.
+func (*ShownPlan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShownPlan) GetNamedNodeIds() []uint64 {
+	if x != nil {
+		return x.NamedNodeIds
+	}
+	return nil
+}
+
+func (x *ShownPlan) GetSpans() []*ShownSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type ShownSpan struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// The survivor's stamp, or 0 if all keys are lost.
+	CompleteUntil uint64 `protobuf:"fixed64,3,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShownSpan) Reset() {
+	*x = ShownSpan{}
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShownSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShownSpan) ProtoMessage() {}
+
+func (x *ShownSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShownSpan.ProtoReflect.Descriptor instead.
+func (*ShownSpan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShownSpan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ShownSpan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *ShownSpan) GetCompleteUntil() uint64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
+}
+
 // ExcludedReplicas are a node's replicas of one shard that can never vote again, whichever descriptor lists them.
 type ExcludedReplicas struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +540,7 @@ type ExcludedReplicas struct {
 
 func (x *ExcludedReplicas) Reset() {
 	*x = ExcludedReplicas{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +552,7 @@ func (x *ExcludedReplicas) String() string {
 func (*ExcludedReplicas) ProtoMessage() {}
 
 func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +565,7 @@ func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcludedReplicas.ProtoReflect.Descriptor instead.
 func (*ExcludedReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExcludedReplicas) GetShardId() uint64 {
@@ -466,14 +590,16 @@ type RebuildStep struct {
 	// Treat the survivor's log as committed, up to an entry that removes the survivor.
 	CommitLog bool `protobuf:"varint,2,opt,name=commit_log,json=commitLog,proto3" json:"commit_log,omitempty"`
 	// Replace the survivor by these shards.
-	Replacement   *RebuildResult `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Replacement *RebuildResult `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	// Keep this plan.
+	ShownPlan     *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuildStep) Reset() {
 	*x = RebuildStep{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +611,7 @@ func (x *RebuildStep) String() string {
 func (*RebuildStep) ProtoMessage() {}
 
 func (x *RebuildStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +624,7 @@ func (x *RebuildStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildStep.ProtoReflect.Descriptor instead.
 func (*RebuildStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RebuildStep) GetSurvivor() *Descriptor {
@@ -522,6 +648,13 @@ func (x *RebuildStep) GetReplacement() *RebuildResult {
 	return nil
 }
 
+func (x *RebuildStep) GetShownPlan() *ShownPlan {
+	if x != nil {
+		return x.ShownPlan
+	}
+	return nil
+}
+
 // PrepareRebuildRequest asks the controller to check that no displaced node may hold shards, and to add their tenants and fences.
 type PrepareRebuildRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +668,7 @@ type PrepareRebuildRequest struct {
 
 func (x *PrepareRebuildRequest) Reset() {
 	*x = PrepareRebuildRequest{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +680,7 @@ func (x *PrepareRebuildRequest) String() string {
 func (*PrepareRebuildRequest) ProtoMessage() {}
 
 func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +693,7 @@ func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRebuildRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrepareRebuildRequest) GetShards() []*RebuiltShard {
@@ -612,19 +745,30 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\fis_remainder\x18\a \x01(\bR\visRemainder\"K\n" +
 	"\n" +
 	"Remainders\x12=\n" +
-	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\xb3\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\xf5\x01\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12D\n" +
-	"\bexcluded\x18\x03 \x03(\v2(.driftproof.internal.v1.ExcludedReplicasR\bexcluded\"S\n" +
+	"\bexcluded\x18\x03 \x03(\v2(.driftproof.internal.v1.ExcludedReplicasR\bexcluded\x12@\n" +
+	"\n" +
+	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\"j\n" +
+	"\tShownPlan\x12$\n" +
+	"\x0enamed_node_ids\x18\x01 \x03(\x04R\fnamedNodeIds\x127\n" +
+	"\x05spans\x18\x02 \x03(\v2!.driftproof.internal.v1.ShownSpanR\x05spans\"h\n" +
+	"\tShownSpan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12%\n" +
+	"\x0ecomplete_until\x18\x03 \x01(\x06R\rcompleteUntil\"S\n" +
 	"\x10ExcludedReplicas\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12$\n" +
-	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\xb5\x01\n" +
+	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\xf7\x01\n" +
 	"\vRebuildStep\x12>\n" +
 	"\bsurvivor\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\bsurvivor\x12\x1d\n" +
 	"\n" +
 	"commit_log\x18\x02 \x01(\bR\tcommitLog\x12G\n" +
-	"\vreplacement\x18\x03 \x01(\v2%.driftproof.internal.v1.RebuildResultR\vreplacement\"\x9c\x01\n" +
+	"\vreplacement\x18\x03 \x01(\v2%.driftproof.internal.v1.RebuildResultR\vreplacement\x12@\n" +
+	"\n" +
+	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\"\x9c\x01\n" +
 	"\x15PrepareRebuildRequest\x12<\n" +
 	"\x06shards\x18\x01 \x03(\v2$.driftproof.internal.v1.RebuiltShardR\x06shards\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12!\n" +
@@ -642,7 +786,7 @@ func file_internal_wire_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_wire_rebuild_proto_rawDescData
 }
 
-var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*RebuildRequest)(nil),        // 0: driftproof.internal.v1.RebuildRequest
 	(*RebuildResult)(nil),         // 1: driftproof.internal.v1.RebuildResult
@@ -650,32 +794,37 @@ var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*ReplicaProgress)(nil),       // 3: driftproof.internal.v1.ReplicaProgress
 	(*Remainders)(nil),            // 4: driftproof.internal.v1.Remainders
 	(*ReplicaInventory)(nil),      // 5: driftproof.internal.v1.ReplicaInventory
-	(*ExcludedReplicas)(nil),      // 6: driftproof.internal.v1.ExcludedReplicas
-	(*RebuildStep)(nil),           // 7: driftproof.internal.v1.RebuildStep
-	(*PrepareRebuildRequest)(nil), // 8: driftproof.internal.v1.PrepareRebuildRequest
-	(*Descriptor)(nil),            // 9: driftproof.internal.v1.Descriptor
-	(*Fence)(nil),                 // 10: driftproof.internal.v1.Fence
-	(*EntryID)(nil),               // 11: driftproof.internal.v1.EntryID
+	(*ShownPlan)(nil),             // 6: driftproof.internal.v1.ShownPlan
+	(*ShownSpan)(nil),             // 7: driftproof.internal.v1.ShownSpan
+	(*ExcludedReplicas)(nil),      // 8: driftproof.internal.v1.ExcludedReplicas
+	(*RebuildStep)(nil),           // 9: driftproof.internal.v1.RebuildStep
+	(*PrepareRebuildRequest)(nil), // 10: driftproof.internal.v1.PrepareRebuildRequest
+	(*Descriptor)(nil),            // 11: driftproof.internal.v1.Descriptor
+	(*Fence)(nil),                 // 12: driftproof.internal.v1.Fence
+	(*EntryID)(nil),               // 13: driftproof.internal.v1.EntryID
 }
 var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	2,  // 0: driftproof.internal.v1.RebuildResult.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	9,  // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
+	11, // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 2: driftproof.internal.v1.RebuiltShard.survivor:type_name -> driftproof.internal.v1.ReplicaProgress
-	10, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
-	9,  // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
-	11, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
-	9,  // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
+	12, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
+	11, // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
+	13, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
+	11, // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 7: driftproof.internal.v1.Remainders.spans:type_name -> driftproof.internal.v1.ReplicaProgress
 	3,  // 8: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
-	6,  // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
-	9,  // 10: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
-	1,  // 11: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
-	2,  // 12: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
+	6,  // 10: driftproof.internal.v1.ReplicaInventory.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
+	7,  // 11: driftproof.internal.v1.ShownPlan.spans:type_name -> driftproof.internal.v1.ShownSpan
+	11, // 12: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
+	1,  // 13: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
+	6,  // 14: driftproof.internal.v1.RebuildStep.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
+	2,  // 15: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rebuild_proto_init() }
@@ -690,7 +839,7 @@ func file_internal_wire_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_rebuild_proto_rawDesc), len(file_internal_wire_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

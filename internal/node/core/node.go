@@ -123,6 +123,8 @@ type Node struct {
 	taskCounts [taskKindCount]atomic.Int64
 
 	declarations declarationTable
+	// shownPlan is wire.ReplicaInventory.ShownPlan.
+	shownPlan atomic.Pointer[wire.ShownPlan]
 }
 
 // Open locks the data directory. The caller must call Run, which releases it.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +31,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	if err != nil {
 		return nil, err
 	}
+	attempt.NamedIDs = slices.Compact(slices.Sorted(slices.Values(request.LostNodeIds)))
 	plan, err := attempt.Plan(ctx)
 	if err != nil {
 		return nil, err
@@ -44,14 +44,24 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	}
 	if !request.AcceptDataLoss {
 		d.repeatRound(ctx, &wire.InspectionRequest{})
-		_, err := n.newRebuild(d)
-		return &wire.RebuildResult{Shards: plan.Shards}, cmp.Or(err, d.checkHeartbeats())
+		if _, err := n.newRebuild(d); err != nil {
+			return nil, err
+		}
+		if err := d.checkHeartbeats(); err != nil {
+			return nil, err
+		}
+		return &wire.RebuildResult{Shards: plan.Shards}, attempt.RecordShownPlan(ctx, plan)
+	}
+	if err := attempt.CheckShownPlan(plan); err != nil {
+		return nil, err
 	}
 	d.RebuildingNodeId = uint64(c.id)
-	if err := d.reserve(ctx, func() (err error) {
-		if attempt, err = n.newRebuild(d); err != nil {
+	if err := d.reserve(ctx, func() error {
+		latest, err := n.newRebuild(d)
+		if err != nil {
 			return err
 		}
+		attempt.Nodes, attempt.InactiveIDs = latest.Nodes, latest.InactiveIDs
 		return d.checkRebuildIsAlone()
 	}); err != nil {
 		return nil, err
@@ -124,6 +134,13 @@ func (c *incarnation) handleRebuildStep(request *wire.Request) (*wire.ReplicaInv
 		return &wire.ReplicaInventory{}, c.store.CommitLog(step.Survivor)
 	case len(step.Replacement.GetShards()) > 0:
 		return &wire.ReplicaInventory{}, c.store.ReplaceSurvivor(step.Survivor, step.Replacement)
+	case step.ShownPlan != nil:
+		c.node.shownPlan.Store(step.ShownPlan)
+		return &wire.ReplicaInventory{}, nil
 	}
-	return c.store.ListProgress()
+	inventory, err := c.store.ListProgress()
+	if err == nil {
+		inventory.ShownPlan = c.node.shownPlan.Load()
+	}
+	return inventory, err
 }

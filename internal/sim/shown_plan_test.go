@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestRebuildRefusesAPlanThatHasBecomeWorse(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second)
+		f.leader.Kill()
+		f.acknowledging.Kill()
+		_, err := f.client.Rebuild(false, f.leader, f.acknowledging)
+		require.NoError(c, err)
+
+		// The recorded plan is changed to one whose survivors had more writes.
+		keeper := f.lagging
+		inventory := &wire.ReplicaInventory{}
+		require.NoError(c, submitToNode(c, keeper, wire.Operation_OPERATION_REBUILD_STEP, &wire.RebuildStep{}).DecodeResult(inventory))
+		require.NotEmpty(c, inventory.ShownPlan.GetSpans())
+		for _, span := range inventory.ShownPlan.Spans {
+			span.CompleteUntil = inventory.Floor
+		}
+		require.NoError(c, submitToNode(c, keeper, wire.Operation_OPERATION_REBUILD_STEP, &wire.RebuildStep{ShownPlan: inventory.ShownPlan}).Err())
+		_, err = f.client.Rebuild(true, f.leader, f.acknowledging)
+		require.ErrorContains(c, err, "may now lose more than its last plan said")
+		requireNotLost(c, f.leader)
+
+		_, err = f.client.Rebuild(false, f.leader, f.acknowledging)
+		require.NoError(c, err)
+		require.NotEmpty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards)
+	})
+}
