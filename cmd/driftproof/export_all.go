@@ -15,8 +15,10 @@ func newExportAllCommand() *cobra.Command {
 		Short: "Export all tenants at one timestamp into a directory",
 		Long: "Export all tenants as they were at one timestamp, each to a JSON Lines file in DIR.\n" +
 			"DIR/export.json appears last, and lists the files. After a failure, repeat the command to resume it.",
-		Example: "  driftproof export-all /billing/today\n  driftproof export-all /billing/tomorrow --since $(jq -r .timestamp /billing/today/export.json)",
-		Args:    requireArguments,
+		Example: "  T1=$(driftproof snapshot create --exact --ttl 49h -o json | jq -r .timestamp)   # keeps T1 readable until tomorrow\n" +
+			"  driftproof export-all /billing/today --at $T1\n" +
+			"  driftproof export-all /billing/tomorrow --since $T1",
+		Args: requireArguments,
 	}
 	flags := addClientFlags(command, bulkTimeout)
 	flags.addZoneFlag(command)

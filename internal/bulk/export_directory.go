@@ -28,7 +28,7 @@ type Manifest struct {
 	Since client.Timestamp `json:"since"`
 	// CatalogChecksum is that at Timestamp.
 	CatalogChecksum uint64 `json:"catalog_checksum,string"`
-	// ResumeSnapshotID keeps an incomplete export's oldest timestamp readable after a failure, or is 0.
+	// ResumeSnapshotID keeps an incomplete export's oldest timestamp readable. It is 0 in a complete export.
 	ResumeSnapshotID uint64 `json:"resume_snapshot_id,string,omitzero"`
 	// ResumeEndSnapshotID does the same for Timestamp, if Since is not 0.
 	ResumeEndSnapshotID uint64 `json:"resume_end_snapshot_id,string,omitzero"`
@@ -53,7 +53,7 @@ type TenantFile struct {
 	ByteCount int64  `json:"byte_count"`
 }
 
-// exportDirectory is a locked directory. Each of its files is complete, unless its name has partialSuffix.
+// exportDirectory is a locked directory. A file in progress has partialSuffix.
 type exportDirectory struct{ *os.File }
 
 func (d exportDirectory) getPath(name string) string { return filepath.Join(d.Name(), name) }
@@ -86,6 +86,47 @@ func (d exportDirectory) readManifest() (manifest *Manifest, isComplete bool, er
 	return manifest, isComplete, nil
 }
 
+// checkFiles returns the first defect of a complete export's files.
+func (d exportDirectory) checkFiles(manifest *Manifest) error {
+	for _, file := range manifest.Tenants {
+		if err := d.checkFile(file.Path, map[string]int64{file.Path: file.ByteCount}); err != nil {
+			return fmt.Errorf("%s: %w", file.Path, err)
+		}
+	}
+	return nil
+}
+
+// checkFile returns nil if the file is one whole export, with its size in recordedSizes if that has one.
+// Only a recorded size distinguishes an empty export from a file that was truncated to nothing.
+func (d exportDirectory) checkFile(name string, recordedSizes map[string]int64) error {
+	file, err := os.Open(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	status, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	switch size, isRecorded := recordedSizes[name]; {
+	case isRecorded && size != status.Size():
+		return fmt.Errorf("the file has %d bytes, expected %d", status.Size(), size)
+	case isRecorded && size == 0:
+		return nil
+	}
+	decoder := newRecordDecoder(file)
+	for err == nil {
+		_, err = decoder.decodeWrite()
+	}
+	switch {
+	case !errors.Is(err, io.EOF):
+		return err
+	case decoder.markers.exportCount != 1:
+		return fmt.Errorf("the file has the markers of %d exports, expected 1", decoder.markers.exportCount)
+	}
+	return nil
+}
+
 // writeFile gives the file its name only after the content that fill writes is durable.
 func (d exportDirectory) writeFile(name string, fill func(io.Writer) error) error {
 	file, err := os.OpenFile(d.getPath(name+partialSuffix), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, FileMode)
@@ -101,13 +142,16 @@ func (d exportDirectory) writeFile(name string, fill func(io.Writer) error) erro
 	return os.Rename(file.Name(), d.getPath(name))
 }
 
-// writeIncompleteManifest also makes the names of all earlier files durable.
+// writeIncompleteManifest also makes the names of all earlier files durable. It removes the manifest of an export under repair.
 func (d exportDirectory) writeIncompleteManifest(manifest *Manifest) error {
 	err := d.writeFile(incompleteManifestName, func(output io.Writer) error {
 		encoder := json.NewEncoder(output)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(manifest)
 	})
+	if err == nil {
+		err = os.RemoveAll(d.getPath(manifestName))
+	}
 	return errors.Join(err, d.Sync())
 }
 

@@ -74,6 +74,8 @@ type markerChecker struct {
 	startLine int64
 	// recordCount counts the records from startLine on.
 	recordCount int64
+	// exportCount counts the start markers.
+	exportCount int
 }
 
 // checkRecord is called for each record in turn.
@@ -85,7 +87,7 @@ func (c *markerChecker) checkRecord(found markers, line int64) error {
 		if err := c.checkEnded(); err != nil {
 			return err
 		}
-		*c = markerChecker{startLine: line}
+		*c = markerChecker{startLine: line, exportCount: c.exportCount + 1}
 	}
 	c.recordCount++
 	switch {
