@@ -83,6 +83,9 @@ func newImportCommand() *cobra.Command {
 		Args:    requireArguments,
 	}
 	flags, tenantFlags := addClientFlags(command, bulkTimeout), addTenantFlags(command, "name of the tenant (required)")
+	var options bulk.ImportOptions
+	command.Flags().BoolVar(&options.AllowsEmptyInput, "allow-empty", false, "accept an input without records, which a failed export also leaves")
+	command.Flags().BoolVar(&options.IgnoresGroupLimit, "ignore-group-limit", false, "load key groups above their size limit (needs the admin role)")
 	command.PreRunE = func(*cobra.Command, []string) error { return tenantFlags.requireName() }
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		input, closeInput, err := openInput(command, arguments[0])
@@ -98,7 +101,7 @@ func newImportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := job.Import(ctx, tenant, input); err != nil {
+			if err := job.Import(ctx, tenant, input, options); err != nil {
 				return err
 			}
 			timestamp := job.Cluster.SessionTimestamp()

@@ -11,13 +11,29 @@ import (
 
 const repeatHint = "Importing the whole input again is safe"
 
+// groupLimitHint replaces repeatHint, because a plain repeat would be refused too.
+const groupLimitHint = "To load a key group above its limit, repeat the import with --ignore-group-limit and an admin token. " +
+	"If the deletes of a --since export make room, import the output of \"jq -c 'select(.deleted)' FILE\" first, and then FILE"
+
+// ImportOptions configures Import.
+type ImportOptions struct {
+	// AllowsEmptyInput accepts an input without records, which a failed export also leaves.
+	AllowsEmptyInput bool
+	// IgnoresGroupLimit needs the admin role.
+	IgnoresGroupLimit bool
+}
+
 // Import applies the records of input to tenant, those of one key in order.
 // An error names a line and says which records were written.
-func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader) error {
+func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader, options ImportOptions) error {
+	var putOption client.WriteOption
+	if options.IgnoresGroupLimit {
+		putOption = client.IgnoreGroupLimit()
+	}
 	writer := j.StartWriter(ctx)
 	// The end of ctx cannot interrupt a read of a pipe or a terminal, so the reading goroutine is abandoned then.
 	finished := make(chan error, 1)
-	go func() { finished <- submitRecords(writer, tenant, newRecordDecoder(input)) }()
+	go func() { finished <- submitRecords(writer, tenant, putOption, newRecordDecoder(input)) }()
 	var err error
 	select {
 	case err = <-finished:
@@ -25,13 +41,16 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader)
 		err = fmt.Errorf("the import was interrupted: %w", context.Cause(ctx))
 	}
 	if failure, isFailed := errors.AsType[*WriteError](writer.Close()); isFailed {
+		hint := repeatHint
+		if errors.Is(failure, client.ErrLimitExceeded) {
+			hint = groupLimitHint
+		}
 		return fmt.Errorf("line %d: %w\nWritten: every record before line %d. Perhaps written: those from there to line %d. Not written: all later ones. %s",
-			failure.Line, failure, failure.FirstUnconfirmedLine, failure.LastSentLine, repeatHint)
+			failure.Line, failure, failure.FirstUnconfirmedLine, failure.LastSentLine, hint)
 	}
 	switch writtenCount := j.Progress.GetTotals().RecordCount; {
-	case err == nil && writtenCount == 0:
-		j.Progress.Printf("warning: the input has no record. An export is empty if it found no key, and also if it failed at its start")
-		return nil
+	case err == nil && writtenCount == 0 && !options.AllowsEmptyInput:
+		return errors.New("the input has no record, as after an export that failed at its start; if the export exited with 0, pass --allow-empty")
 	case err == nil:
 		return nil
 	case writtenCount == 0:
@@ -41,7 +60,7 @@ func (j Job) Import(ctx context.Context, tenant *client.Tenant, input io.Reader)
 	}
 }
 
-func submitRecords(writer *Writer, tenant *client.Tenant, decoder *recordDecoder) error {
+func submitRecords(writer *Writer, tenant *client.Tenant, putOption client.WriteOption, decoder *recordDecoder) error {
 	for {
 		write, err := decoder.decodeWrite()
 		if errors.Is(err, io.EOF) {
@@ -50,7 +69,7 @@ func submitRecords(writer *Writer, tenant *client.Tenant, decoder *recordDecoder
 		if err != nil {
 			return fmt.Errorf("line %d: %w", write.Line, err)
 		}
-		write.Tenant = tenant
+		write.Tenant, write.PutOption = tenant, putOption
 		if err := writer.Submit(write); err != nil {
 			return err
 		}
