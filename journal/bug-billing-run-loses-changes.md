@@ -1,0 +1,11 @@
+# The documented billing run could lose a day's changes
+
+Found by an independent model that tested export and backup. When `snapshot delete` was applied but reported a failure, the repeat truncated the only copy of the changes, and failed with `below_watermark`.
+
+**Cause.** The procedure released the old snapshot before it recorded the new one, and redirected the export onto the previous result.
+
+**Fix.** It writes a temporary file, names the result after its `--since`, records the new snapshot, and releases the old one last. The original script embeds the old commands, so it no longer applies.
+
+**Test.** `TestBillingRunSurvivesAFailureOfEachStep` runs the manual's text, and fails each step before and after its effect.
+
+**Cost.** A failed run can leave a snapshot for 49 hours.
