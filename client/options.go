@@ -10,6 +10,7 @@ import (
 type ReadOption struct {
 	at            kv.OptionalTimestamp
 	requireQuorum bool
+	allowLease    bool
 	allowFollower bool
 	withChecksums bool
 	isExact       bool
@@ -18,8 +19,12 @@ type ReadOption struct {
 // At reads exactly the writes at or below timestamp. Below the watermark it fails with [ErrBelowWatermark].
 func At(timestamp Timestamp) ReadOption { return ReadOption{at: kv.Explicit(timestamp)} }
 
-// Quorum makes a current read confirm the leader by a round trip, so that it depends on no clock rate.
+// Quorum makes a current read confirm the leader by a round trip, so that it depends on no clock rate. That is the default, and overrides [Lease].
 func Quorum() ReadOption { return ReadOption{requireQuorum: true} }
+
+// Lease lets a current read rely on the leader's lease, which saves a round trip. The result can be outdated
+// if the leader's monotonic clock has stopped, as in a frozen virtual machine.
+func Lease() ReadOption { return ReadOption{allowLease: true} }
 
 // AllowFollower lets any replica answer a read with [At] or a page token, preferably one in the zone of [WithZone].
 // The answer is the same as the leader's, [ErrBelowWatermark] included.
@@ -35,11 +40,13 @@ func hasExactOption(options []ReadOption) bool {
 }
 
 func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
+	requireQuorum := false
 	for _, option := range options {
 		if option.at.IsSet {
 			merged.At = option.at
 		}
-		merged.RequireQuorum = merged.RequireQuorum || option.requireQuorum
+		requireQuorum = requireQuorum || option.requireQuorum
+		merged.AllowLease = (merged.AllowLease || option.allowLease) && !requireQuorum
 		merged.AllowFollower = merged.AllowFollower || option.allowFollower
 		merged.WithChecksums = merged.WithChecksums || option.withChecksums
 	}

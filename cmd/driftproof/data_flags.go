@@ -89,7 +89,7 @@ type readFlags struct {
 }
 
 func addReadFlags(command *cobra.Command) *readFlags {
-	flags := &readFlags{consistency: "lease"}
+	flags := &readFlags{consistency: "quorum"}
 	flags.register(command)
 	flags.at = addTimestampFlag(command, "at", "timestamp to read at")
 	command.Flags().Var(&flags.consistency, "consistency", "how the leader confirms a current read")
@@ -98,8 +98,8 @@ func addReadFlags(command *cobra.Command) *readFlags {
 
 func (f *readFlags) listOptions() []client.ReadOption {
 	options := listAtOption(*f.at)
-	if f.consistency == "quorum" {
-		options = append(options, client.Quorum())
+	if f.consistency == "lease" {
+		options = append(options, client.Lease())
 	}
 	return options
 }

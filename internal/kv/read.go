@@ -12,8 +12,8 @@ import (
 // ReadOptions selects the timestamp of a read. The zero value is a current read.
 type ReadOptions struct {
 	At OptionalTimestamp
-	// RequireQuorum makes a current read confirm leadership by a round trip, even under a lease.
-	RequireQuorum bool
+	// AllowLease lets a current read rely on the leader's lease instead of a round trip (T8).
+	AllowLease bool
 	// AllowFollower lets any replica answer a read at a given timestamp (T10), even one below the leader's watermark.
 	AllowFollower bool
 	// WithChecksums makes a scan set Page.Checksum and Page.SinceChecksum.
@@ -40,7 +40,7 @@ type readView struct {
 	// at is 0 for a current read, which is above after.
 	at, after     hlc.Timestamp
 	isResolved    bool
-	requireQuorum bool
+	allowLease    bool
 	allowFollower bool
 	withChecksums bool
 }
@@ -50,7 +50,7 @@ func (v readView) newRequest(operation wire.Operation, key []byte) *wire.Request
 	request.Operation, request.TenantId, request.Key = operation, uint64(v.tenant), key
 	request.At, request.Since, request.Resolved, request.AllowFollower = uint64(v.at), uint64(v.since), v.isResolved, v.allowFollower
 	if v.at == 0 {
-		request.After, request.RequireQuorum = uint64(v.after), v.requireQuorum
+		request.After, request.AllowLease, request.RequireQuorum = uint64(v.after), v.allowLease, !v.allowLease
 	}
 	return request
 }
@@ -65,7 +65,7 @@ func (t *Tenant) read(ctx context.Context, key []byte, options ReadOptions, exec
 	if options.At.IsSet {
 		response, tenant = t.readAt(ctx, key, options, execute)
 	} else {
-		response, tenant = t.readCurrent(ctx, options.RequireQuorum, execute)
+		response, tenant = t.readCurrent(ctx, options.AllowLease, execute)
 	}
 	if isReadComplete(response) {
 		t.session.Observe(hlc.Timestamp(response.Timestamp))
@@ -111,13 +111,13 @@ func (t *Tenant) readAt(ctx context.Context, key []byte, options ReadOptions, ex
 	return wire.ErrorResponse(err), 0
 }
 
-func (t *Tenant) readCurrent(ctx context.Context, requireQuorum bool, execute readFunction) (*wire.Response, keyspace.TenantID) {
+func (t *Tenant) readCurrent(ctx context.Context, allowLease bool, execute readFunction) (*wire.Response, keyspace.TenantID) {
 	after := t.session.Timestamp()
 	var fencedID keyspace.TenantID
 	// executeCurrent records a fence, whose timestamp the next catalog read must exceed.
 	executeCurrent := func(ctx context.Context, info TenantInfo) *wire.Response {
 		response := execute(ctx, readView{
-			tenant: info.ID, createdAt: info.CreatedAt, after: max(after, info.CreatedAt), requireQuorum: requireQuorum,
+			tenant: info.ID, createdAt: info.CreatedAt, after: max(after, info.CreatedAt), allowLease: allowLease,
 		})
 		if isFenced(response) {
 			fencedID, after = info.ID, max(after, hlc.Timestamp(response.Timestamp))
@@ -193,7 +193,7 @@ func (t *Tenant) readAtFreshTimestamp(ctx context.Context, view readView, spans 
 		db := t.session.db
 		timestamps, errs := make([]hlc.Timestamp, len(spans)), make([]error, len(spans))
 		db.runParallel(len(spans), func(index int) {
-			timestamps[index], errs[index] = db.router.ReadTimestamp(ctx, spans[index], view.after, view.requireQuorum)
+			timestamps[index], errs[index] = db.router.ReadTimestamp(ctx, spans[index], view.after, view.allowLease)
 		})
 		for _, err := range errs {
 			if err != nil {

@@ -24,7 +24,7 @@ func TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites(t *testing.T) {
 		}
 		return nil
 	}
-	results, err := cluster.newSession().PinTenant(info).MultiGet(t.Context(), [][]byte{[]byte("a"), []byte("b")}, ReadOptions{RequireQuorum: true})
+	results, err := cluster.newSession().PinTenant(info).MultiGet(t.Context(), [][]byte{[]byte("a"), []byte("b")}, ReadOptions{})
 	require.NoError(t, err)
 	require.True(t, results[1].Found && !results[0].Found, "the known issue is fixed; invert this check, and remove it from README.md")
 	t.Skip("expected failure: the multi-get shows b, and omits a, which was acknowledged before b began")

@@ -31,9 +31,9 @@ func (c *Cluster) NewOperator() *Operator {
 // Close ends the connections.
 func (o *Operator) Close() { o.Pool.Close() }
 
-// MakeRequest returns a request for the shard that holds key.
+// MakeRequest returns a request for the shard that holds key. A read asks for the lease, which has more ways to fail than the default.
 func MakeRequest(operation wire.Operation, key keyspace.Key) *wire.Request {
-	return &wire.Request{Operation: operation, TenantId: uint64(key.Tenant()), Key: key.UserKey()}
+	return &wire.Request{Operation: operation, TenantId: uint64(key.Tenant()), Key: key.UserKey(), AllowLease: true}
 }
 
 // Locate returns the route of the shard that holds key, as its leader reports it.

@@ -92,9 +92,9 @@ func (r *Router) ReadFreshTimestamp(ctx context.Context, span keyspace.Span, aft
 }
 
 // ReadTimestamp is ReadFreshTimestamp, with the choice of a quorum round trip in place of a lease.
-func (r *Router) ReadTimestamp(ctx context.Context, span keyspace.Span, after hlc.Timestamp, requireQuorum bool) (hlc.Timestamp, error) {
+func (r *Router) ReadTimestamp(ctx context.Context, span keyspace.Span, after hlc.Timestamp, allowLease bool) (hlc.Timestamp, error) {
 	fresh := after
-	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(after), RequireQuorum: requireQuorum}
+	request := &wire.Request{Operation: wire.Operation_OPERATION_READ_TIMESTAMP, After: uint64(after), AllowLease: allowLease, RequireQuorum: !allowLease}
 	err := r.VisitShards(ctx, span, request, func(response *wire.Response) {
 		fresh = max(fresh, hlc.Timestamp(response.Timestamp))
 	})

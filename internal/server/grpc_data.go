@@ -53,7 +53,7 @@ func serveRead[T any](ctx context.Context, service *grpcService, request readReq
 			return nil, wire.InvalidArgumentf("consistency is %d, expected CONSISTENCY_LEASE or CONSISTENCY_QUORUM", consistency)
 		}
 		options := kv.ReadOptions{
-			At: decodeOptionalTimestamp(at), RequireQuorum: consistency == pb.Consistency_CONSISTENCY_QUORUM, AllowFollower: request.GetAllowFollower(),
+			At: decodeOptionalTimestamp(at), AllowLease: consistency == pb.Consistency_CONSISTENCY_LEASE, AllowFollower: request.GetAllowFollower(),
 		}
 		return read(ctx, openTenant(session, request), options)
 	})

@@ -137,7 +137,7 @@ func (in *input) getReadOptions() kv.ReadOptions {
 		in.failf("consistency is %.64q, expected lease or quorum", consistency)
 	}
 	return kv.ReadOptions{
-		At: in.parseTimestamp("at", in.query.Get("at")), RequireQuorum: consistency == "quorum", AllowFollower: in.getBool("allow_follower"),
+		At: in.parseTimestamp("at", in.query.Get("at")), AllowLease: consistency == "lease", AllowFollower: in.getBool("allow_follower"),
 	}
 }
 

@@ -28,7 +28,7 @@ func (r *Replica) submitToLeader(call *Call) {
 	l := r.leader
 	r.load.record(call)
 	switch request := call.Request; {
-	case isRead(request.Operation) && !request.RequireQuorum && l.HasLease():
+	case isRead(request.Operation) && (request.At != 0 || request.AllowLease) && l.HasLease():
 		l.admissible = append(l.admissible, call)
 	case isRead(request.Operation):
 		// A read at a timestamp would be exact without a round. The round keeps a deposed leader from ignoring a newer watermark.

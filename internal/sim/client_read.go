@@ -13,7 +13,8 @@ import (
 
 // Read holds the options of a read. The zero value is a current read.
 type Read struct {
-	At                           hlc.Timestamp
+	At hlc.Timestamp
+	// RequireQuorum selects the product's default. Other current reads ask for the lease, which has more ways to fail.
 	RequireQuorum, AllowFollower bool
 	// Since, if not 0, makes a scan return the net changes above it.
 	Since hlc.Timestamp
@@ -26,7 +27,7 @@ type Read struct {
 }
 
 func (r Read) getOptions() kv.ReadOptions {
-	return kv.ReadOptions{At: kv.OptionalTimestamp{Value: r.At, IsSet: r.At != 0}, RequireQuorum: r.RequireQuorum, AllowFollower: r.AllowFollower}
+	return kv.ReadOptions{At: kv.OptionalTimestamp{Value: r.At, IsSet: r.At != 0}, AllowLease: !r.RequireQuorum, AllowFollower: r.AllowFollower}
 }
 
 // addRead leaves out a read whose name did not resolve.
@@ -53,7 +54,7 @@ func (c *Client) Get(tenant kv.TenantInfo, key string, read Read) *history.Recor
 func (c *Client) GetFromNode(node *Node, tenant kv.TenantInfo, key string, read Read) *history.Record {
 	request := &wire.Request{
 		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(tenant.ID), Key: []byte(key), TimeoutMs: uint32(c.Timeout.Milliseconds()),
-		At: uint64(read.At), AllowFollower: read.AllowFollower, RequireQuorum: read.RequireQuorum,
+		At: uint64(read.At), AllowFollower: read.AllowFollower, AllowLease: !read.RequireQuorum,
 	}
 	if read.At == 0 {
 		request.After = uint64(max(c.session.Timestamp(), tenant.CreatedAt))

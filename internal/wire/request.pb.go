@@ -370,14 +370,16 @@ type Request struct {
 	EndKey []byte `protobuf:"bytes,16,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// The most items in a page. 0 is the default.
 	Limit uint32 `protobuf:"varint,17,opt,name=limit,proto3" json:"limit,omitempty"`
-	// A current read must make a quorum round trip even under a lease.
-	RequireQuorum bool               `protobuf:"varint,18,opt,name=require_quorum,json=requireQuorum,proto3" json:"require_quorum,omitempty"`
-	Steps         []*TransactionStep `protobuf:"bytes,19,rep,name=steps,proto3" json:"steps,omitempty"`
-	DeletedAt     uint64             `protobuf:"fixed64,20,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
-	Generation    uint64             `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
-	AddNodeId     uint64             `protobuf:"varint,22,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
-	RemoveNodeId  uint64             `protobuf:"varint,23,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
-	OtherShardId  uint64             `protobuf:"varint,24,opt,name=other_shard_id,json=otherShardId,proto3" json:"other_shard_id,omitempty"`
+	// A current read must make a quorum round trip. Cluster version 2 otherwise relies on its lease.
+	RequireQuorum bool `protobuf:"varint,18,opt,name=require_quorum,json=requireQuorum,proto3" json:"require_quorum,omitempty"`
+	// A current read may rely on the leader's lease instead of a quorum round trip.
+	AllowLease   bool               `protobuf:"varint,80,opt,name=allow_lease,json=allowLease,proto3" json:"allow_lease,omitempty"`
+	Steps        []*TransactionStep `protobuf:"bytes,19,rep,name=steps,proto3" json:"steps,omitempty"`
+	DeletedAt    uint64             `protobuf:"fixed64,20,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	Generation   uint64             `protobuf:"varint,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	AddNodeId    uint64             `protobuf:"varint,22,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
+	RemoveNodeId uint64             `protobuf:"varint,23,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
+	OtherShardId uint64             `protobuf:"varint,24,opt,name=other_shard_id,json=otherShardId,proto3" json:"other_shard_id,omitempty"`
 	// With at: a follower that has applied a stamp at or above at answers instead of redirecting (T10).
 	// A leader commits such a stamp if needed, so that followers can answer the next request.
 	AllowFollower bool `protobuf:"varint,25,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
@@ -557,6 +559,13 @@ func (x *Request) GetLimit() uint32 {
 func (x *Request) GetRequireQuorum() bool {
 	if x != nil {
 		return x.RequireQuorum
+	}
+	return false
+}
+
+func (x *Request) GetAllowLease() bool {
+	if x != nil {
+		return x.AllowLease
 	}
 	return false
 }
@@ -1343,7 +1352,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xcf\t\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xf0\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1365,7 +1374,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\bresolved\x18\x0f \x01(\bR\bresolved\x12\x17\n" +
 	"\aend_key\x18\x10 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05limit\x18\x11 \x01(\rR\x05limit\x12%\n" +
-	"\x0erequire_quorum\x18\x12 \x01(\bR\rrequireQuorum\x12=\n" +
+	"\x0erequire_quorum\x18\x12 \x01(\bR\rrequireQuorum\x12\x1f\n" +
+	"\vallow_lease\x18P \x01(\bR\n" +
+	"allowLease\x12=\n" +
 	"\x05steps\x18\x13 \x03(\v2'.driftproof.internal.v1.TransactionStepR\x05steps\x12\x1d\n" +
 	"\n" +
 	"deleted_at\x18\x14 \x01(\x06R\tdeletedAt\x12\x1e\n" +

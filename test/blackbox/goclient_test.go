@@ -50,8 +50,11 @@ func listReadOptions(o *operation) (options []goclient.ReadOption) {
 	if o.At != 0 {
 		options = append(options, goclient.At(goclient.Timestamp(o.At)))
 	}
-	if o.Consistency == "quorum" {
+	switch o.Consistency {
+	case "quorum":
 		options = append(options, goclient.Quorum())
+	case "lease":
+		options = append(options, goclient.Lease())
 	}
 	if o.AllowFollower {
 		options = append(options, goclient.AllowFollower())

@@ -20,6 +20,10 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/ceiling.go", "if timestamp <= s.leader.HighWater {", "if true {"}},
 	},
 	{
+		name: "T8-quorum-by-default", guard: inSimulation("TestLeaderWithAFrozenClockServesNoStaleReadByDefault"), expected: staleLease,
+		edits: []edit{{"internal/shard/submit.go", " && (request.At != 0 || request.AllowLease)", ""}},
+	},
+	{
 		name: "T8-lease", guard: inSimulation("TestIsolatedLeaderServesNoCurrentReadAfterItsLease"), expected: staleLease,
 		edits: []edit{{"internal/consensus/quorum_grant.go", "l.member.now() < l.getQuorumGrant().leaseUntil", "true"}},
 	},

@@ -41,9 +41,9 @@ const (
 type Consistency int32
 
 const (
-	// The same as CONSISTENCY_LEASE.
+	// The same as CONSISTENCY_QUORUM.
 	Consistency_CONSISTENCY_UNSPECIFIED Consistency = 0
-	// The leader may rely on its lease, which assumes that clocks run at about the same rate.
+	// The leader may rely on its lease, which is faster, but can be outdated if its monotonic clock has stopped.
 	Consistency_CONSISTENCY_LEASE Consistency = 1
 	// The leader makes a round trip to a majority, which assumes nothing about clocks.
 	Consistency_CONSISTENCY_QUORUM Consistency = 2
