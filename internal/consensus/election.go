@@ -130,9 +130,10 @@ func (e *election) getCampaignDelay() time.Duration {
 	return time.Duration((rank+(m.state.Shard.ShardId*0x9e3779b97f4a7c15)>>40+m.term)%count) * campaignStagger
 }
 
+// postponeCampaign leaves another candidate the time for its own syncs and for those of its voters.
 func (e *election) postponeCampaign() {
 	conditions := e.member.host.Conditions()
-	e.campaignAt = max(e.campaignAt, conditions.Now.Monotonic+2*campaignTimeout+2*conditions.Peers.RoundTrip)
+	e.campaignAt = max(e.campaignAt, conditions.Now.Monotonic+2*campaignTimeout+2*conditions.Peers.RoundTrip+4*conditions.SyncLatency)
 }
 
 func (e *election) recordLeader(node keyspace.NodeID, term uint64) {
