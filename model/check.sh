@@ -99,7 +99,7 @@ list_restart_cases() {
 		echo pass restart.pml "$deposed_leader" ROLLBACK_NODES=8
 		echo pass restart.pml "$growth" MAX_WRITES=0
 		echo pass restart.pml "$growth" VOTER_COUNT=2 ROLLBACK_NODES=9
-		for checkpoint in EXCLUDED={2,4,8} "EXCLUDED=2 OWNER=2 ROLLBACK_NODES=4" "EXCLUDED=2 OWNER=3 ROLLBACK_NODES=8"; do
+		for checkpoint in EXCLUDED={2,4,8,6,10,12} "EXCLUDED=2 OWNER=2 ROLLBACK_NODES=4" "EXCLUDED=2 OWNER=3 ROLLBACK_NODES=8"; do
 			echo pass restart.pml "$enter_joint" "$checkpoint"
 			echo pass restart.pml "$leave_joint" "$checkpoint"
 		done

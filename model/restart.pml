@@ -403,9 +403,9 @@ inline evaluateAnswers(node) {
 	WHEN(!IS_MUTANT(COUNT_DESTROYED_VOTER)) nodeSet = nodeSet & ~(answers[node].destroyed & VOTERS(newest)) DONE;
 #ifdef EXCLUDED
 	WHEN(node == OWNER && hasCheckpoint && (required & ~nodeSet) != 0 &&
-	     (!IS_MAJORITY(EXCLUDED, INCOMING_HALF(newest)) || IS_MUTANT(CHECKPOINT_EXEMPTS_MAJORITY)) &&
+	     (!IS_MAJORITY(EXCLUDED & ~nodeSet, INCOMING_HALF(newest)) || IS_MUTANT(CHECKPOINT_EXEMPTS_MAJORITY)) &&
 	     ((required & ~(EXCLUDED | admittedRuns | ONLY(OWNER))) == 0 || IS_MUTANT(CHECKPOINT_WITHOUT_RUNS)))
-		required = required & ~EXCLUDED;
+		required = required & ~(IS_MAJORITY(EXCLUDED, INCOMING_HALF(newest)) -> EXCLUDED & ~nodeSet : EXCLUDED);
 		WHEN(!IS_MUTANT(CHECKPOINT_WITH_DESTROYED)) nodeSet = nodeSet & ~answers[node].destroyed DONE
 	DONE;
 #endif

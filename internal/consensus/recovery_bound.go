@@ -59,7 +59,7 @@ func (s answerSet) computeBound(host Host, own receivedAnswer) (bound *wire.Reco
 			awaited = append(awaited, member.Node())
 		}
 	}
-	if exempt := conditions.Checkpoint.findExempt(own.Shard, required, conditions.Peers); exempt != nil && !s.isComplete(required, conditions.Peers) {
+	if exempt := conditions.Checkpoint.findExempt(own.Shard, required, s, conditions.Peers); exempt != nil && !s.isComplete(required, conditions.Peers) {
 		required = slices.DeleteFunc(required, func(member *wire.Replica) bool { return member == exempt })
 		// The exempt member may be the only one that knows who has succeeded a destroyed one.
 		s = slices.DeleteFunc(slices.Clone(s), func(answer receivedAnswer) bool { return answer.IsDestroyed })
@@ -128,20 +128,27 @@ func (s answerSet) isComplete(required []*wire.Replica, peers *lease.Snapshot) b
 	return !slices.ContainsFunc(required, func(member *wire.Replica) bool { return time.Duration(s.find(member.ID()).Query.Monotonic) <= barrier })
 }
 
-// findExempt returns the one required member whose answer the checkpoint replaces, or nil (R4).
-// Two such members could have changed the membership between themselves.
-func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, peers *lease.Snapshot) (exempt *wire.Replica) {
+// findExempt returns the one required member whose answer the checkpoint replaces, or nil (R4). Two such members could have
+// changed the membership between themselves, so all others that the checkpoint lacks, such as a new learner, must answer.
+func (c *Checkpoint) findExempt(shard *wire.Descriptor, required []*wire.Replica, answers answerSet, peers *lease.Snapshot) *wire.Replica {
 	if c == nil || shard.ID() == keyspace.CatalogShard || !c.Spans.Covers(shard.Span()) {
 		return nil
 	}
+	var unlisted []*wire.Replica
 	for _, member := range required {
 		switch index := slices.IndexFunc(c.Peers, func(run *wire.PeerRun) bool { return run.NodeId == member.NodeId }); {
-		case index < 0 && exempt == nil:
-			exempt = member
+		case index < 0:
+			unlisted = append(unlisted, member)
 		// As leader, an earlier run may have counted the requester and the exempt member, and then lost its own unsynced state.
-		case index < 0 || lease.BootID(c.Peers[index].BootId) != peers.GetPeer(member.Node()).Boot:
+		case lease.BootID(c.Peers[index].BootId) != peers.GetPeer(member.Node()).Boot:
 			return nil
 		}
 	}
-	return exempt
+	if len(unlisted) > 1 {
+		unlisted = slices.DeleteFunc(unlisted, func(member *wire.Replica) bool { return answers.find(member.ID()) != nil })
+	}
+	if len(unlisted) != 1 {
+		return nil
+	}
+	return unlisted[0]
 }

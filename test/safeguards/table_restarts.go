@@ -105,11 +105,11 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R4-same-runs", guard: inScript("checkpoint_restarted_peer"), expected: earlyActivation,
-		edits: []edit{{recoveryBoundFile, "case index < 0 || ", "case index < 0 || false && "}},
+		edits: []edit{{recoveryBoundFile, "case lease.BootID(", "case false && lease.BootID("}},
 	},
 	{
 		name: "R4-one-silent-peer", guard: inScript("checkpoint_two_silent_peers"), expected: `unconfirmed awaits=n4`,
-		edits: []edit{{recoveryBoundFile, "index < 0 && exempt == nil", "index < 0"}},
+		edits: []edit{{recoveryBoundFile, "if len(unlisted) > 1 {", "if len(unlisted) > 1 { return unlisted[0] }\n	if false {"}},
 	},
 	{
 		name: "R4-no-destroyed-member", guard: inScript("checkpoint_destroyed_member"), expected: earlyActivation,
