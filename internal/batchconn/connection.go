@@ -67,6 +67,9 @@ type connection struct {
 
 func newConnection(address string, config Config) *connection {
 	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1)}
+	if config.Dialer.Connect == nil {
+		c.config.Dialer.Connect = dialWithoutLinger
+	}
 	c.config.Dialer.OnReceive = func() { c.hasReceived.Store(true) }
 	return c
 }
