@@ -196,6 +196,11 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 		if d.class == classUnrepeatable {
 			return true
 		}
+	case wire.Code_CODE_OVERLOADED:
+		// Only an admitted attempt with the same request ID can resolve an earlier one, so the caller could not repeat it.
+		if !d.isUnresolved || d.class == classReadOnly {
+			return true
+		}
 	case wire.Code_CODE_REDIRECT, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_CEILING_EXHAUSTED:
 	default:
 		return true

@@ -50,6 +50,7 @@ func TestOutcomeOfEachSequenceOfAttempts(t *testing.T) {
 		"failed condition is definitive":             {put, []any{errReset, wire.Code_CODE_CONDITION_FAILED}, wire.Code_CODE_CONDITION_FAILED},
 		"fence is definitive":                        {put, []any{errReset, wire.Code_CODE_TENANT_NOT_FOUND}, wire.Code_CODE_TENANT_NOT_FOUND},
 		"overload is not retried":                    {put, []any{overloaded, ok}, overloaded},
+		"overload before the resolving attempt":      {put, []any{errReset, overloaded, ok}, ok},
 		"overload after an unresolved attempt":       {put, []any{errReset, overloaded}, unknown},
 		"full disk after an unresolved attempt":      {put, []any{unknown, wire.Code_CODE_DISK_FULL}, unknown},
 		"timeout after an unresolved attempt":        {put, []any{errReset, errRefused}, unknown},
