@@ -65,7 +65,7 @@ func (d *destination) prepare() (err error) {
 // commit adds backup, whose files are durable, to the manifest.
 func (d *destination) commit(backup entry) error {
 	err := errors.Join(bulk.SyncPath(filepath.Join(d.path, d.subdirectory)), writeManifest(filepath.Join(d.path, d.pendingName), append(d.entries, backup)),
-		d.lock.Sync(), bulk.SyncPath(filepath.Join(d.path, "..")))
+		d.lock.Sync())
 	if err != nil {
 		return err
 	}

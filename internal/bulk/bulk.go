@@ -13,23 +13,36 @@ import (
 const (
 	minOverloadDelay = 10 * time.Millisecond
 	maxOverloadDelay = time.Second
+	// maxFetchDelay is short, because few reads are in progress, and they compete for a tenant's rate limit with its own clients.
+	maxFetchDelay = 20 * time.Millisecond
 )
 
 // Job is what all steps of one command share. It is safe for concurrent use.
 type Job struct {
 	Cluster *client.Client
-	// Timeout bounds each request, retries included.
+	// Timeout bounds each request, and the time for which refused requests are repeated while no record is transferred.
 	Timeout  time.Duration
 	Progress *Progress
 }
 
-// Call runs one request within the job's timeout. It repeats a request that an overloaded node did not apply.
+// Call runs one request. It repeats a request that an overloaded node did not apply, until the job has made no progress for its timeout.
 func (j Job) Call(ctx context.Context, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
-		err := request(ctx)
+	return j.callWithBackoff(ctx, maxOverloadDelay, request)
+}
+
+func (j Job) callWithBackoff(ctx context.Context, maxDelay time.Duration, request func(context.Context) error) error {
+	totals, progressedAt := j.Progress.GetTotals(), time.Now()
+	for delay := minOverloadDelay; ; delay = min(2*delay, maxDelay) {
+		attemptContext, cancel := context.WithTimeout(ctx, j.Timeout)
+		err := request(attemptContext)
+		cancel()
 		if !errors.Is(err, client.ErrOverloaded) {
+			return err
+		}
+		if current := j.Progress.GetTotals(); current != totals {
+			totals, progressedAt = current, time.Now()
+		}
+		if time.Since(progressedAt) >= j.Timeout {
 			return err
 		}
 		select {
@@ -42,7 +55,7 @@ func (j Job) Call(ctx context.Context, request func(context.Context) error) erro
 
 // Fetch is Job.Call for a request with a result.
 func Fetch[T any](ctx context.Context, job Job, request func(context.Context) (T, error)) (result T, err error) {
-	err = job.Call(ctx, func(ctx context.Context) (err error) {
+	err = job.callWithBackoff(ctx, maxFetchDelay, func(ctx context.Context) (err error) {
 		result, err = request(ctx)
 		return err
 	})

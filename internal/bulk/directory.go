@@ -3,7 +3,9 @@ package bulk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -15,7 +17,7 @@ const (
 
 // LockDirectory creates the directory if needed, and holds an exclusive lock on it until the result is closed.
 func LockDirectory(path string) (*os.File, error) {
-	if err := os.MkdirAll(path, DirectoryMode); err != nil {
+	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(path)
@@ -26,6 +28,21 @@ func LockDirectory(path string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("cannot lock %s, which another backup or export may be writing to: %w", path, err), lock.Close())
 	}
 	return lock, nil
+}
+
+// createDirectory is a durable os.MkdirAll. It opens only the parents of the directories that it creates, since others may be unreadable.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, DirectoryMode); err != nil {
+		return err
+	}
+	return SyncPath(parent)
 }
 
 // SyncPath makes a file's content, or a directory's entries, durable.

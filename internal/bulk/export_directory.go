@@ -159,5 +159,5 @@ func (d exportDirectory) commitManifest(manifest *Manifest) error {
 	if err := d.writeIncompleteManifest(manifest); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(d.getPath(incompleteManifestName), d.getPath(manifestName)), d.Sync(), SyncPath(d.getPath("..")))
+	return errors.Join(os.Rename(d.getPath(incompleteManifestName), d.getPath(manifestName)), d.Sync())
 }

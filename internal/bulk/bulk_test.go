@@ -1,0 +1,56 @@
+package bulk
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+)
+
+func TestCallRepeatsARefusalWhileTheJobProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		job, startedAt := Job{Timeout: 30 * time.Second, Progress: &Progress{}}, time.Now()
+		err := job.Call(t.Context(), func(context.Context) error {
+			if time.Since(startedAt) < time.Minute {
+				job.Progress.addRecord(1)
+			}
+			return client.ErrOverloaded
+		})
+		require.ErrorIs(t, err, client.ErrOverloaded)
+		require.InDelta(t, 90, time.Since(startedAt).Seconds(), 2)
+	})
+}
+
+func TestFetchOutlastsATenantFarAboveItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		attemptCount := 0
+		_, err := Fetch(t.Context(), Job{Timeout: 30 * time.Second, Progress: &Progress{}}, func(context.Context) (int, error) {
+			if attemptCount++; attemptCount < 1000 {
+				return 0, client.ErrOverloaded
+			}
+			return 0, nil
+		})
+		require.NoError(t, err)
+	})
+}
+
+func TestDirectoryNeedsNoReadableParent(t *testing.T) {
+	if os.Geteuid() == 0 {
+		t.Skip("root reads every directory")
+	}
+	parent := filepath.Join(t.TempDir(), "parent")
+	path := filepath.Join(parent, "export")
+	require.NoError(t, createDirectory(path))
+	require.NoError(t, os.Chmod(parent, 0o100))
+	t.Cleanup(func() { require.NoError(t, os.Chmod(parent, DirectoryMode)) })
+	lock, err := LockDirectory(path)
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, exportDirectory{lock}.commitManifest(&Manifest{}))
+}

@@ -1,0 +1,11 @@
+# An unreadable parent directory failed every backup
+
+Found by an independent model that tested export and backup. With mode 0711 on the parent, `backup` and `export-all` failed at their last step.
+
+**Cause.** Both opened the parent to sync it, also if they had not created the directory.
+
+**Fix.** `LockDirectory` syncs the parent of each directory that it creates, at the start, and no other.
+
+**Test.** `TestDirectoryNeedsNoReadableParent`, which root skips.
+
+**Cost.** None.
