@@ -57,7 +57,7 @@ func (f *fixture) runProcedure(directory, script string, failedStep int, isAppli
 }
 
 func readBillingProcedure(t *testing.T) string {
-	if _, err := exec.LookPath("jq"); err != nil {
+	if _, err := exec.LookPath("jq"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("the billing procedure needs jq")
 	}
 	return readProcedure(t, "export-and-backup.md", "A daily billing run")[0]
