@@ -174,6 +174,11 @@ func (s *session) applyReport(ctx context.Context, report *wire.NodeReport) (*wi
 	if report.Node.GetId() == 0 {
 		return nil, wire.InvalidArgumentf("the report has no node ID")
 	}
+	if s.config.CheckAddress != nil {
+		if err := s.config.CheckAddress(keyspace.NodeID(report.Node.Id), report.Node.Address); err != nil {
+			return nil, err
+		}
+	}
 	if !s.cluster.isRegistered(report.Node) {
 		if _, err := s.registerNode(ctx, report.Node); err != nil {
 			return nil, err

@@ -38,7 +38,7 @@ func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement,
 			response.Plan = plan
 		}
 	case !m.mergeAnnouncement(response.ClusterId, request):
-		response.Nodes = nil // The cluster ID alone lets the caller report the mismatch too.
+		response.Nodes, response.PeerRecord = nil, nil // The cluster ID alone lets the caller report the mismatch too.
 	}
 	return response, nil
 }
@@ -60,6 +60,7 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 	if identity.ClusterId != "" {
 		announcement.Nodes = m.config.Router.ListNodes()
 		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
+		announcement.PeerRecord = m.config.MakePeerRecord()
 	}
 	return announcement
 }
@@ -71,8 +72,10 @@ func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announce
 			"address", announcement.Sender.Address, "peer_cluster_id", announcement.ClusterId, "cluster_id", clusterID)
 		return false
 	}
-	m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
-	m.AddLostNodes(announcement.LostNodeIds)
+	if m.admitAnnouncement(announcement) {
+		m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
+		m.AddLostNodes(announcement.LostNodeIds)
+	}
 	return true
 }
 

@@ -53,6 +53,8 @@ type Storage interface {
 // Router is the part of router.Router that holds the address book and reaches the controller.
 type Router interface {
 	Learn(*wire.Directory)
+	InterceptAddressChanges(func(*wire.Node))
+	PutNode(*wire.Node)
 	ListNodes() []*wire.Node
 	FindAddress(keyspace.NodeID) (string, bool)
 	Control(context.Context, *wire.ControlRequest) (*wire.ControlResponse, error)
@@ -71,6 +73,8 @@ type Config struct {
 	Exchanger Exchanger
 	Runtime   task.Runtime
 	Logger    *slog.Logger
+	// MakePeerRecord returns the node's runs and witnesses, or nil while its store is not open.
+	MakePeerRecord func() *wire.PeerRecord
 }
 
 // Member is one node's side of the protocol. One task calls Discover and then Join; the other methods
@@ -87,6 +91,10 @@ type Member struct {
 	isStandalone atomic.Bool
 	// isConfirmedSmall is set permanently by confirmClusterSize.
 	isConfirmedSmall atomic.Bool
+	// moveQueued is notified after a change of pendingMoves or copyRefusal.
+	moveQueued notifier
+	// copyRefusal ends Run. It is set once a peer has refused this run, and knows its ID at another address.
+	copyRefusal atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// isInitializing is set while Init runs.
@@ -99,6 +107,8 @@ type Member struct {
 	priorityAddresses addressSet
 	// ownAddresses holds the addresses at which this node has reached itself.
 	ownAddresses addressSet
+	// pendingMoves await verifyMoves.
+	pendingMoves []move
 	// lookupCounts counts the calls of ResolveAddress since the last round.
 	lookupCounts map[keyspace.NodeID]int
 	// lostIDs and inactiveIDs are the next wire.AbsentNodes to be stored. The slices are immutable.
@@ -119,6 +129,7 @@ func New(config Config) *Member {
 		config:         config,
 		pollRequested:  notifier{runtime: config.Runtime},
 		absenceChanged: notifier{runtime: config.Runtime},
+		moveQueued:     notifier{runtime: config.Runtime},
 		lostIDs:        config.Storage.GetAbsentNodes().GetLostNodeIds(),
 		inactiveIDs:    config.Storage.GetAbsentNodes().GetInactiveNodeIds(),
 		discovered:     config.Runtime.NewSignal(),
@@ -127,6 +138,7 @@ func New(config Config) *Member {
 		isRefreshDue:   true,
 	}
 	m.addOwnAddress(config.Address)
+	config.Router.InterceptAddressChanges(func(node *wire.Node) { m.queueMove(move{keyspace.NodeID(node.Id), node.Address}) })
 	if identity := config.Storage.Identity(); identity.ClusterId != "" {
 		var err error
 		if m.savedNodes, err = config.Storage.LoadAddresses(); err != nil {
@@ -157,11 +169,12 @@ func (m *Member) learnIdentity(nodes []*wire.Node) {
 	identity := m.config.Storage.Identity()
 	directory := &wire.Directory{
 		ClusterId: identity.ClusterId,
-		Nodes:     slices.Concat([]*wire.Node{m.describeIdentity(identity)}, nodes, identity.Plan.GetNodes()),
+		Nodes:     slices.Concat(nodes, identity.Plan.GetNodes()),
 	}
 	for _, shard := range identity.Plan.GetShards() {
 		directory.Routes = append(directory.Routes, &wire.Route{Shard: shard})
 	}
+	m.config.Router.PutNode(m.describeIdentity(identity))
 	m.config.Router.Learn(directory)
 }
 

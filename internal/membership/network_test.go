@@ -102,6 +102,11 @@ func (n *testNode) Control(_ context.Context, request *wire.ControlRequest) (*wi
 	return &wire.ControlResponse{NodeId: network.joinedIDs[token], Directory: n.Directory()}, nil
 }
 
+// makePeerRecord stands for an open store that has witnessed nothing.
+func (n *testNode) makePeerRecord() *wire.PeerRecord {
+	return &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}}
+}
+
 func (n *testNode) getIdentity() *wire.Identity { return n.directory.Identity() }
 
 // crash stops the node and returns its disk after a power loss.
@@ -128,7 +133,8 @@ func (n *testNetwork) start(disk *vfs.MemFS, address string, seeds ...string) *t
 	node.Member = membership.New(membership.Config{
 		Address: address, Zone: address, Seeds: seeds,
 		Storage: directory, Router: node, Exchanger: n, Runtime: task.System{},
-		Logger: slog.New(slog.NewTextHandler(n, nil)),
+		MakePeerRecord: node.makePeerRecord,
+		Logger:         slog.New(slog.NewTextHandler(n, nil)),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup

@@ -53,7 +53,7 @@ func (m *Member) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var firstError atomic.Pointer[error]
-	loops := []func(context.Context) error{m.maintainAddresses, m.saveAbsentNodes, m.confirmClusterSize}
+	loops := []func(context.Context) error{m.maintainAddresses, m.saveAbsentNodes, m.confirmClusterSize, m.verifyMoves}
 	task.RunParallel(m.config.Runtime, len(loops), len(loops), func(index int) {
 		firstError.CompareAndSwap(nil, new(loops[index](ctx)))
 		cancel()

@@ -13,7 +13,9 @@ const minReplicatedNodeCount = 3
 func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedSmall.Load() }
 
 // IsReplicated reports whether the address book has enough nodes for a second voter.
-func (m *Member) IsReplicated() bool { return len(m.config.Router.ListNodes()) >= minReplicatedNodeCount }
+func (m *Member) IsReplicated() bool {
+	return len(m.config.Router.ListNodes()) >= minReplicatedNodeCount
+}
 
 // confirmClusterSize asks every seed and every known node, until they have all answered or one knows a third node.
 func (m *Member) confirmClusterSize(ctx context.Context) error {

@@ -192,6 +192,8 @@ func (p *process) openNetwork(config core.NetworkConfig) core.Network {
 		ClusterID:      config.ClusterID,
 		VersionGate:    p.node.GetVersionGate(),
 		ResolveAddress: config.ResolveAddress,
+		Address:        p.endpoints.grpcAdvertised,
+		CheckAddress:   p.node.Member().CheckAddress,
 		Dialer:         p.dialer,
 		DialOptions:    p.dialOptions,
 		Handler:        config.Handler,

@@ -50,6 +50,8 @@ type cache struct {
 	clusterID string
 	// removedNodes keeps a peer with an older address book from adding these nodes again.
 	removedNodes map[keyspace.NodeID]bool
+	// handleAddressChange is nil unless Router.InterceptAddressChanges has set it.
+	handleAddressChange func(*wire.Node)
 }
 
 func newCache() *cache {
@@ -155,7 +157,12 @@ func (c *cache) mergeNodes(nodes []*wire.Node) {
 	merged, isCopy := *c.nodes.Load(), false
 	for _, node := range nodes {
 		id := keyspace.NodeID(node.GetId())
-		if known := merged[id]; id == 0 || c.removedNodes[id] || (known != nil && known.StartCount >= node.StartCount) {
+		known := merged[id]
+		if known != nil && known.Address != node.Address && c.handleAddressChange != nil {
+			c.handleAddressChange(node)
+			continue
+		}
+		if id == 0 || c.removedNodes[id] || (known != nil && known.StartCount >= node.StartCount) {
 			continue
 		}
 		if !isCopy {

@@ -22,7 +22,7 @@ const (
 	frameMessages frameKind = iota + 1
 	// frameHeartbeat holds a wire.Heartbeat.
 	frameHeartbeat
-	// frameRolledBack holds the boot ID that was refused, and the sequence number remembered from before it.
+	// frameRolledBack holds the boot ID that was refused, the sequence number remembered from before it, and a wire.PeerRecord with the sender's runs.
 	frameRolledBack
 	// frameSnapshot holds a wire.SnapshotPart. It is the payload of a call.
 	frameSnapshot

@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 
-	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -29,11 +28,7 @@ func (s *Store) HandleFrame(from keyspace.NodeID, frame []byte) {
 	case kind == frameClock:
 		reader.err = s.receiveClockMessage(from, reader.remaining)
 	case kind == frameRolledBack:
-		// A witness's memory is evidence whatever the state of its own disk.
-		if boot, remembered := lease.BootID(reader.readNumber()), reader.readNumber(); reader.err == nil && boot == s.boot {
-			s.fail(fmt.Errorf("%w: node %d has seen log sequence number %d, which is not in its history; this run started at %d",
-				consensus.ErrRolledBack, from, remembered, s.startSequence))
-		}
+		reader.err = s.receiveRefusal(from, &reader)
 	default:
 		reader.err = fmt.Errorf("frame kind %d is unknown", kind)
 	}
@@ -49,7 +44,7 @@ func (s *Store) admitFrame(from keyspace.NodeID, origin lease.Origin, now hlc.Re
 	}
 	remembered, admission := s.peers.Admit(from, origin, now)
 	if admission == lease.RolledBack {
-		s.config.Network.SendUrgent(from, appendNumbers(s.newFrame(frameRolledBack, 0), uint64(origin.Boot), remembered))
+		s.sendRefusal(from, origin.Boot, remembered)
 	}
 	return admission == lease.Admitted
 }

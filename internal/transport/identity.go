@@ -25,6 +25,8 @@ const (
 	clusterHeader  = "driftproof-cluster-id"
 	senderHeader   = "driftproof-sender"
 	receiverHeader = "driftproof-receiver"
+	// addressHeader has the sender's advertised address. A build below clusterversion.Fenced omits it.
+	addressHeader = "driftproof-sender-address"
 	// urgentHeader marks the stream of SendUrgent.
 	urgentHeader = "driftproof-urgent"
 )
@@ -38,6 +40,7 @@ func (t *Transport) attachIdentity(ctx context.Context, to keyspace.NodeID) cont
 		versionsHeader, t.getUsableVersions().String(),
 		clusterHeader, t.config.ClusterID,
 		senderHeader, formatNodeID(t.config.Self),
+		addressHeader, t.config.Address,
 		receiverHeader, formatNodeID(to))
 }
 
@@ -60,6 +63,11 @@ func (t *Transport) checkIdentity(ctx context.Context) (keyspace.NodeID, error) 
 	from, err := strconv.ParseUint(getHeader(senderHeader), 10, 64)
 	if err != nil || from == 0 {
 		return 0, status.Errorf(codes.FailedPrecondition, "sender %.64q is not a positive node ID", getHeader(senderHeader))
+	}
+	if address := getHeader(addressHeader); address != "" {
+		if err := t.config.CheckAddress(keyspace.NodeID(from), address); err != nil {
+			return 0, status.Error(codes.FailedPrecondition, err.Error())
+		}
 	}
 	return keyspace.NodeID(from), nil
 }

@@ -45,6 +45,10 @@ type Config struct {
 	VersionGate clusterversion.Gate
 	// ResolveAddress returns a node's current address. It is called for each new stream and each call.
 	ResolveAddress func(keyspace.NodeID) (string, bool)
+	// Address is this node's advertised address, which its peers pass to their CheckAddress unless it is empty.
+	Address string
+	// CheckAddress returns an error to refuse the streams and calls of a process that has a node's ID at address (S9).
+	CheckAddress func(node keyspace.NodeID, address string) error
 	// Dialer opens the streams. The transport replaces its Connect.
 	Dialer framing.Dialer
 	// DialOptions are for calls. They are applied after the transport's own, so they may replace the plaintext credentials.

@@ -158,7 +158,9 @@ type Announcement struct {
 	// In a founder's response to an uninitialized node whose disk token is in the plan.
 	Plan *BootstrapPlan `protobuf:"bytes,8,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The sender's AbsentNodes.lost_node_ids.
-	LostNodeIds   []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The sender's runs and witnesses, while its store is open. Unset by a build below cluster version 3.
+	PeerRecord    *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *Announcement) GetPlan() *BootstrapPlan {
 func (x *Announcement) GetLostNodeIds() []uint64 {
 	if x != nil {
 		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *Announcement) GetPeerRecord() *PeerRecord {
+	if x != nil {
+		return x.PeerRecord
 	}
 	return nil
 }
@@ -400,7 +409,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\x1a\x1binternal/wire/version.proto\"\xa1\x03\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xa1\x03\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -416,7 +425,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\x83\x03\n" +
+	"\x10\v\"\xc8\x03\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
@@ -428,7 +437,9 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\a \x01(\bR\tisFounder\x129\n" +
 	"\x04plan\x18\b \x01(\v2%.driftproof.internal.v1.BootstrapPlanR\x04plan\x12\"\n" +
-	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\"l\n" +
+	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12C\n" +
+	"\vpeer_record\x18Q \x01(\v2\".driftproof.internal.v1.PeerRecordR\n" +
+	"peerRecord\"l\n" +
 	"\vInitRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +
@@ -470,25 +481,27 @@ var file_internal_wire_membership_proto_goTypes = []any{
 	(*BootstrapPlan)(nil),  // 4: driftproof.internal.v1.BootstrapPlan
 	(*ClusterVersion)(nil), // 5: driftproof.internal.v1.ClusterVersion
 	(*Node)(nil),           // 6: driftproof.internal.v1.Node
-	(Code)(0),              // 7: driftproof.internal.v1.Code
+	(*PeerRecord)(nil),     // 7: driftproof.internal.v1.PeerRecord
+	(Code)(0),              // 8: driftproof.internal.v1.Code
 }
 var file_internal_wire_membership_proto_depIdxs = []int32{
-	4, // 0: driftproof.internal.v1.Identity.plan:type_name -> driftproof.internal.v1.BootstrapPlan
-	5, // 1: driftproof.internal.v1.Identity.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	6, // 2: driftproof.internal.v1.Announcement.sender:type_name -> driftproof.internal.v1.Node
-	6, // 3: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
-	4, // 4: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
-	7, // 5: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
-	6, // 6: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
-	1, // 7: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
-	2, // 8: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
-	1, // 9: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
-	3, // 10: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4,  // 0: driftproof.internal.v1.Identity.plan:type_name -> driftproof.internal.v1.BootstrapPlan
+	5,  // 1: driftproof.internal.v1.Identity.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	6,  // 2: driftproof.internal.v1.Announcement.sender:type_name -> driftproof.internal.v1.Node
+	6,  // 3: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
+	4,  // 4: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
+	7,  // 5: driftproof.internal.v1.Announcement.peer_record:type_name -> driftproof.internal.v1.PeerRecord
+	8,  // 6: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
+	6,  // 7: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
+	1,  // 8: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
+	2,  // 9: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
+	1,  // 10: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
+	3,  // 11: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_membership_proto_init() }
@@ -498,6 +511,7 @@ func file_internal_wire_membership_proto_init() {
 	}
 	file_internal_wire_control_proto_init()
 	file_internal_wire_request_proto_init()
+	file_internal_wire_store_proto_init()
 	file_internal_wire_version_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

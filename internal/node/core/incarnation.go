@@ -66,6 +66,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 		current.tasks.fail(err)
 	} else {
 		n.current.Store(current)
+		n.member.RequestRefresh() // Peers judge this run's address by its history, which exists only now.
 		current.logger.Info("serving", "cluster_id", n.ClusterID(), "replica_count", len(current.store.ListReplicas()))
 		_ = n.config.Runtime.NewSignal().Wait(current.tasks.ctx) // Nothing sets the signal.
 		n.current.Store(nil)
@@ -186,6 +187,7 @@ func (c *incarnation) startControl() {
 		RepairDelay:     config.RepairDelay,
 		Policy:          config.Placement,
 		CoverTimestamp:  c.clock.Cover,
+		CheckAddress:    c.node.member.CheckAddress,
 		ProbeStandalone: c.node.member.ProbeStandalone,
 		Plan:            c.node.directory.Identity().Plan,
 		Logger:          c.logger,

@@ -75,7 +75,11 @@ func (n *Node) declareFormerIDsLost(ctx context.Context) error {
 	for interval := minDeclarationInterval; ; interval = min(2*interval, maxDeclarationInterval) {
 		pendingCount := 0
 		for _, id := range n.excludeLostIDs(n.directory.Identity().QuarantinedNodeIds) {
-			if _, err := n.declareLost(ctx, []uint64{id}, "this node has quarantined its data"); err != nil {
+			err := n.member.CheckOwnAddress(ctx, id)
+			if err == nil {
+				_, err = n.declareLost(ctx, []uint64{id}, "this node has quarantined its data")
+			}
+			if err != nil {
 				n.config.Logger.Info("keeping a former node ID for now", "error", err)
 				pendingCount++
 			}

@@ -140,18 +140,26 @@ func Open(config Config) (*Node, error) {
 	n.space.Store(&datadir.Space{})
 	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone})
 	n.member = membership.New(membership.Config{
-		Address:     config.Address,
-		HTTPAddress: config.HTTPAddress,
-		Zone:        config.Zone,
-		Seeds:       config.Seeds,
-		BuildName:   config.BuildName,
-		Storage:     directory,
-		Router:      n.router,
-		Exchanger:   config.Exchanger,
-		Runtime:     config.Runtime,
-		Logger:      config.Logger,
+		Address:        config.Address,
+		HTTPAddress:    config.HTTPAddress,
+		Zone:           config.Zone,
+		Seeds:          config.Seeds,
+		BuildName:      config.BuildName,
+		Storage:        directory,
+		Router:         n.router,
+		Exchanger:      config.Exchanger,
+		Runtime:        config.Runtime,
+		Logger:         config.Logger,
+		MakePeerRecord: n.makePeerRecord,
 	})
 	return n, nil
+}
+
+func (n *Node) makePeerRecord() *wire.PeerRecord {
+	if current := n.current.Load(); current != nil {
+		return current.store.MakePeerRecord()
+	}
+	return nil
 }
 
 // Router returns the router, which outlives a change of identity.
@@ -197,6 +205,11 @@ func (n *Node) serve(tasks *supervisor) error {
 		cause := n.runIncarnation(ctx)
 		if !isIdentityLost(cause) {
 			return cause
+		}
+		if id := n.directory.Identity().NodeId; !n.member.IsLost(keyspace.NodeID(id)) && !errors.Is(cause, errRetired) {
+			if err := n.member.CheckOwnAddress(ctx, id); err != nil {
+				return err
+			}
 		}
 		n.config.Logger.Warn("moving the data aside and rejoining under a new node ID",
 			"old_node_id", n.directory.Identity().NodeId, "cause", cause)
