@@ -19,6 +19,8 @@ type syncer struct {
 	trigger *task.Trigger
 	// startedAt is the monotonic time, plus one, at which the pass in progress began; 0 between passes.
 	startedAt atomic.Int64
+	// tickedAt is the monotonic time of the last tick. A longer gap than maxTickGap after it is a pause of the process, and not of the disk.
+	tickedAt atomic.Int64
 	// slowUntil is diskRecoveryTimeout after the end of the last slow pass.
 	slowUntil atomic.Int64
 	// lastLatency is the duration of the last pass that wrote anything, at most diskSlowTimeout.
@@ -42,9 +44,17 @@ func (s *syncer) getAcknowledgedSequence() raftlog.Sequence {
 
 func (s *syncer) getSyncAge(now hlc.Reading) time.Duration {
 	if startedAt := s.startedAt.Load(); startedAt != 0 {
-		return now.Monotonic - time.Duration(startedAt)
+		return max(min(now.Monotonic, time.Duration(s.tickedAt.Load())+maxTickGap)-time.Duration(startedAt), 0)
 	}
 	return 0
+}
+
+// recordTick excludes a pause of the process from the age of the pass in progress.
+func (s *syncer) recordTick(now time.Duration) {
+	if startedAt, pause := s.startedAt.Load(), now-time.Duration(s.tickedAt.Load())-maxTickGap; startedAt != 0 && pause > 0 {
+		s.startedAt.CompareAndSwap(startedAt, min(startedAt+int64(pause), int64(now)+1))
+	}
+	s.tickedAt.Store(int64(now))
 }
 
 func (s *syncer) isDiskSlow(now hlc.Reading) bool {

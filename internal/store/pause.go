@@ -7,6 +7,8 @@ const (
 	pauseTimeout = 2 * tickInterval
 	// resumeTickCount ticks are enough to read the frames that arrived meanwhile, or a new heartbeat from each peer.
 	resumeTickCount = 8
+	// maxTickGap is the longest time between two ticks of a running process.
+	maxTickGap = idleWorkerTickInterval + pauseTimeout
 )
 
 // pauseDetector keeps a node from taking its own pause for the silence of its peers. Ending an epoch later is always safe.

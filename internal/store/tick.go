@@ -25,6 +25,7 @@ func (t *ticker) tick(interval time.Duration) {
 	s := t.store
 	s.tickClock()
 	now := s.config.Clock.Read()
+	s.syncer.recordTick(now.Monotonic)
 	if t.pause.recordTick(now.Monotonic, interval) {
 		for _, node := range s.peers.EndSilentEpochs(now) {
 			if slices.Contains(s.registry.getPeerNodes(), node) { // A node that no longer shares a shard is silent on purpose.
