@@ -32,15 +32,29 @@ func (s *session) checkGrowth(ctx context.Context, joining *wire.Node) error {
 		isStandalone := voter.report.GetNeedsSeedsToGrow()
 		if keyspace.NodeID(voter.node.Id) == s.config.Node && s.config.ProbeStandalone != nil {
 			isStandalone = s.config.ProbeStandalone(ctx)
+		} else if !voter.isLive(s.config.Runtime.Now()) && voter.node.Address != joining.Address {
+			return s.refuseJoin("start", voter.node) // Its next start may be standalone. A node that takes its address replaces it.
 		}
 		if isStandalone {
-			message := fmt.Sprintf("a new node cannot join until you restart node %d at %s with a --join that names the other nodes",
-				voter.node.Id, voter.node.Address)
-			s.joinRefusal.Store(&joinRefusal{message: message, expiresAt: s.config.Runtime.Now().Add(joinRefusalLifetime)})
-			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%s", message)
+			return s.refuseJoin("restart", voter.node)
 		}
 	}
 	return nil
+}
+
+func (s *session) refuseJoin(action string, voter *wire.Node) error {
+	message := fmt.Sprintf("a new node cannot join until you %s node %d at %s with a --join that names the other nodes", action, voter.Id, voter.Address)
+	s.joinRefusal.Store(&joinRefusal{message: message, expiresAt: s.config.Runtime.Now().Add(joinRefusalLifetime)})
+	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "%s", message)
+}
+
+// isGrowthBlocked reports whether the shard is due to gain voters, but its only one has become standalone since the join. It requires c.mutex.
+func (c *cluster) isGrowthBlocked(descriptor *wire.Descriptor) bool {
+	if len(descriptor.Replicas) != 1 || getReplicationFactor(descriptor.ID(), c.nodeCount) == 1 {
+		return false
+	}
+	voter := c.nodesByID[descriptor.Replicas[0].Node()]
+	return voter != nil && voter.report.GetNeedsSeedsToGrow()
 }
 
 // listSoleVoters returns copies of the entries of the nodes that are a shard's only voter, or nothing if joining has an ID already.

@@ -80,7 +80,7 @@ func (p *placer) buildShardView(entry *shardEntry, now time.Time) shardView {
 	}
 	switch {
 	case !now.Before(entry.pendingUntil):
-		view.isReady = c.isServing(entry, now)
+		view.isReady = c.isServing(entry, now) && !c.isGrowthBlocked(descriptor)
 	case entry.pending.operation == wire.Operation_OPERATION_TRANSFER_LEADER:
 		view.leader = entry.pending.add
 	default:
