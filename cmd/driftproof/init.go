@@ -30,7 +30,7 @@ func newInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint32Var(&request.ShardCount, "shards", 16, "number of shards")
 	flags.Uint32Var(&request.NodeCount, "nodes", 0,
-		"wait for at least this many nodes (default: until every --join address answers and no node has appeared for a second)")
+		"wait for at least this many nodes, and a majority of the --join addresses (default: until every --join address answers and no node has appeared for a second)")
 	flags.StringArrayVar(&splitKeys, "split-key", nil, "a further shard boundary, as TENANT_ID/KEY; repeatable")
 	cobra.CheckErr(flags.MarkHidden("split-key"))
 

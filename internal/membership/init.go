@@ -117,9 +117,12 @@ func refuseConcurrentInit(address string) error {
 	return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "another init is in progress on the node at %s", address)
 }
 
-// awaitNodes surveys until nodeCount nodes answer or, for 0, until all seeds answer and the set is stable.
+// awaitNodes surveys until nodeCount nodes and a majority of the seeds answer or, for 0, until all seeds answer and the set is stable.
+// Two majorities of one list of seeds intersect, so a partition cannot hide the cluster that an earlier call has created.
 func (m *Member) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, error) {
 	runtime := m.config.Runtime
+	var seeds addressSet
+	seeds.add(m.config.Seeds...)
 	var previous survey
 	var stableSince time.Time
 	for {
@@ -133,7 +136,7 @@ func (m *Member) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, e
 		if !slices.EqualFunc(current.nodes, previous.nodes, func(a, b *wire.Node) bool { return a.DiskToken == b.DiskToken }) {
 			stableSince = runtime.Now()
 		}
-		isComplete := len(current.nodes) >= nodeCount
+		isComplete := len(current.nodes) >= nodeCount && 2*len(current.silentSeeds) < max(len(seeds), 1)
 		if nodeCount == 0 {
 			isComplete = len(current.silentSeeds) == 0 && runtime.Now().Sub(stableSince) >= stablePeriod
 		}
@@ -213,6 +216,9 @@ func (s *survey) describeTimeout(nodeCount int) error {
 	}
 	if len(s.silentSeeds) > 0 {
 		message += "; no answer from the --join addresses " + formatAddresses(s.silentSeeds)
+		if nodeCount > 0 {
+			message += " (a majority of all --join addresses must answer)"
+		}
 	}
 	if s.refusal != nil {
 		message += "; " + wire.ErrorResponse(s.refusal).Message

@@ -1,0 +1,15 @@
+# `init --nodes` created two clusters from one `--join` list
+
+**Found** by an independent model that followed leads from the code.
+
+**Symptom.** Six nodes were partitioned three to three, and `init --nodes 3` succeeded on both sides. A key that one node had acknowledged was missing on three.
+
+**Cause.** With `--nodes`, `init` ignored the `--join` addresses that did not answer.
+
+**Fix.** It also waits for a majority of them. Two calls with one list then reach a common node, and the later one finds it initialized.
+
+**Test.** `TestInitNeedsAMajorityOfTheSeeds`. The first script waits for two clusters, and now times out because both calls do.
+
+**Cost.** A cluster cannot be created while half of the `--join` list is absent.
+
+**Limit.** Two simultaneous calls that reach a common node, but not each other, can still both succeed.
