@@ -31,6 +31,8 @@ const (
 	// resolveInterval bounds the age of a peer's resolved address.
 	resolveInterval = time.Minute
 	tokenBytes      = 32
+	// exitTimeout bounds the wait for an observer that is paused, or blocked in a name lookup.
+	exitTimeout = 200 * time.Millisecond
 )
 
 // notice is one line of the pipe. The last one counts.
@@ -73,8 +75,17 @@ func (o *Observer) SetPeers(addresses []string) error {
 	return json.NewEncoder(o.pipe).Encode(o.notice)
 }
 
-// Close reveals the token, so the node must have stopped serving.
-func (o *Observer) Close() error { return errors.Join(o.pipe.Close(), o.command.Wait()) }
+// Close reveals the token, so the node must have stopped serving. An observer that takes longer than exitTimeout outlives the node, as after a crash.
+func (o *Observer) Close() error {
+	err, exited := o.pipe.Close(), make(chan error, 1)
+	go func() { exited <- o.command.Wait() }()
+	select {
+	case waitErr := <-exited:
+		return errors.Join(err, waitErr)
+	case <-time.After(exitTimeout):
+		return errors.Join(err, fmt.Errorf("the observer process did not exit within %s", exitTimeout))
+	}
+}
 
 // Observe is the observer process. It resolves addresses as they arrive, so that the notice waits for no lookup.
 func Observe(pipe io.Reader) error {
