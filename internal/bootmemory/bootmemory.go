@@ -24,9 +24,14 @@ const (
 
 // File is the record of one data directory. It is for one task at a time.
 type File struct {
+	// PrepareDirectory, if set, precedes each Save. A cleaner of temporary files may have removed the directory.
+	PrepareDirectory func() error
+	// OnDiscard, if set, makes a failed Save remove the record, and receives its error. The next process then only lacks the proof.
+	OnDiscard func(error)
+
 	fileSystem vfs.FS
 	path       string
-	// open is nil before the first Save.
+	// open is nil unless the last Save has written the record.
 	open vfs.File
 }
 
@@ -62,16 +67,35 @@ func encodeWitness(witness *wire.Witness) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, witnessBytes), witness.BootId), witness.Sequence)
 }
 
-// Save replaces the whole file atomically.
+// Save replaces the whole file atomically. After an error an outdated record may remain, so nothing may be acknowledged.
 func (f *File) Save(witness *wire.Witness, record *wire.BootRecord) error {
+	err := f.replaceFile(witness, record)
+	if err == nil || f.OnDiscard == nil {
+		return err
+	}
+	if removalErr := errors.Join(f.Close(), f.Remove()); removalErr != nil {
+		return errors.Join(err, removalErr)
+	}
+	f.OnDiscard(err)
+	return nil
+}
+
+func (f *File) replaceFile(witness *wire.Witness, record *wire.BootRecord) error {
 	body, err := record.MarshalVT()
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
+	if f.PrepareDirectory != nil {
+		if err := f.PrepareDirectory(); err != nil {
+			return err
+		}
+	}
 	temporaryPath := f.path + ".tmp"
-	if f.open, err = f.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified); err != nil {
+	created, err := f.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
+	f.open = created
 	if _, err := f.open.Write(append(encodeWitness(witness), body...)); err != nil {
 		return err
 	}
@@ -80,6 +104,9 @@ func (f *File) Save(witness *wire.Witness, record *wire.BootRecord) error {
 
 // SaveWitness replaces the witness of the last Save, with one system call.
 func (f *File) SaveWitness(witness *wire.Witness) error {
+	if f.open == nil {
+		return nil
+	}
 	_, err := f.open.WriteAt(encodeWitness(witness), 0)
 	return err
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,21 @@ func (m monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, err
 
 func (m monitoredFS) OpenDir(path string) (vfs.File, error) {
 	file, err := m.FS.OpenDir(path)
-	return m.monitorFile("open", path, file, err)
+	if err != nil {
+		return nil, m.reportError("open", path, err)
+	}
+	return &monitoredDirectory{monitoredFile{file, m, path}}, nil
+}
+
+type monitoredDirectory struct{ monitoredFile }
+
+// Sync passes its error to Options.Abort, because Pebble panics on it when it switches to a new manifest.
+func (d *monitoredDirectory) Sync() error {
+	err := d.monitoredFile.Sync()
+	if engine := d.fs.engine; err != nil && engine.options.Abort != nil {
+		engine.options.Abort(cmp.Or(engine.getFailure(), err))
+	}
+	return err
 }
 
 func (m monitoredFS) Remove(path string) error {

@@ -28,6 +28,8 @@ type Options struct {
 	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
 	// node (S6), and must neither block nor call the Engine.
 	OnFatal func(error)
+	// Abort, if set, follows OnFatal where Pebble cannot continue, and may end the process. If it returns, the goroutine panics.
+	Abort func(error)
 	// Pace, if set, is called often by flushes, compactions, sweeps, scans and exports. It may block to let requests run.
 	// urgency rises from 0 to 1 as that kind of work falls behind the writes.
 	Pace func(urgency float64)
@@ -164,5 +166,13 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 // Fatalf must not return: after a failed manifest write, Pebble would delete files that the manifest may name.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	_ = l.engine.fail(fmt.Errorf(format, arguments...))
-	panic(l.engine.getFailure())
+	l.engine.abort()
+}
+
+// abort requires that the engine has failed, and never returns.
+func (e *Engine) abort() {
+	if e.options.Abort != nil {
+		e.options.Abort(e.getFailure())
+	}
+	panic(e.getFailure())
 }

@@ -3,12 +3,19 @@ package node
 import (
 	"context"
 	"net"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/exitnotice"
 	"github.com/driftproof/driftproof/internal/task"
 )
+
+// abortProcess exits like a failed Run, but closes nothing. The next start recovers as after a crash.
+func (p *process) abortProcess(err error) {
+	p.config.Logger.Error("the node failed", "error", err)
+	os.Exit(1)
+}
 
 // startExitNotices receives the notices of the peers' observers, and keeps this node's observer informed.
 func (p *process) startExitNotices(ctx context.Context, group *errgroup.Group, socket net.PacketConn) {

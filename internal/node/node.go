@@ -159,6 +159,7 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		TakeSegmentCounts: p.takeSegmentCounts,
 		BootFS:            vfs.Default,
 		BootDirectory:     bootDirectory,
+		Abort:             p.abortProcess,
 		Clock:             p.clock,
 		Runtime:           task.NewRecyclingSystem(),
 		Caller:            auth.GuardedCaller{Caller: pool},
@@ -166,6 +167,10 @@ func (p *process) makeCoreConfig(pool *batchconn.Pool, bootDirectory string) cor
 		OpenNetwork:       p.openNetwork,
 		OnTokenLog:        p.observeTokenLog,
 		Logger:            p.config.Logger,
+		PrepareBootDirectory: func() error {
+			_, err := bootmemory.CreateDirectory()
+			return err
+		},
 		Engine: mvcc.Options{
 			MemoryBytes:     int64(getEngineShare(p.config.Memory)),
 			MaxOpenFiles:    p.descriptors.engineFileLimit,

@@ -74,6 +74,8 @@ type Options struct {
 	ValueFiles *valuefile.Store
 	// MustExist makes Open refuse a directory without a log, instead of creating one.
 	MustExist bool
+	// Abort, if set, receives the error of a failed read of entries, on which the Raft library would panic. It may end the process.
+	Abort func(error)
 }
 
 // Log is safe for concurrent use, except that calls of Sync, Truncate and Close
@@ -84,6 +86,7 @@ type Log struct {
 	directory    string
 	segmentBytes int64
 	valueFiles   *valuefile.Store
+	abort        func(error)
 
 	syncedSequence atomic.Uint64 // syncedSequence < pending.sequence
 	syncedPosition atomic.Int64  // everything below can be read from the segments
@@ -117,6 +120,7 @@ func Open(directory string, options Options) (*Log, error) {
 		directory:    directory,
 		segmentBytes: roundUp(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), blockBytes),
 		valueFiles:   options.ValueFiles,
+		abort:        options.Abort,
 		groups:       map[GroupID]*Group{},
 	}
 	if err := l.load(cmp.Or(options.Logger, slog.Default()), options.MustExist); err != nil {

@@ -37,7 +37,11 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		err = errors.Join(err, read.segment.releaseReference())
 	}
 	if err != nil {
-		return nil, g.log.recordError(fmt.Errorf("read entries of group %v: %w", g.id, err))
+		err = g.log.recordError(fmt.Errorf("read entries of group %v: %w", g.id, err))
+		if g.log.abort != nil {
+			g.log.abort(err)
+		}
+		return nil, err
 	}
 	return entries, nil
 }

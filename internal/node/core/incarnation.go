@@ -89,6 +89,10 @@ func (c *incarnation) open() (err error) {
 		return fmt.Errorf("%w; if files are missing or damaged, %s", err, datadir.RecoveryHint)
 	}
 	c.bootMemory = bootmemory.NewFile(config.BootFS, config.BootDirectory, directory.Identity().DiskToken)
+	c.bootMemory.PrepareDirectory = config.PrepareBootDirectory
+	c.bootMemory.OnDiscard = func(err error) {
+		c.logger.Warn("cannot write the boot memory, so the next start may count as a reboot", "error", err)
+	}
 	if err := c.checkSoleVoterDisk(c.tasks.ctx); err != nil {
 		return err
 	}
@@ -146,7 +150,7 @@ func (c *incarnation) openStorage() (err error) {
 		return err
 	}
 	c.log, err = raftlog.Open(directory.LogPath(), raftlog.Options{
-		FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles(), MustExist: true,
+		FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles(), MustExist: true, Abort: config.Abort,
 	})
 	return err
 }
@@ -154,6 +158,7 @@ func (c *incarnation) openStorage() (err error) {
 func (c *incarnation) makeEngineOptions() mvcc.Options {
 	options := c.node.config.Engine
 	options.FS, options.Logger, options.OnFatal = c.node.config.FS, c.logger, c.tasks.fail
+	options.Abort = c.node.config.Abort
 	return options
 }
 

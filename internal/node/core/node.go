@@ -80,8 +80,12 @@ type Config struct {
 	// BootDirectory is a directory of BootFS that outlives the process, but not the boot.
 	BootFS        vfs.FS
 	BootDirectory string
-	Clock         hlc.Clock
-	Runtime       task.Runtime
+	// PrepareBootDirectory is bootmemory.File.PrepareDirectory.
+	PrepareBootDirectory func() error
+	// Abort, if not nil, ends the process after a disk error that Pebble or Raft can only answer with a panic (S6).
+	Abort   func(error)
+	Clock   hlc.Clock
+	Runtime task.Runtime
 	// Caller delivers a request to the Submit method of the node at an address, this node included.
 	Caller router.Caller
 	// Exchanger delivers an announcement to the Member of the node at an address.
