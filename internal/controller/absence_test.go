@@ -44,7 +44,7 @@ func TestPausedNodeTakesItsAddressBackOnlyFromASilentSuccessor(t *testing.T) {
 		require.False(c, status.Nodes[id-1].Retired)
 		require.True(c, status.Nodes[id].Retired)
 
-		successor.Id, successor.StartCount = joined.NodeId, 1
+		successor.Id, successor.StartCount = joined.NodeId, original.StartCount+1
 		c.startNode(successor, nil)
 		time.Sleep(time.Second)
 		_, err = c.join(original)

@@ -181,12 +181,16 @@ func (c *cluster) findByToken(diskToken string) *nodeEntry {
 	return nil
 }
 
-// claimAddress refuses a registration that would displace an active node, unless it is a new start of a displaced one.
+// claimAddress refuses a registration that would displace an active node, unless it is a start of a displaced one after both nodes' last.
 // Tokens have no order, so only silence distinguishes a wiped disk from a delayed request of the disk before the wipe.
 func (c *cluster) claimAddress(node *wire.Node, now time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.findByToken(node.DiskToken); entry != nil && (!entry.isDisplaced || node.StartCount > entry.node.StartCount) {
+	var claimantStartCount uint64
+	if claimant := c.findByToken(c.claims[node.Address].diskToken); claimant != nil {
+		claimantStartCount = claimant.node.StartCount
+	}
+	if entry := c.findByToken(node.DiskToken); entry != nil && (!entry.isDisplaced || node.StartCount > max(entry.node.StartCount, claimantStartCount)) {
 		return nil
 	}
 	timeout := computeNodeTimeout(c.getMinReportInterval())
