@@ -165,9 +165,12 @@ func extractFixture(t *testing.T, path string) (directory string, expected *expe
 func startFixture(t *testing.T, directory string, clockOffset time.Duration) (*localcluster.Cluster, *client.Client) {
 	dataDirectories, err := filepath.Glob(filepath.Join(directory, "node-?"))
 	require.NoError(t, err)
-	return startCluster(t, localcluster.Config{
-		Directory: directory, NodeCount: len(dataDirectories), BasePort: lockFixturePorts(t), ClockOffset: clockOffset,
-	})
+	port := lockFixturePorts(t)
+	// An earlier test of the same archive has left a boot memory, which shows these directories to be rolled back.
+	for _, dataDirectory := range dataDirectories {
+		require.NoError(t, (&localcluster.Node{DataDirectory: dataDirectory}).PowerOff())
+	}
+	return startCluster(t, localcluster.Config{Directory: directory, NodeCount: len(dataDirectories), BasePort: port, ClockOffset: clockOffset})
 }
 
 // lockFixturePorts returns basePort once no other test uses it.
