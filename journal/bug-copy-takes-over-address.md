@@ -11,7 +11,7 @@
 **Cause.** The record with the highest start count, which is the clock at the start, won in every address book and in the catalog. Only frames were checked against the witnesses.
 Any refusal made a node quarantine itself, and a quarantined node looked for its former ID only at its own address.
 
-**Fix** (rule S9).
+**Fix** (rule S10).
 
 - No record changes a known address. A node asks both addresses, and takes the new one only if its history includes the witness and no such run answers at the old one.
 - Until then it refuses the streams, calls, reports and lost IDs of the new address. A copy is thus never witnessed beside its original.

@@ -67,7 +67,7 @@ type Config struct {
 	Policy      Policy
 	// ProbeStandalone reports whether the node's --join names no other node. It may block until ctx is done.
 	ProbeStandalone func(ctx context.Context) bool
-	// CheckAddress, if not nil, returns an error to refuse the reports of a process that has a node's ID at address (S9).
+	// CheckAddress, if not nil, returns an error to refuse the reports of a process that has a node's ID at address (S10).
 	CheckAddress func(node keyspace.NodeID, address string) error
 	// Plan is nil on a node that joined after the cluster was initialized.
 	Plan   *wire.BootstrapPlan

@@ -15,7 +15,7 @@ import (
 )
 
 // A copy of a data directory has the ID, the disk token and a higher start count than its original, so a record cannot show
-// whether a node has moved or has been copied (S9). A node therefore takes no other address for a known ID from any record.
+// whether a node has moved or has been copied (S10). A node therefore takes no other address for a known ID from any record.
 // It asks both addresses itself, and changes its address book only if the process at the new one has the ID, with a history
 // that includes this node's witness, and no such process remains at the old one. Until then it refuses the new address's
 // frames, reports and lost IDs, so a copy never becomes a witnessed run beside its original.

@@ -47,7 +47,7 @@ type Config struct {
 	ResolveAddress func(keyspace.NodeID) (string, bool)
 	// Address is this node's advertised address, which its peers pass to their CheckAddress unless it is empty.
 	Address string
-	// CheckAddress returns an error to refuse the streams and calls of a process that has a node's ID at address (S9).
+	// CheckAddress returns an error to refuse the streams and calls of a process that has a node's ID at address (S10).
 	CheckAddress func(node keyspace.NodeID, address string) error
 	// Dialer opens the streams. The transport replaces its Connect.
 	Dialer framing.Dialer
