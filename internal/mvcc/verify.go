@@ -13,13 +13,14 @@ func OpenExisting(directory string, options Options) (*Engine, error) {
 	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
 	pebbleOptions := e.makePebbleOptions()
 	pebbleOptions.ReadOnly, pebbleOptions.DisableTableStats = true, true
-	var err error
-	if e.db, err = pebble.Open(directory, pebbleOptions); err == nil {
+	err := verifyManifest(e.options.FS, directory)
+	if err == nil {
+		e.db, err = pebble.Open(directory, pebbleOptions)
+	}
+	if err == nil {
 		err = errors.Join(e.verifyFiles(), e.db.Close())
 	}
-	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return nil, fmt.Errorf("the storage engine in %s lacks its empty file marker.manifest.*", directory)
-	} else if err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("verify the storage engine in %s: %w", directory, err)
 	}
 	return Open(directory, options)

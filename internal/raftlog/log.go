@@ -72,8 +72,6 @@ type Options struct {
 	Logger *slog.Logger
 	// ValueFiles, if set, may link segments, and returns their files once it no longer needs them.
 	ValueFiles *valuefile.Store
-	// MustExist makes Open refuse a directory without a log, instead of creating one.
-	MustExist bool
 	// Abort, if set, receives the error of a failed read of entries, on which the Raft library would panic. It may end the process.
 	Abort func(error)
 }
@@ -109,6 +107,14 @@ type Log struct {
 	err           error
 }
 
+// CheckExists returns an error if Open would create a new log in directory.
+func CheckExists(fileSystem vfs.FS, directory string) error {
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, manifestName)); err != nil {
+		return fmt.Errorf("raft log in %s: %s is missing: %w", directory, manifestName, err)
+	}
+	return nil
+}
+
 // Open opens the log in directory, or creates it. The error wraps ErrCorrupt if
 // anything is damaged or missing other than part of the last write.
 func Open(directory string, options Options) (*Log, error) {
@@ -123,7 +129,7 @@ func Open(directory string, options Options) (*Log, error) {
 		abort:        options.Abort,
 		groups:       map[GroupID]*Group{},
 	}
-	if err := l.load(cmp.Or(options.Logger, slog.Default()), options.MustExist); err != nil {
+	if err := l.load(cmp.Or(options.Logger, slog.Default())); err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", directory, err), l.closeFiles())
 	}
 	return l, nil

@@ -29,8 +29,8 @@ type recovery struct {
 }
 
 // load fills l from its directory. On return, everything that it found is durable.
-func (l *Log) load(logger *slog.Logger, mustExist bool) error {
-	numbers, err := l.openDirectory(mustExist)
+func (l *Log) load(logger *slog.Logger) error {
+	numbers, err := l.openDirectory()
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (l *Log) load(logger *slog.Logger, mustExist bool) error {
 }
 
 // openDirectory locks the directory, opens the manifest, and returns the numbers of the segment files in order.
-func (l *Log) openDirectory(mustExist bool) (numbers []uint64, err error) {
+func (l *Log) openDirectory() (numbers []uint64, err error) {
 	if err := errors.Join(durable.CreateDirectory(l.fs, l.directory), durable.SyncDirectory(l.fs, l.fs.PathDir(l.directory))); err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func (l *Log) openDirectory(mustExist bool) (numbers []uint64, err error) {
 	slices.Sort(numbers)
 	path := l.fs.PathJoin(l.directory, manifestName)
 	if !slices.Contains(names, manifestName) {
-		if mustExist || len(numbers) > 0 {
+		if len(numbers) > 0 {
 			return nil, newCorruptionError("%s is missing", manifestName)
 		}
 		if err := createManifest(l.fs, path); err != nil {

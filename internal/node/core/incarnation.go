@@ -146,11 +146,14 @@ func (c *incarnation) open() (err error) {
 // openStorage creates nothing: a store that has lost its files must not pass for a new one.
 func (c *incarnation) openStorage() (err error) {
 	config, directory := &c.node.config, c.node.directory
+	if err := raftlog.CheckExists(config.FS, directory.LogPath()); err != nil {
+		return err
+	}
 	if c.engine, err = mvcc.OpenExisting(directory.EnginePath(), c.makeEngineOptions()); err != nil {
 		return err
 	}
 	c.log, err = raftlog.Open(directory.LogPath(), raftlog.Options{
-		FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles(), MustExist: true, Abort: config.Abort,
+		FS: config.FS, SegmentBytes: config.SegmentBytes, Logger: c.logger, ValueFiles: c.engine.GetValueFiles(), Abort: config.Abort,
 	})
 	return err
 }
