@@ -73,8 +73,12 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
 	e.predecessors.allocate(e.options.getPredecessorBytes())
 	e.pebbleOptions = e.makePebbleOptions()
-	var err error
-	if e.db, err = pebble.Open(directory, e.pebbleOptions); err == nil {
+	// Pebble starts its background work within Open, and waits for that.
+	err := e.runUnlessSuspended(func() (err error) {
+		e.db, err = pebble.Open(directory, e.pebbleOptions)
+		return err
+	})
+	if err == nil {
 		if err = e.initialize(); err == nil {
 			return e, nil
 		}
@@ -128,11 +132,14 @@ func (e *Engine) Close() error {
 }
 
 // closeDatabase leaves the directory locked until the process exits if background work is suspended, since Pebble waits for that.
-func (e *Engine) closeDatabase() error {
-	closed := make(chan error, 1)
-	go func() { closed <- e.db.Close() }()
+func (e *Engine) closeDatabase() error { return e.runUnlessSuspended(e.db.Close) }
+
+// runUnlessSuspended returns the result of operation, or the engine's failure once background work, which operation may wait for, is suspended.
+func (e *Engine) runUnlessSuspended(operation func() error) error {
+	finished := make(chan error, 1)
+	go func() { finished <- operation() }()
 	select {
-	case err := <-closed:
+	case err := <-finished:
 		return err
 	case <-e.suspended:
 		return e.failure
