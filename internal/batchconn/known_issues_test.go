@@ -1,0 +1,173 @@
+package batchconn
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/knownissue"
+	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const linkAddress = "node:1"
+
+// simulatedLink is a client's link in the virtual time of synctest.
+type simulatedLink struct {
+	// roundTrip delays the dial and each write.
+	roundTrip time.Duration
+	// uplinkBytesPerSecond is 0 for no limit.
+	uplinkBytesPerSecond int
+	// isCut discards what the client writes.
+	isCut atomic.Bool
+}
+
+type linkConnection struct {
+	net.Conn
+	link *simulatedLink
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (c linkConnection) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
+
+func (c linkConnection) Write(data []byte) (int, error) {
+	const packetBytes = 4 << 10
+	delay := c.link.roundTrip
+	for packet := range slices.Chunk(data, packetBytes) {
+		if rate := c.link.uplinkBytesPerSecond; rate > 0 {
+			delay += time.Duration(len(packet)) * time.Second / time.Duration(rate)
+		}
+		err := task.System{}.Sleep(c.ctx, delay)
+		if err == nil && !c.link.isCut.Load() {
+			_, err = c.Conn.Write(packet)
+		}
+		if err != nil {
+			return 0, err
+		}
+		delay = 0
+	}
+	return len(data), nil
+}
+
+func (l *simulatedLink) startPool(t *testing.T, handler framing.Handler) *Pool {
+	listener := bufconn.Listen(64 << 10)
+	framingtest.Serve(t, listener, ServiceName, handler)
+	pool := NewPool(Config{Dialer: framing.Dialer{Connect: func(ctx context.Context, _ string) (net.Conn, error) {
+		time.Sleep(l.roundTrip)
+		connection, err := listener.DialContext(ctx)
+		openContext, cancel := context.WithCancel(context.Background())
+		return linkConnection{connection, l, openContext, cancel}, err
+	}}})
+	t.Cleanup(func() {
+		pool.Close()
+		time.Sleep(time.Minute) // Virtual time stops when the test returns, so the link's delays must end before.
+	})
+	return pool
+}
+
+// callWithRetry repeats a put of value for a minute, and returns the last error.
+func callWithRetry(t *testing.T, pool *Pool, value []byte) (err error) {
+	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		if _, err = pool.Call(t.Context(), linkAddress, newPut(value)); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func TestLargePutCompletesOverASlowUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := (&simulatedLink{uplinkBytesPerSecond: 512 << 10}).startPool(t, newDefaultHandler(echoValues))
+		require.NoError(t, callWithRetry(t, pool, nil))
+		require.NoError(knownissue.ExpectFailure(t), callWithRetry(t, pool, make([]byte, 4<<20)))
+	})
+}
+
+func TestStreamOpensWithARoundTripBelowTwoSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connect := func(roundTrip time.Duration) error {
+			return callWithRetry(t, (&simulatedLink{roundTrip: roundTrip}).startPool(t, newDefaultHandler(echoValues)), nil)
+		}
+		require.NoError(t, connect(800*time.Millisecond))
+		require.NoError(knownissue.ExpectFailure(t), connect(1500*time.Millisecond))
+	})
+}
+
+func TestLargePutDoesNotDelayTheFailoverOfOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &simulatedLink{}
+		pool := link.startPool(t, newDefaultHandler(echoValues))
+		require.NoError(t, callWithRetry(t, pool, nil))
+		link.isCut.Store(true)
+		startCall(t.Context(), pool, linkAddress, newPut(make([]byte, 4<<20)))
+		synctest.Wait()
+		start := time.Now()
+		_, err := pool.Call(t.Context(), linkAddress, newPut(nil))
+		require.Error(t, err)
+		require.Less(knownissue.ExpectFailure(t), time.Since(start), time.Second)
+	})
+}
+
+// startExhaustedPool returns a pool whose node's memory for large requests is held by puts of tenant 1 that get no answer.
+func startExhaustedPool(t *testing.T) *Pool {
+	held := make(chan heldRequest, 64)
+	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+		for _, request := range requests {
+			if request.TenantId == 1 {
+				held <- heldRequest{request, respond}
+			} else {
+				respond(&wire.Response{Id: request.Id})
+			}
+		}
+	}, membudget.New(membudget.MinCapacity))
+	holder := (&simulatedLink{}).startPool(t, handler)
+	t.Cleanup(func() {
+		for len(held) > 0 {
+			put := <-held
+			put.respond(&wire.Response{Id: put.request.Id})
+		}
+	})
+	for range 4 {
+		put := newPut(make([]byte, 1<<20))
+		put.TenantId = 1
+		startCall(t.Context(), holder, linkAddress, put)
+	}
+	time.Sleep(2 * wire.DefaultTimeout)
+	require.NotEmpty(t, held)
+	return (&simulatedLink{}).startPool(t, handler)
+}
+
+func TestSmallCallDoesNotWaitBehindLargeOnesThatWaitForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := startExhaustedPool(t)
+		require.NoError(t, callWithRetry(t, pool, nil))
+		startCall(t.Context(), pool, linkAddress, newPut(make([]byte, 1<<20)))
+		synctest.Wait()
+		start := time.Now()
+		require.NoError(t, callWithRetry(t, pool, nil))
+		require.Less(knownissue.ExpectFailure(t), time.Since(start), time.Second)
+	})
+}
+
+func TestOneTenantCannotHoldAllMemoryForLargeRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response, err := startExhaustedPool(t).Call(t.Context(), linkAddress, newPut(make([]byte, 1<<20)))
+		require.NoError(t, err)
+		require.NoError(knownissue.ExpectFailure(t), response.Err())
+	})
+}

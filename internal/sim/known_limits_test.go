@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/knownissue"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestRateLimitHoldsWhenLoadStartsOnSeveralNodes(t *testing.T) {
+	const rate = 50
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		tenant, keys := client.MustCreateTenant("a"), []string{"a", "b", "c"}
+		for index, key := range keys {
+			client.MustSplit(tenant.ID, key)
+			client.MustLead(tenant.ID, key, c.Nodes[index])
+		}
+		c.Sleep(10 * time.Second)
+		setTenantLimit(client, tenant, rate)
+		c.Sleep(10 * time.Second)
+		admittedCount, deadline := 0, c.now+time.Second
+		for _, key := range keys {
+			c.Go(func() {
+				for writer := client.clone(); c.now < deadline; c.Sleep(5 * time.Millisecond) {
+					if writer.Write(tenant, key, Write{}).IsServed() && c.now < deadline {
+						admittedCount++
+					}
+				}
+			})
+		}
+		c.Sleep(10 * time.Second)
+		require.LessOrEqual(knownissue.ExpectFailure(t), admittedCount, 2*rate, "puts in one second, at a limit of %d and a burst of as many", rate)
+		setTenantLimit(client, tenant, 0)
+	})
+}
+
+func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client := c.NewClient()
+		makeFirstStep := func(runID string) *wire.RestoreRequest {
+			return &wire.RestoreRequest{RunId: []byte(runID), BackupTimestamp: uint64(c.Now().Timestamp()), LastTenantId: 1}
+		}
+		interrupted := makeFirstStep("interrupted run.")
+		require.NoError(c, client.session.CommitRestoreStep(t.Context(), interrupted))
+		c.Sleep(time.Minute)
+		require.NoError(knownissue.ExpectFailure(t), client.session.CommitRestoreStep(t.Context(), makeFirstStep("the repeated run")))
+		require.NoError(c, client.session.CommitRestoreStep(t.Context(), &wire.RestoreRequest{RunId: interrupted.RunId, Step: 1, IsLast: true}))
+	})
+}

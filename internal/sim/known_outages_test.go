@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/node/core"
+)
+
+// isTrueWithin polls condition for timeout. Unlike WaitUntil, it does not fail the run.
+func isTrueWithin(c *Cluster, timeout time.Duration, condition func() bool) bool {
+	for deadline := c.now + timeout; c.now < deadline; c.Sleep(pollInterval) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+func isWritableWithin(client *Client, tenant kv.TenantInfo, key string, timeout time.Duration) bool {
+	return isTrueWithin(client.cluster, timeout, func() bool { return client.Write(tenant, key, Write{}).IsServed() })
+}
+
+func TestReturningNodeRejoinsOverSlowLinks(t *testing.T) {
+	runScenario(t, Config{RepairDelay: time.Hour}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		f.lagging.Kill()
+		c.Sleep(5 * time.Second)
+		for index := range c.links {
+			c.links[index].Delay = 700 * time.Millisecond
+		}
+		f.lagging.Start()
+		f.client.Timeout = 20 * time.Second
+		c.Sleep(time.Minute)
+		f.waitForWrite("the shard serves over the slow links")
+		f.acknowledging.Kill()
+		require.True(knownissue.ExpectFailure(t), isWritableWithin(f.client, f.tenant, "right", time.Minute), "two of three voters run, but no put succeeds")
+	})
+}
+
+func TestRebootedNodeServesBesideAPeerWhoseDiskHangs(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		f.lagging.StallDisk(time.Hour)
+		c.Sleep(5 * time.Second)
+		f.acknowledging.CutPower(1)
+		f.acknowledging.Start()
+		require.True(knownissue.ExpectFailure(t), isWritableWithin(f.client, f.tenant, "right", time.Minute), "all processes run, but no put succeeds")
+	})
+}
+
+func TestShardSplitsWhileItsFormerLeaderIsDown(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		f.leader.Kill()
+		f.waitForWrite("the shard has a new leader")
+		isSplit := isTrueWithin(c, 30*time.Second, func() bool {
+			descriptor, _ := c.Locate(f.tenant.ID, "right")
+			return f.client.Split(descriptor, keyspace.MakeKey(f.tenant.ID, []byte("middle"))) == nil
+		})
+		require.True(knownissue.ExpectFailure(t), isSplit, "the shard refuses every split")
+	})
+}
+
+// slowSnapshotLink lets each part of a snapshot arrive at bytesPerSecond.
+type slowSnapshotLink struct {
+	core.PeerHandler
+	cluster        *Cluster
+	bytesPerSecond int
+}
+
+func (l slowSnapshotLink) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
+	l.cluster.Sleep(time.Duration(len(payload)) * time.Second / time.Duration(l.bytesPerSecond))
+	return l.PeerHandler.HandleCall(ctx, from, payload)
+}
+
+func TestReplicaIsCopiedOverASlowLink(t *testing.T) {
+	const valueBytes, transferSeconds = 15 << 10, 15
+	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.lagging)
+		network := &added.instance.network.config
+		handler := network.Handler
+		network.Handler = slowSnapshotLink{PeerHandler: handler, cluster: c, bytesPerSecond: valueBytes / transferSeconds}
+		for index := range 2 {
+			require.True(c, f.client.Write(f.tenant, fmt.Sprint("right-", index), Write{PaddingBytes: valueBytes / 2}).IsServed())
+		}
+		c.Sleep(5 * time.Second)
+		require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(f.leader, "right"), added.id, f.lagging.id))
+		isCopied := isTrueWithin(c, 2*time.Minute, func() bool { return f.findDescriptor(added, "right") != nil })
+		require.True(knownissue.ExpectFailure(t), isCopied, "a copy that takes %d s has not ended", transferSeconds)
+		network.Handler = handler
+	})
+}
+
+func TestFollowerOfAnIdleShardAnswersAtASnapshot(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6, Retention: 10 * time.Second}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		write := f.client.MustPut(f.tenant, "right")
+		held := f.client.CreateSnapshot(f.tenant, time.Hour, write.Timestamp)
+		require.True(c, held.IsServed())
+		c.Sleep(30 * time.Second)
+		snapshot := f.client.CreateSnapshot(f.tenant, time.Hour, 0)
+		require.True(c, snapshot.IsServed())
+		require.True(c, f.client.Get(f.tenant, "right", Read{At: snapshot.Timestamp}).IsServed())
+		c.Sleep(8 * time.Second)
+		f.leader.Kill()
+		f.acknowledging.Kill()
+		c.WaitUntil("the follower answers at the write's timestamp", func() bool {
+			return f.client.Get(f.tenant, "right", Read{At: write.Timestamp, AllowFollower: true}).IsServed()
+		})
+		read := f.client.Get(f.tenant, "right", Read{At: snapshot.Timestamp, AllowFollower: true})
+		require.True(knownissue.ExpectFailure(t), read.IsServed(), "%s", read)
+		mustRelease(f.client, held)
+		mustRelease(f.client, snapshot)
+	})
+}
+

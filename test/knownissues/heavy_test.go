@@ -1,0 +1,163 @@
+//go:build linux && !race
+
+package knownissues_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/knownissue"
+	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/test/harness"
+)
+
+// makePutCall returns a call that overwrites the keys of tenants at putsPerSecond in all.
+func makePutCall(tenants []*client.Tenant, putsPerSecond rate.Limit, valueBytes int) func(context.Context, int) {
+	limiter, value := rate.NewLimiter(putsPerSecond, 100), makeRandomBytes(valueBytes)
+	return func(ctx context.Context, _ int) {
+		if limiter.Wait(ctx) == nil {
+			_, _ = tenants[rand.IntN(len(tenants))].Put(ctx, fmt.Append(nil, rand.IntN(4)), value)
+		}
+	}
+}
+
+func TestDiskStallStopsNoOtherNodeAtTheMinimumOfOpenFiles(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startFixture(t, localcluster.Config{ShardCount: 1, DescriptorLimit: 256})
+	harness.SetDiskStall(t, time.Hour, f.Nodes[2])
+	for _, node := range f.Nodes[:2] {
+		t.Cleanup(node.HoldIdleConnections(t.Context(), f.GetNodeCredentials(), 128))
+	}
+	value := makeRandomBytes(1 << 20)
+	hasExited := func() bool { return !f.Nodes[0].IsRunning() || !f.Nodes[1].IsRunning() }
+	var putCount atomic.Int64
+	runCallers(makeContext(t, 3*time.Minute), 4, func(ctx context.Context, _ int) {
+		if _, err := f.tenant.Put(ctx, fmt.Append(nil, rand.IntN(1000)), value); err == nil {
+			putCount.Add(1)
+		}
+		_, _ = f.tenant.Get(ctx, fmt.Append(nil, rand.IntN(1000)))
+	}, func() bool { return hasExited() || putCount.Load() > 1500 })
+	require.NotContains(knownissue.ExpectFailure(t), f.Nodes[0].ReadLogTail()+f.Nodes[1].ReadLogTail(), "too many open files")
+}
+
+func TestTenantTokenCannotBlockControlRequests(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startFixture(t, localcluster.Config{NodeCount: 1, IsSecure: true, Memory: "2GiB"})
+	dialer := f.createReadOnlyCredentials().NewDialer()
+	resolve := wire.Marshal(&wire.ControlRequest{Operation: &wire.ControlRequest_ResolveTenant{ResolveTenant: &wire.ResolveTenantRequest{Name: "acme"}}})
+	isOverloaded := false
+	runCallers(makeContext(t, 30*time.Second), 68, func(ctx context.Context, _ int) {
+		batch, after := &wire.RequestBatch{}, uint64(client.TimestampFromTime(time.Now().Add(4*time.Second)))
+		for id := range uint64(1000) {
+			batch.Requests = append(batch.Requests, &wire.Request{Id: id + 1, Operation: wire.Operation_OPERATION_CONTROL, Value: resolve, After: after, TimeoutMs: 60_000})
+		}
+		if stream, err := framingtest.Open(ctx, t, dialer, f.Nodes[0].Address, batchconn.ServiceName); err == nil {
+			defer stream.Close()
+			stream.SendFrame(wire.Marshal(batch))
+		}
+		time.Sleep(time.Second)
+	}, func() bool {
+		response, err := f.GetNodeCredentials().SendHTTP(t.Context(), http.MethodGet, f.Nodes[0].HTTPAddress, "/v1/status?timeout=200ms", nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		isOverloaded = response.StatusCode == http.StatusTooManyRequests
+		return isOverloaded
+	})
+	require.False(knownissue.ExpectFailure(t), isOverloaded, "the administrator's status request is refused as overloaded")
+}
+
+func TestHandshakesWithoutATokenLeaveHalfTheThroughput(t *testing.T) {
+	skipUnlessHeavy(t)
+	t.Setenv("GOMAXPROCS", "1")
+	f := startFixture(t, securedNode)
+	dialer := tls.Dialer{Config: f.loadAnonymousCredentials().TLS}
+	countPuts := func(handshakerCount int) int64 {
+		var putCount atomic.Int64
+		runCallers(makeContext(t, 5*time.Second), 1+handshakerCount, func(ctx context.Context, callerIndex int) {
+			if callerIndex > 0 {
+				if connection, err := dialer.DialContext(ctx, "tcp", f.Nodes[0].HTTPAddress); err == nil {
+					_ = connection.Close()
+				}
+			} else if _, err := f.tenant.Put(ctx, []byte("key"), []byte("value")); err == nil {
+				putCount.Add(1)
+			}
+		}, nil)
+		return putCount.Load()
+	}
+	baseline := countPuts(0)
+	require.GreaterOrEqual(knownissue.ExpectFailure(t), countPuts(256), baseline/2)
+}
+
+func TestCatchUpAfterADiskStallStaysWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
+	const memoryMiB = 512
+	f := startFixture(t, localcluster.Config{ShardCount: 256, Memory: fmt.Sprint(memoryMiB, "MiB")})
+	put := makePutCall(f.createTenants(256), 2000, 16<<10)
+	harness.SetDiskStall(t, 25*time.Second, f.Nodes[2])
+	runCallers(makeContext(t, 40*time.Second), 128, put, nil)
+	require.LessOrEqual(knownissue.ExpectFailure(t), f.readPeakMiB(), memoryMiB*11/10)
+}
+
+func TestLargestBatchesStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startFixture(t, localcluster.Config{})
+	write := `{"key":"a2V5","value":"` + strings.Repeat("AAAA", 1<<20) + `"}`
+	body := `{"writes":[` + strings.Repeat(write+",", 9) + write + `]}`
+	peakMiB := f.measurePeakMiB(16, func(ctx context.Context, _ int) {
+		harness.Request{Method: http.MethodPost, Path: "/v1/tenants/acme/write-batch", Body: body}.Send(ctx, f.Nodes[0])
+	})
+	require.LessOrEqual(knownissue.ExpectFailure(t), peakMiB, maxResidentMiB)
+}
+
+func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startFixture(t, localcluster.Config{NodeCount: 1, ShardCount: 32, Memory: "2GiB"})
+	splits, ctx := errgroup.WithContext(makeContext(t, 8*time.Minute))
+	for _, tenant := range f.createTenants(32) {
+		splits.Go(func() (err error) {
+			for index := 0; index < 265 && err == nil; index++ {
+				_, err = tenant.SplitShard(ctx, fmt.Appendf(nil, "%04096d", index))
+			}
+			return err
+		})
+	}
+	require.NoError(t, splits.Wait())
+	connection, err := client.Connect(makeContext(t, 10*time.Second), f.Endpoints())
+	if err == nil {
+		connection.Close()
+	}
+	require.NoError(knownissue.ExpectFailure(t), err)
+}
+
+func TestNodeWith4000ShardsCatchesUpWithinTwoMinutes(t *testing.T) {
+	skipUnlessHeavy(t)
+	t.Setenv("GOMAXPROCS", "2")
+	f := startFixture(t, localcluster.Config{ShardCount: 4000, Memory: "512MiB"})
+	put := makePutCall(f.createTenants(4000), 1500, 4<<10)
+	f.Nodes[2].Kill()
+	runCallers(makeContext(t, 25*time.Second), 128, put, nil)
+	require.NoError(t, f.Nodes[2].Restart())
+	isReplicated := false
+	runCallers(makeContext(t, 2*time.Minute), 128, put, func() bool {
+		time.Sleep(time.Second)
+		status, err := f.Nodes[0].GetStatus(t.Context())
+		isReplicated = err == nil && status.UnderReplicatedShardCount == 0
+		return isReplicated
+	})
+	require.True(knownissue.ExpectFailure(t), isReplicated, "shards are under-replicated 2 minutes after the restart")
+}
