@@ -160,7 +160,9 @@ type Announcement struct {
 	// The sender's AbsentNodes.lost_node_ids.
 	LostNodeIds []uint64 `protobuf:"varint,80,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The sender's runs and witnesses, while its store is open. Unset by a build below cluster version 3.
-	PeerRecord    *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
+	PeerRecord *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
+	// In an uninitialized node's response to an initializing one: the addresses of all nodes that have called it from Init.
+	Initiators    []string `protobuf:"bytes,82,rep,name=initiators,proto3" json:"initiators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Announcement) GetLostNodeIds() []uint64 {
 func (x *Announcement) GetPeerRecord() *PeerRecord {
 	if x != nil {
 		return x.PeerRecord
+	}
+	return nil
+}
+
+func (x *Announcement) GetInitiators() []string {
+	if x != nil {
+		return x.Initiators
 	}
 	return nil
 }
@@ -425,7 +434,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xc8\x03\n" +
+	"\x10\v\"\xe8\x03\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
@@ -439,7 +448,10 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x04plan\x18\b \x01(\v2%.driftproof.internal.v1.BootstrapPlanR\x04plan\x12\"\n" +
 	"\rlost_node_ids\x18P \x03(\x04R\vlostNodeIds\x12C\n" +
 	"\vpeer_record\x18Q \x01(\v2\".driftproof.internal.v1.PeerRecordR\n" +
-	"peerRecord\"l\n" +
+	"peerRecord\x12\x1e\n" +
+	"\n" +
+	"initiators\x18R \x03(\tR\n" +
+	"initiators\"l\n" +
 	"\vInitRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +

@@ -149,6 +149,51 @@ func (x *Declaration) GetRebuildingNodeId() uint64 {
 	return 0
 }
 
+// Reservations is a node's durable record of the declarations that are reserved on it.
+type Reservations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Declarations  []*Declaration         `protobuf:"bytes,1,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservations) Reset() {
+	*x = Reservations{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservations) ProtoMessage() {}
+
+func (x *Reservations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservations.ProtoReflect.Descriptor instead.
+func (*Reservations) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reservations) GetDeclarations() []*Declaration {
+	if x != nil {
+		return x.Declarations
+	}
+	return nil
+}
+
 // InspectionRequest asks a node for a NodeReport. Cluster version 2 decodes it as AbsentNodes.
 type InspectionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -164,7 +209,7 @@ type InspectionRequest struct {
 
 func (x *InspectionRequest) Reset() {
 	*x = InspectionRequest{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +221,7 @@ func (x *InspectionRequest) String() string {
 func (*InspectionRequest) ProtoMessage() {}
 
 func (x *InspectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +234,7 @@ func (x *InspectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectionRequest.ProtoReflect.Descriptor instead.
 func (*InspectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InspectionRequest) GetLostNodeIds() []uint64 {
@@ -224,7 +269,7 @@ type WaitingReplica struct {
 
 func (x *WaitingReplica) Reset() {
 	*x = WaitingReplica{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +281,7 @@ func (x *WaitingReplica) String() string {
 func (*WaitingReplica) ProtoMessage() {}
 
 func (x *WaitingReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +294,7 @@ func (x *WaitingReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingReplica.ProtoReflect.Descriptor instead.
 func (*WaitingReplica) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WaitingReplica) GetShardId() uint64 {
@@ -282,7 +327,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +339,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +352,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryWait) GetNodeId() uint64 {
@@ -358,7 +403,9 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\vDeclaration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
-	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\"\xab\x01\n" +
+	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\"W\n" +
+	"\fReservations\x12G\n" +
+	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xab\x01\n" +
 	"\x11InspectionRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12E\n" +
 	"\vreservation\x18\x04 \x01(\v2#.driftproof.internal.v1.DeclarationR\vreservation\x12\x1f\n" +
@@ -386,21 +433,23 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_wire_recovery_proto_rawDescData
 }
 
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_recovery_proto_goTypes = []any{
 	(*AbsentNodes)(nil),       // 0: driftproof.internal.v1.AbsentNodes
 	(*Declaration)(nil),       // 1: driftproof.internal.v1.Declaration
-	(*InspectionRequest)(nil), // 2: driftproof.internal.v1.InspectionRequest
-	(*WaitingReplica)(nil),    // 3: driftproof.internal.v1.WaitingReplica
-	(*RecoveryWait)(nil),      // 4: driftproof.internal.v1.RecoveryWait
+	(*Reservations)(nil),      // 2: driftproof.internal.v1.Reservations
+	(*InspectionRequest)(nil), // 3: driftproof.internal.v1.InspectionRequest
+	(*WaitingReplica)(nil),    // 4: driftproof.internal.v1.WaitingReplica
+	(*RecoveryWait)(nil),      // 5: driftproof.internal.v1.RecoveryWait
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
-	1, // 0: driftproof.internal.v1.InspectionRequest.reservation:type_name -> driftproof.internal.v1.Declaration
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: driftproof.internal.v1.Reservations.declarations:type_name -> driftproof.internal.v1.Declaration
+	1, // 1: driftproof.internal.v1.InspectionRequest.reservation:type_name -> driftproof.internal.v1.Declaration
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -414,7 +463,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
