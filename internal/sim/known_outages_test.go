@@ -122,4 +122,3 @@ func TestFollowerOfAnIdleShardAnswersAtASnapshot(t *testing.T) {
 		mustRelease(f.client, snapshot)
 	})
 }
-
