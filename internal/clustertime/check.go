@@ -1,23 +1,32 @@
 package clustertime
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
-// isInterrupted reports a step since the last tick, or a pause that may have hidden one.
+// followDrift returns offset, moved toward target as far as a clock can drift in interval.
+func followDrift(offset, target, interval time.Duration) time.Duration {
+	limit := interval / 100 * maxDriftPercent
+	return min(max(target, offset-limit), offset+limit)
+}
+
+// isInterrupted reports a step, or a pause since the last tick that may have hidden one.
 func (c *Clock) isInterrupted(now hlc.Reading) bool {
-	return now.Monotonic-c.lastTick.Monotonic > checkInterval || (now.Offset()-c.lastTick.Offset()).Abs() > c.config.MaxClockSkew
+	return now.Monotonic-c.tickedAt > checkInterval || (now.Offset()-c.stableOffset).Abs() > c.config.MaxClockSkew
 }
 
 func (c *Clock) observeTick(now hlc.Reading) {
 	if c.isInterrupted(now) {
-		c.stableSince = now.Monotonic
+		c.stableSince, c.stableOffset = now.Monotonic, now.Offset()
 	}
+	interval := now.Monotonic - c.tickedAt
+	c.tickedAt, c.stableOffset = now.Monotonic, followDrift(c.stableOffset, now.Offset(), interval)
 	// The answers to a paused node wait in its sockets, so the pause does not show that their senders are down.
-	c.sample.waitDuration, c.lastTick = c.sample.waitDuration+min(now.Monotonic-c.lastTick.Monotonic, maxTickInterval), now
+	c.sample.waitDuration += min(interval, maxTickInterval)
 }
 
 // runCheck returns the nodes to ask now.
@@ -57,7 +66,7 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 	switch {
 	case p.hasDissent():
 	case (isComplete || (isVerified && p.hasWaited())) && 2*p.sumAnswers(p.followsWall).count > len(p.nodes):
-		c.acceptOffset(t, now.Offset(), now)
+		c.acceptOffset(t, c.approachWall(t, p, now), now)
 		return
 	case !p.isFinal() && (isVerified || p.waitDuration < queryInterval):
 		return
@@ -68,15 +77,18 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 // concludeFromCluster keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
 func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 	agreeing, disagreeing := p.compareWalls()
+	if disagreeing.count >= agreeing.count && (p.isFinal() || p.isRefuted(agreeing, disagreeing)) {
+		c.stableSince = now.Monotonic
+	}
 	if p.isRefuted(agreeing, disagreeing) {
-		t.isVerified, c.stableSince, c.nextCheckAt = false, now.Monotonic, now.Monotonic+p.getRetryInterval()
+		t.isVerified, c.nextCheckAt = false, now.Monotonic+p.getRetryInterval()
 		if p.isRefuted(p.compareTimes(t.acceptedOffset)) {
-			t.acceptedOffset, t.verifiedOffset = 0, 0
+			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = 0, 0, 0
 		}
 		return
 	}
 	if p.isQuorum(agreeing, disagreeing) {
-		if offset := c.chooseOffset(t, p); offset != 0 {
+		if offset := c.chooseOffset(t, p, now); offset != 0 {
 			c.acceptOffset(t, offset, now)
 			if c.hasStepped(t, now) {
 				// All nodes then follow the step at about the same time.
@@ -91,26 +103,38 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 }
 
 // chooseOffset returns the offset to stamp with, given that a quorum has this node's wall clock, or 0 while that is unknown.
-func (c *Clock) chooseOffset(t *timeline, p *poll) time.Duration {
+func (c *Clock) chooseOffset(t *timeline, p *poll, now hlc.Reading) time.Duration {
 	if p.isWallEstablished() {
-		return p.offset
+		return c.approachWall(t, p, now)
 	}
 	held := p.findHeldOffset(t.acceptedOffset)
 	switch {
 	case held != 0 && (held-p.offset).Abs() > p.maxSkew:
 		return held
 	case held != 0 || p.isWallUncontested():
-		return p.offset
+		return c.approachWall(t, p, now)
 	}
 	return 0
 }
 
-// acceptOffset verifies the wall clock, and makes timestamps follow offset.
+// approachWall returns the accepted offset of a node that stamps with its wall clock. After a step
+// or a start it is that of the other such nodes, so that nodes which step in turn do not carry each other along.
+func (c *Clock) approachWall(t *timeline, p *poll, now hlc.Reading) time.Duration {
+	if t.acceptedOffset != 0 && !c.hasStepped(t, now) {
+		return followDrift(t.acceptedOffset, p.offset, now.Monotonic-c.acceptedAt)
+	}
+	return min(max(cmp.Or(p.findMedianOffset(p.followsWall), p.offset), p.offset-p.maxSkew), p.offset+p.maxSkew)
+}
+
+// acceptOffset verifies the wall clock. Timestamps follow that if it is within the bound of offset, and otherwise offset.
 func (c *Clock) acceptOffset(t *timeline, offset time.Duration, now hlc.Reading) {
-	c.nextCheckAt = now.Monotonic + checkInterval
+	c.acceptedAt, c.nextCheckAt = now.Monotonic, now.Monotonic+checkInterval
 	if t.acceptedOffset == 0 || (offset-t.acceptedOffset).Abs() > c.config.MaxClockSkew {
 		// The monotonic clock may have stopped or jumped, as in a frozen virtual machine. The next answers replace a minimum that followed it.
 		t.minimumOrigin, c.nextCheckAt = 0, now.Monotonic
 	}
-	t.isVerified, t.verifiedOffset, t.acceptedOffset = true, now.Offset(), offset
+	t.isVerified, t.verifiedOffset, t.acceptedOffset, t.heldCorrection = true, now.Offset(), offset, 0
+	if c.hasStepped(t, now) {
+		t.heldCorrection = offset - now.Offset()
+	}
 }

@@ -18,6 +18,7 @@
 package clustertime
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ const (
 	maxTickInterval = 200 * time.Millisecond
 	// holdoverDuration is NTP's shortest default polling interval, in which a wrong step can be corrected.
 	holdoverDuration = 64 * time.Second
+	// maxDriftPercent is the fastest change of an offset that counts as drift. Faster small steps add up to one step.
+	maxDriftPercent = 5
 	// catchUpPercent is the rate of the cluster's time while it is ahead of the clocks. The fastest monotonic
 	// clock sets that time for all nodes, so the rate leaves twice the 5% that leases allow for rate errors.
 	catchUpPercent = 90
@@ -61,9 +64,11 @@ type Config struct {
 type timeline struct {
 	// isVerified is set if the last conclusive check passed.
 	isVerified bool
-	// verifiedOffset is that of the last check that passed, and acceptedOffset the one that timestamps follow. They differ only in
-	// a holdover. Both are 0 on a node without a time: before its first check has passed, and after the cluster has refuted its time.
+	// verifiedOffset is that of the last check that passed. acceptedOffset follows it at the rate of a drift, except in a holdover.
+	// Both are 0 on a node without a time: before its first check has passed, and after the cluster has refuted its time.
 	verifiedOffset, acceptedOffset time.Duration
+	// heldCorrection is acceptedOffset less verifiedOffset in a holdover, and otherwise 0.
+	heldCorrection time.Duration
 	// minimumOrigin is the value of getMinimum at monotonic time 0, or 0 unless timestamps are ahead.
 	minimumOrigin time.Duration
 }
@@ -76,7 +81,7 @@ func (t *timeline) getMinimum(now hlc.Reading) time.Duration {
 }
 
 func (t *timeline) getCorrection(now hlc.Reading) time.Duration {
-	return max(t.acceptedOffset-t.verifiedOffset, t.getMinimum(now)-now.Wall)
+	return max(t.heldCorrection, t.getMinimum(now)-now.Wall)
 }
 
 // Clock is an hlc.Clock whose readings have Correction and IsUnverified set. It is safe for concurrent use.
@@ -90,9 +95,9 @@ type Clock struct {
 	// checkedOffset is the offset at the start of the last check. nextCheckAt is 0 while that check has no result.
 	checkedOffset, nextCheckAt time.Duration
 	nextQueryAt                time.Duration
-	lastTick                   hlc.Reading
-	// stableSince is the last step, pause or failed check.
-	stableSince time.Duration
+	tickedAt, acceptedAt       time.Duration
+	// stableSince is the last step, pause or disputed check. stableOffset follows the offset since then, at the rate of a drift.
+	stableSince, stableOffset time.Duration
 }
 
 // New returns a clock that is not verified yet.
@@ -144,7 +149,7 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 		if targets = c.runCheck(t, now); len(targets) > 0 {
 			query = c.newMessage(t, now, int64(now.Monotonic))
 		}
-		if c.isVerified(t, now) && t.getMinimum(now) < now.Monotonic+t.acceptedOffset {
+		if c.isVerified(t, now) && t.getMinimum(now) < now.Wall+t.heldCorrection {
 			t.minimumOrigin = 0
 		}
 		now.Correction = t.getCorrection(now)
@@ -158,21 +163,18 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 func (c *Clock) newMessage(t *timeline, now hlc.Reading, queryMonotonic int64) *wire.ClockMessage {
 	message := &wire.ClockMessage{QueryMonotonic: queryMonotonic}
 	if t.minimumOrigin != 0 && c.isVerified(t, now) {
-		message.Minimum, message.MinimumWall = int64(t.getMinimum(now)), int64(c.getAcceptedTime(t, now))
+		message.Minimum, message.MinimumWall = int64(t.getMinimum(now)), int64(t.getAcceptedTime(now))
 	}
 	return message
 }
 
-// getAcceptedTime returns the wall clock without a step that timestamps do not follow.
-func (c *Clock) getAcceptedTime(t *timeline, now hlc.Reading) time.Duration {
-	if c.hasStepped(t, now) {
-		return now.Monotonic + t.acceptedOffset
-	}
-	return now.Wall
+// getAcceptedTime returns the time of acceptedOffset, or the wall clock on a node without a time.
+func (t *timeline) getAcceptedTime(now hlc.Reading) time.Duration {
+	return now.Monotonic + cmp.Or(t.acceptedOffset, now.Offset())
 }
 
 func (c *Clock) newAnswer(t *timeline, now hlc.Reading) *wire.ClockMessage_Answer {
-	answer := &wire.ClockMessage_Answer{Wall: int64(now.Wall), Accepted: int64(c.getAcceptedTime(t, now)), HasNoTime: t.acceptedOffset == 0}
+	answer := &wire.ClockMessage_Answer{Wall: int64(now.Wall), Accepted: int64(t.getAcceptedTime(now)), HasNoTime: t.acceptedOffset == 0}
 	if !c.isInterrupted(now) {
 		answer.StableDuration = int64(now.Monotonic - c.stableSince)
 	}
@@ -183,7 +185,7 @@ func (c *Clock) newAnswer(t *timeline, now hlc.Reading) *wire.ClockMessage_Answe
 func (c *Clock) Receive(node keyspace.NodeID, message *wire.ClockMessage) (answer *wire.ClockMessage) {
 	c.updateTimeline(func(t *timeline, now hlc.Reading) {
 		// A minimum follows its node's monotonic clock. If that has run ahead, so has the wall clock, or it has stepped.
-		if time.Duration(message.MinimumWall) <= c.getAcceptedTime(t, now)+c.config.MaxClockSkew {
+		if time.Duration(message.MinimumWall) <= t.getAcceptedTime(now)+c.config.MaxClockSkew {
 			c.adoptMinimum(t, time.Duration(message.Minimum), now)
 		}
 		if message.Answer != nil {

@@ -159,3 +159,49 @@ func TestAllNodesFollowAStepWithinOneRetry(t *testing.T) {
 		require.Equal(t, time.Hour, node.getError())
 	}
 }
+
+func TestDisputedClockIsNotFollowedWhenItsPeersGoSilent(t *testing.T) {
+	for _, zoneSizes := range [][]int{{1, 1}, {1, 1, 2}} {
+		c := newZonedCluster(zoneSizes...)
+		wrong := c.nodes[:len(c.nodes)/2]
+		wrong[0].SetSoleVoter(len(wrong) == 1)
+		setWallOffsets(wrong, time.Hour)
+		c.runChecked(t, holdoverDuration+checkInterval)
+		for _, node := range wrong {
+			node.partition = 1
+		}
+		c.runChecked(t, holdoverDuration/2)
+		for _, node := range wrong {
+			node.wallOffset, node.partition = 0, 0
+		}
+		c.runChecked(t, time.Second)
+		require.Empty(t, c.listUnverified())
+	}
+}
+
+func TestSeriesOfSmallStepsIsOneStep(t *testing.T) {
+	for _, step := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, -500 * time.Millisecond} {
+		c := newZonedCluster(1, 1, 1)
+		setWallOffsets(c.nodes[:1], -200*time.Millisecond)
+		setWallOffsets(c.nodes[2:], 200*time.Millisecond)
+		c.run(holdoverDuration)
+		for range 40 {
+			for _, node := range c.nodes {
+				node.wallOffset += step
+				c.run(queryInterval)
+				require.True(t, node.Read().IsUnverified || node.getError().Abs() < 2*testMaxClockSkew, "%s after steps of %s", node.getError(), step)
+			}
+		}
+		c.run(holdoverDuration + time.Second)
+		require.Equal(t, 40*step, c.nodes[1].getError())
+	}
+}
+
+func TestCommonDriftIsFollowed(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	for offset := time.Duration(0); offset < 5*time.Second; offset += 20 * time.Millisecond {
+		c.stepAll(offset)
+		c.run(time.Second)
+		require.Equal(t, offset, c.nodes[0].getError())
+	}
+}

@@ -50,7 +50,8 @@ func (p *poll) hasSameWall(a answer) bool { return a.wall.Admits(p.offset, p.max
 
 // followsWall reports whether a node stamps with the time of the local wall clock. One in a holdover does not, however slow its answer.
 func (p *poll) followsWall(a answer) bool {
-	return a.hasTime && a.accepted.Admits(p.offset, p.maxSkew) && (!a.hasStepped || !p.hasSameWall(a))
+	hasStepped := (a.accepted.Low - a.wall.Low).Abs() > p.maxSkew
+	return a.hasTime && a.accepted.Admits(p.offset, p.maxSkew) && (!hasStepped || !p.hasSameWall(a))
 }
 
 func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
@@ -108,18 +109,26 @@ func (p *poll) findHeldOffset(own time.Duration) time.Duration {
 	if own != 0 && p.isQuorum(p.compareTimes(own)) {
 		return own
 	}
+	if median := p.findMedianOffset(p.contradictsWall); median != 0 && p.isQuorum(p.compareTimes(median)) {
+		return median
+	}
+	return 0
+}
+
+// findMedianOffset returns the median accepted offset of the matching answers, or 0.
+func (p *poll) findMedianOffset(matches func(answer) bool) time.Duration {
 	var offsets []time.Duration
 	for _, answer := range p.answers {
 		// The error of a slow answer would stay in this node's timestamps.
-		if p.contradictsWall(answer) && answer.accepted.High-answer.accepted.Low <= p.maxSkew/2 {
+		if matches(answer) && answer.accepted.High-answer.accepted.Low <= p.maxSkew/2 {
 			offsets = append(offsets, answer.accepted.Low)
 		}
 	}
-	slices.Sort(offsets)
-	if len(offsets) > 0 && p.isQuorum(p.compareTimes(offsets[len(offsets)/2])) {
-		return offsets[len(offsets)/2]
+	if len(offsets) == 0 {
+		return 0
 	}
-	return 0
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
 }
 
 // getRemainingHoldover returns the time until the first node will have had the local wall clock for holdoverDuration.

@@ -17,10 +17,10 @@ const sampleSize = 12
 // measurement is one node's answer to a query that was sent at askedAt.
 type measurement struct {
 	askedAt time.Duration
-	// accepted is the time that the node stamps with, if hasTime. It equals wall unless hasStepped.
-	wall, accepted      hlc.OffsetEstimate
-	hasTime, hasStepped bool
-	stableDuration      time.Duration
+	// accepted is the time that the node stamps with, if hasTime, without its recent steps.
+	wall, accepted hlc.OffsetEstimate
+	hasTime        bool
+	stableDuration time.Duration
 }
 
 func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) measurement {
@@ -29,7 +29,7 @@ func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now
 		askedAt:  askedAt,
 		wall:     hlc.EstimateOffset(time.Duration(answer.Wall), roundTrip, now),
 		accepted: hlc.EstimateOffset(time.Duration(answer.Accepted), roundTrip, now),
-		hasTime:  !answer.HasNoTime, hasStepped: answer.Accepted != answer.Wall, stableDuration: time.Duration(answer.StableDuration),
+		hasTime:  !answer.HasNoTime, stableDuration: time.Duration(answer.StableDuration),
 	}
 }
 

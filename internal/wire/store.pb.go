@@ -594,11 +594,11 @@ func (x *SnapshotPart) GetIsLast() bool {
 type ClockMessage_Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
-	// The wall clock without a step that the sender's timestamps do not follow.
+	// The wall clock without its recent steps. The sender stamps with it if the two differ by more than the skew bound.
 	Accepted int64 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// The sender stamps with no time, so accepted is only its wall clock.
 	HasNoTime bool `protobuf:"varint,3,opt,name=has_no_time,json=hasNoTime,proto3" json:"has_no_time,omitempty"`
-	// For how long the sender has been running without a step of wall or a failed check.
+	// For how long the sender has been running without a step of wall or a disputed check.
 	StableDuration int64 `protobuf:"varint,4,opt,name=stable_duration,json=stableDuration,proto3" json:"stable_duration,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
