@@ -83,7 +83,8 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 	if p.isRefuted(agreeing, disagreeing) {
 		t.isVerified, c.nextCheckAt = false, now.Monotonic+p.getRetryInterval()
 		if p.isRefuted(p.compareTimes(t.acceptedOffset)) {
-			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = 0, 0, 0
+			// The node keeps the time that refuted it. Otherwise a partition would leave its wall clock uncontested.
+			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findHeldOffset(0), 0, 0
 		}
 		return
 	}

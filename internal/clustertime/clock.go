@@ -65,7 +65,7 @@ type timeline struct {
 	// isVerified is set if the last conclusive check passed.
 	isVerified bool
 	// verifiedOffset is that of the last check that passed. acceptedOffset follows it at the rate of a drift, except in a holdover.
-	// Both are 0 on a node without a time: before its first check has passed, and after the cluster has refuted its time.
+	// acceptedOffset is 0 on a node without a time: before its first conclusive check, and after nodes with no common time have refuted it.
 	verifiedOffset, acceptedOffset time.Duration
 	// heldCorrection is acceptedOffset less verifiedOffset in a holdover, and otherwise 0.
 	heldCorrection time.Duration

@@ -205,3 +205,18 @@ func TestCommonDriftIsFollowed(t *testing.T) {
 		require.Equal(t, offset, c.nodes[0].getError())
 	}
 }
+
+func TestRefutedNodesKeepTheClusterTimeInAPartition(t *testing.T) {
+	c := newZonedCluster(2, 2, 11)
+	wrong := c.nodes[:4]
+	setWallOffsets(wrong, time.Hour)
+	for _, node := range wrong {
+		node.restart()
+	}
+	c.runChecked(t, checkInterval)
+	for _, node := range wrong {
+		node.partition = 1
+	}
+	c.runChecked(t, holdoverDuration+checkInterval)
+	require.Empty(t, c.listUnverified())
+}
