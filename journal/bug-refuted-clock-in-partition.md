@@ -4,7 +4,7 @@
 
 **Cause.** A refuted node had no time. Two of three zones are a quorum, and nothing in it contested their wall clocks.
 
-**Fix.** A refuted node keeps the time that a quorum stamps with, as a node does whose clock steps while it runs. It stays unverified until a quorum shares its wall clock, and then stamps with the kept time.
+**Fix.** A refuted node keeps the time of the nodes that refuted it, as a node does whose clock steps while it runs. It stays unverified until a quorum shares its wall clock, and then stamps with the kept time.
 
 **Test.** `TestRefutedNodesKeepTheClusterTimeInAPartition` fails without the fix.
 

@@ -84,7 +84,7 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 		t.isVerified, c.nextCheckAt = false, now.Monotonic+p.getRetryInterval()
 		if p.isRefuted(p.compareTimes(t.acceptedOffset)) {
 			// The node keeps the time that refuted it. Otherwise a partition would leave its wall clock uncontested.
-			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findHeldOffset(0), 0, 0
+			t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0
 		}
 		return
 	}

@@ -115,6 +115,15 @@ func (p *poll) findHeldOffset(own time.Duration) time.Duration {
 	return 0
 }
 
+// findRefutingOffset returns the offset with which enough nodes stamp to refute any other, or 0.
+func (p *poll) findRefutingOffset() time.Duration {
+	median := p.findMedianOffset(func(a answer) bool { return a.hasTime })
+	if same, other := p.compareTimes(median); p.isRefuted(other, same) {
+		return median
+	}
+	return 0
+}
+
 // findMedianOffset returns the median accepted offset of the matching answers, or 0.
 func (p *poll) findMedianOffset(matches func(answer) bool) time.Duration {
 	var offsets []time.Duration
