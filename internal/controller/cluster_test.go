@@ -120,11 +120,11 @@ func TestDirectoryIsSentInBoundedPagesAndThenOnlyChanges(t *testing.T) {
 func TestAmendingReportNeedsItsBase(t *testing.T) {
 	plan := makePlan(t, 3, 1, 1, 1)
 	c, reports := loadPlan(plan, 1), makeReports(plan)
-	amendment := &wire.NodeReport{Node: plan.Nodes[1], Sequence: 1, BaseSequence: 1, StoppedShardIds: []uint64{reports[1].Serving[0].Route.Shard.ShardId}}
+	amendment := &wire.NodeReport{Node: plan.Nodes[1], Sequence: 1, BaseSequence: 1, ClockHealthy: true, StoppedShardIds: []uint64{reports[1].Serving[0].Route.Shard.ShardId}}
 	last, _ := sendReports(t, c, startTime, amendment)
 	require.True(t, last.NeedsCompleteReport)
 	sendReports(t, c, startTime, reports...)
-	last, _ = sendReports(t, c, startTime, amendment, &wire.NodeReport{Node: plan.Nodes[0], Sequence: 1, BaseSequence: 1})
+	last, _ = sendReports(t, c, startTime, amendment, &wire.NodeReport{Node: plan.Nodes[0], Sequence: 1, BaseSequence: 1, ClockHealthy: true})
 	require.False(t, last.NeedsCompleteReport)
 	requireShardCounts(t, c.getStatus(startTime), 1, 0)
 }

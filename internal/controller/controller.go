@@ -38,6 +38,8 @@ type Store interface {
 	ListReplicas() []store.ReplicaStatus
 	SetSafePoint(safePoint hlc.Timestamp, holds []store.Hold, exact store.ExactHolds)
 	HasCaughtUp() bool
+	GetReplication(ctx context.Context, node, voter keyspace.NodeID) (*wire.NodeReplication, error)
+	HasLease(ctx context.Context, id keyspace.ShardID, term uint64) bool
 	ReadMonotonic() time.Duration
 	ConfirmSafePoint(askedAt, age time.Duration)
 	ObserveDescriptor(*wire.Descriptor)

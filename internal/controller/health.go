@@ -51,13 +51,14 @@ type summary struct {
 	clocks clockRange
 }
 
-func describeNodeHealth(entry *nodeEntry, now time.Time) *wire.NodeHealth {
+func describeNodeHealth(entry *nodeEntry, found *evidence, now time.Time) *wire.NodeHealth {
 	metrics := entry.report.GetMetrics()
 	if metrics == nil || !entry.isLive(now) {
 		return nil
 	}
+	headroom := found.getAnswer(keyspace.NodeID(entry.node.Id)).GetLowestHeadroom(time.Duration(metrics.CeilingHeadroomMs) * time.Millisecond)
 	return &wire.NodeHealth{
-		MaxClockSkewMs: metrics.MaxClockSkewMs, CeilingHeadroomMs: metrics.CeilingHeadroomMs, GarbageWriteCount: metrics.GarbageWriteCount,
+		MaxClockSkewMs: metrics.MaxClockSkewMs, CeilingHeadroomMs: headroom.Milliseconds(), GarbageWriteCount: metrics.GarbageWriteCount,
 		RequestRate: sumRates(metrics.ReadRates) + sumRates(metrics.WriteRates), DiskFull: entry.report.DiskFull,
 		Degradation: metrics.Degradation, CatchingUp: entry.report.CatchingUp, Disk: metrics.Disk,
 	}
@@ -149,13 +150,13 @@ func describeSkewBounds(nodesBySkew map[int64][]uint64) string {
 }
 
 // listNotableShards returns the first unavailable shards, and the serving ones with the highest request rates.
-func (c *cluster) listNotableShards(now time.Time) (unavailable, hot []*wire.ShardSummary, handoverCount uint64) {
+func (c *cluster) listNotableShards(found *evidence, now time.Time) (unavailable, hot []*wire.ShardSummary, handoverCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var active []*shardEntry
 	for _, shard := range c.shards {
 		switch {
-		case c.isServing(shard, now):
+		case c.findServingLeader(shard, found, now) != 0:
 			if shard.load.rate > 0 {
 				active = append(active, shard)
 			}
@@ -242,16 +243,28 @@ func (s *session) summarizeNodes(now time.Time) summary {
 	return current
 }
 
-func (s *session) getStatus(ctx context.Context, includesHistory bool) *wire.ClusterStatus {
+func (s *session) getStatus(ctx context.Context, includesHistory bool) (*wire.ClusterStatus, error) {
+	found, err := s.awaitEvidence(ctx)
+	if err != nil {
+		return nil, err
+	}
 	now := s.config.Runtime.Now()
-	status, current := s.cluster.getStatus(now), s.summarizeNodes(now)
-	current.UnavailableShards, current.HotShards, current.HandoverShardCount = s.cluster.listNotableShards(now)
+	status, current := s.cluster.buildStatus(found, now), s.summarizeNodes(now)
+	current.UnavailableShards, current.HotShards, current.HandoverShardCount = s.cluster.listNotableShards(found, now)
 	current.RetentionMs = time.Duration(s.limits.getSettings().GetRetentionNs()).Milliseconds()
 	current.LargestShards = s.cluster.listLargestShards()
 	s.describeTenants(ctx, current.ClusterHealth, s.monitor.completeHealth(current, includesHistory, now))
 	status.Health, status.ClusterVersion = current.ClusterHealth, s.encodeClusterVersion()
 	AssessHealth(status)
-	return status
+	return status, s.checkLeadership(ctx)
+}
+
+// checkLeadership fails if another controller has taken over, as after a pause of this process. This one then has only old reports.
+func (s *session) checkLeadership(ctx context.Context) error {
+	if s.config.Store.HasLease(ctx, keyspace.CatalogShard, s.term) {
+		return nil
+	}
+	return s.catalog.CheckEpoch(ctx)
 }
 
 func (s *session) sampleHealth(context.Context) error {

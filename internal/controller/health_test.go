@@ -43,14 +43,14 @@ func TestHealthOfLargeClusterIsBounded(t *testing.T) {
 	}
 	reports[599].Metrics.MaxClockSkewMs = 500
 	sendReports(t, c, startTime, reports...)
-	_, hot, _ := c.listNotableShards(startTime)
+	_, hot, _ := c.listNotableShards(nil, startTime)
 	require.Len(t, hot, maxListedShards)
 	require.EqualValues(t, 4001, hot[0].ShardId)
 
 	later := startTime.Add(computeNodeTimeout(maxReportInterval))
 	sendReports(t, c, later, reports[100:]...)
 	c.shardsByID[reports[0].Serving[0].Route.Shard.ID()].transferredAt = later
-	unavailable, _, handoverCount := c.listNotableShards(later)
+	unavailable, _, handoverCount := c.listNotableShards(nil, later)
 	require.EqualValues(t, 1, handoverCount)
 	require.Len(t, unavailable, maxListedShards)
 	current := c.summarizeNodes(later)

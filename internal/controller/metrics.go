@@ -40,6 +40,7 @@ func (m *metricsSampler) getMetrics(config *AgentConfig, replicas []store.Replic
 		ReadRates: computeBucketRates(m.stats.ReadLatency, stats.ReadLatency, elapsed), WriteRates: computeBucketRates(m.stats.WriteLatency, stats.WriteLatency, elapsed),
 		OverloadedRate: float32(float64(stats.OverloadedRequests-m.stats.OverloadedRequests) / elapsed.Seconds()),
 		LogStalled:     now.Sub(m.syncedAt) >= logStallTimeout, TimeCorrectionMs: stats.TimeCorrection.Milliseconds(), HasSkewedPeer: stats.HasSkewedPeer,
+		StallMs: stats.Stall.Milliseconds(),
 	}
 	if config.ReadCPUTime != nil {
 		cpuTime, busyTime := config.ReadCPUTime()

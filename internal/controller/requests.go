@@ -31,7 +31,8 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		return s.getSafePoint(ctx, keyspace.TenantID(operation.GetSafePoint.TenantId), after)
 	case *wire.ControlRequest_GetStatus:
 		s.awaitFirstReports(ctx)
-		return &wire.ControlResponse{Status: s.getStatus(ctx, operation.GetStatus.GetIncludeHistory())}, nil
+		status, err := s.getStatus(ctx, operation.GetStatus.GetIncludeHistory())
+		return &wire.ControlResponse{Status: status}, err
 	case *wire.ControlRequest_GetTenantRate:
 		return &wire.ControlResponse{TenantRate: s.tenants.getRate(operation.GetTenantRate.GetTenantId())}, nil
 	case *wire.ControlRequest_GetSettings:
@@ -40,7 +41,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_ListShards:
 		s.awaitFirstReports(ctx)
 		directory, loads := s.cluster.getDirectory(true)
-		return &wire.ControlResponse{Directory: directory, ShardLoads: loads}, nil
+		return &wire.ControlResponse{Directory: directory, ShardLoads: loads}, s.checkLeadership(ctx)
 	case *wire.ControlRequest_SplitShard:
 		route, err := s.splitShard(ctx, operation.SplitShard)
 		return &wire.ControlResponse{Directory: &wire.Directory{Routes: []*wire.Route{route}}}, err

@@ -24,6 +24,8 @@ const (
 // session is the controller's state for one epoch of the catalog.
 type session struct {
 	config      Config
+	term        uint64
+	evidence    evidenceCollector
 	catalog     *catalog.Catalog
 	cluster     *cluster
 	placer      placer
@@ -62,7 +64,7 @@ func startSession(ctx context.Context, config Config, term uint64) (*session, er
 	if stored.silences, err = acquired.ReadSilences(ctx); err != nil {
 		return nil, err
 	}
-	started := &session{config: config, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
+	started := &session{config: config, term: term, catalog: acquired, cluster: newCluster(config, stored, config.Runtime.Now()), storedSilences: stored.silences}
 	started.placer = placer{cluster: started.cluster, lastInitialShard: acquired.LastInitialShard()}
 	started.monitor.gcInterval = config.GCInterval
 	settings, err := started.readSettings(ctx)

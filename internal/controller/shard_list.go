@@ -46,3 +46,12 @@ func (l shardList) countGaps() (count int) {
 	}
 	return count
 }
+
+// hasGapAfter reports whether no known shard starts at the end of the shard at index.
+func (l shardList) hasGapAfter(index int) bool {
+	var next keyspace.Key
+	if index+1 < len(l) {
+		next = l[index+1].route.Shard.StartKey
+	}
+	return !bytes.Equal(l[index].route.Shard.EndKey, next)
+}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,9 +28,12 @@ func (c *cluster) isAwaitingReports(now time.Time) bool {
 		slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool { return !entry.isRetired && entry.report == nil })
 }
 
-// getStatus counts a shard as unavailable, and a replica as missing, unless a recent report shows otherwise.
+// getStatus is buildStatus from the last reports alone.
+func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus { return c.buildStatus(nil, now) }
+
+// buildStatus counts a shard as unavailable, and a replica as missing, unless found shows otherwise.
 // A gap in the directory is at least one unavailable shard.
-func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
+func (c *cluster) buildStatus(found *evidence, now time.Time) *wire.ClusterStatus {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
@@ -41,19 +45,19 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 				affectedShards[id] = append(affectedShards[id], shard.route.Shard.ShardId)
 			}
 		}
-		if c.isServing(shard, now) {
-			leaderCounts[shard.route.LeaderNodeId]++
+		if leader := c.findServingLeader(shard, found, now); leader != 0 {
+			leaderCounts[leader]++
 		} else {
 			status.UnavailableShardCount++
 		}
-		if c.isUnderReplicated(shard.route.Shard, now) {
+		if c.isUnderReplicated(shard, found, now) {
 			status.UnderReplicatedShardCount++
 		}
 	}
 	for _, entry := range c.nodes {
 		if c.isListed(entry) {
 			status.Nodes = append(status.Nodes, &wire.NodeStatus{
-				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode, Health: describeNodeHealth(entry, now),
+				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode, Health: describeNodeHealth(entry, found, now),
 				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(), ClusterVersion: entry.report.GetClusterVersion(),
 				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
 				AffectedShardIds: affectedShards[entry.node.Id],
@@ -63,24 +67,21 @@ func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus {
 	return status
 }
 
-// isUnderReplicated counts the live voters that the shard will keep, on nodes that have caught up. A dead voter counts against the
-// shard until it is removed: before that, a replica may still need a majority of the old configuration.
-func (c *cluster) isUnderReplicated(descriptor *wire.Descriptor, now time.Time) bool {
-	liveCount := 0
+// isUnderReplicated reports whether a voter does not count, or the shard will keep too few. A dead replica counts
+// against the shard until it is removed: before that, another may still need a majority of the old configuration.
+func (c *cluster) isUnderReplicated(shard *shardEntry, found *evidence, now time.Time) bool {
+	descriptor, lastingCount := cmp.Or(found.getLeaderView(shard).GetRoute().GetShard(), shard.route.Shard), 0
 	for _, replica := range descriptor.Replicas {
-		isLive := c.nodesByID[replica.Node()].isLive(now)
-		switch replica.Role {
-		case wire.Role_ROLE_VOTER, wire.Role_ROLE_INCOMING:
-			if isLive && !c.nodesByID[replica.Node()].report.CatchingUp {
-				liveCount++
-			}
-		case wire.Role_ROLE_OUTGOING, wire.Role_ROLE_DEPARTING:
-			if !isLive {
-				return true
-			}
+		switch {
+		case replica.IsVoter() && !c.isVoterCounted(shard, replica.Node(), found, now):
+			return true
+		case replica.Role == wire.Role_ROLE_DEPARTING && !c.nodesByID[replica.Node()].isLive(now):
+			return true
+		case replica.IsLastingVoter():
+			lastingCount++
 		}
 	}
-	return liveCount < c.getExpectedVoterCount(descriptor)
+	return lastingCount < c.getExpectedVoterCount(descriptor)
 }
 
 // getDirectory returns the nodes, and in key order the route and the load of the catalog or of every shard.

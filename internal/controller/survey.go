@@ -92,7 +92,7 @@ func (s *Survey) GetStatus() *wire.ClusterStatus {
 	status.CatalogUnavailable, status.Health = true, &wire.ClusterHealth{
 		Warnings: []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
 	}
-	status.Health.UnavailableShards, _, _ = c.listNotableShards(s.takenAt)
+	status.Health.UnavailableShards, _, _ = c.listNotableShards(nil, s.takenAt)
 	AssessHealth(status)
 	return status
 }

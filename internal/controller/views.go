@@ -32,7 +32,12 @@ func (p *placer) buildNodeViews(now time.Time) []nodeView {
 func (p *placer) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 	c := p.cluster
 	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone, mode: n.mode, isFilling: n.isFilling, hasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
-	switch {
+	switch stall := time.Duration(n.report.GetMetrics().GetStallMs()) * time.Millisecond; {
+	// Reports need no disk. A node whose disk hangs is as useless as one that is down.
+	case n.isLive(now) && stall >= max(logStallTimeout, c.repairDelay):
+		view.state = nodeDead
+	case n.isLive(now) && stall >= logStallTimeout:
+		view.state = nodeSilent
 	case n.isLive(now):
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
 		view.isDegraded = n.report.Metrics.GetDegradation() != nil

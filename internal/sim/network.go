@@ -18,6 +18,8 @@ const (
 	preemptionRate = 0.1
 	// frameHeaderFieldCount is the number of varints that start each frame of package store.
 	frameHeaderFieldCount = 3
+	// snapshotFrameKind is the first of them in a part of a snapshot.
+	snapshotFrameKind = 4
 )
 
 // Link is one direction between two nodes. A script may change it at any time.
@@ -140,7 +142,7 @@ func (n *peerNetwork) Call(ctx context.Context, to keyspace.NodeID, payload []by
 
 // dropsSnapshotPart applies DropsSnapshot to the first part of a transfer.
 func (n *Node) dropsSnapshotPart(frame []byte) bool {
-	if n.DropsSnapshot == nil {
+	if n.DropsSnapshot == nil || frame[0] != snapshotFrameKind {
 		return false
 	}
 	for range frameHeaderFieldCount {

@@ -4,26 +4,74 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/shard"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// leaderlessTimeout bounds how long a replica that has met no leader keeps HasCaughtUp false.
-const leaderlessTimeout = 10 * time.Second
+// catchUpRetryInterval separates two rounds of requests to the leaders.
+const catchUpRetryInterval = 100 * time.Millisecond
 
-// HasCaughtUp reports whether every replica has applied what was committed when it met its first leader in this run.
+// HasCaughtUp reports whether each of the node's voters has been current in this run: see replication.go.
 // Until then, stopping another node can block writes. It never returns to false.
 func (s *Store) HasCaughtUp() bool { return s.hasCaughtUp.Load() }
 
-func (s *Store) tickCatchUp(now hlc.Reading) {
-	if s.hasCaughtUp.Load() {
-		return
+// awaitCatchUp returns once it has set hasCaughtUp, or the store has stopped.
+func (s *Store) awaitCatchUp() {
+	for wasCurrent := map[keyspace.ShardID]bool{}; ; {
+		interval := tickInterval
+		if !s.isBehindLocally() {
+			if s.confirmVoters(wasCurrent) && !s.isBehindLocally() {
+				s.hasCaughtUp.Store(true)
+				return
+			}
+			interval = catchUpRetryInterval
+		}
+		if s.config.Runtime.Sleep(s.ctx, interval) != nil {
+			return
+		}
 	}
+}
+
+// isBehindLocally reports whether a snapshot is in progress, or a voter is unconfirmed or has yet to apply what its first leader had committed.
+func (s *Store) isBehindLocally() bool {
 	// A replica is not listed while a snapshot replaces it, but it keeps its claim.
 	replicas := s.registry.list()
-	isBehind := len(replicas) < s.claims.count() || s.receiver.isReceiving() || slices.ContainsFunc(replicas, func(replica *shard.Replica) bool {
+	return len(replicas) < s.claims.count() || s.receiver.isReceiving() || slices.ContainsFunc(replicas, func(replica *shard.Replica) bool {
 		status := replica.Status()
-		return !status.HasCaughtUp && (status.HasMetLeader || now.Monotonic-s.startedAt < leaderlessTimeout)
+		return s.isVoter(status) && (!status.HasCaughtUp || status.Recovery != nil)
 	})
-	s.hasCaughtUp.Store(!isBehind)
+}
+
+func (s *Store) isVoter(status *shard.Status) bool {
+	return status.Descriptor.FindByNode(s.config.Node).IsVoter()
+}
+
+// confirmVoters adds the shards in which this node is current to wasCurrent. It reports whether that now has every shard with a voter
+// here. The peers name those of which the node has no replica yet, such as one that split off while it was down.
+func (s *Store) confirmVoters(wasCurrent map[keyspace.ShardID]bool) bool {
+	nodes, results := s.getPeerReplications(s.ctx)
+	var required []keyspace.ShardID
+	for _, result := range results {
+		for _, led := range result.GetLedShards() {
+			id := keyspace.ShardID(led.GetRoute().GetShard().GetShardId())
+			required, wasCurrent[id] = append(required, id), wasCurrent[id] || led.IsCurrent(s.config.Node)
+		}
+		for _, id := range result.GetOtherShardIds() {
+			required = append(required, keyspace.ShardID(id))
+		}
+	}
+	for _, replica := range s.registry.list() {
+		if status := replica.Status(); s.isVoter(status) {
+			id := status.Descriptor.ID()
+			required, wasCurrent[id] = append(required, id), wasCurrent[id] || isUnsupportedBy(status.Leader, nodes, results)
+		}
+	}
+	return !slices.ContainsFunc(required, func(id keyspace.ShardID) bool { return !wasCurrent[id] })
+}
+
+// isUnsupportedBy reports whether node runs a build of cluster version 2. Its followers have only their own view.
+func isUnsupportedBy(node keyspace.NodeID, nodes []keyspace.NodeID, results []*wire.NodeReplication) bool {
+	index := slices.Index(nodes, node)
+	return index >= 0 && results[index].GetIsUnsupported()
 }

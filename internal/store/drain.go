@@ -13,7 +13,7 @@ import (
 func (s *Store) Drain(ctx context.Context) error {
 	s.isDraining.Store(true)
 	s.tickWorkers()
-	for slices.ContainsFunc(s.registry.list(), s.isStillNeeded) {
+	for slices.ContainsFunc(s.registry.list(), s.isStillNeeded) || s.isNeededForMajority(ctx) {
 		if err := s.config.Runtime.Sleep(ctx, tickInterval); err != nil {
 			return err
 		}
@@ -28,5 +28,26 @@ func (s *Store) isStillNeeded(replica *shard.Replica) bool {
 	return status.IsActive && slices.ContainsFunc(status.Descriptor.Replicas, func(member *wire.Replica) bool {
 		peer := peers.GetPeer(member.Node())
 		return member.IsVoter() && peer.IsAlive() && !peer.IsDraining && (status.IsLeader || status.Leader == 0 || peer.IsCatchingUp)
+	})
+}
+
+// isNeededForMajority reports whether some shard's other voters are a majority on running nodes, but not yet a current one.
+func (s *Store) isNeededForMajority(ctx context.Context) bool {
+	nodes, results := s.getPeerReplications(ctx)
+	led, peers := wire.LedShards{}, s.peers.Snapshot()
+	for _, result := range results {
+		led.Add(result)
+	}
+	isRunning := func(member *wire.Replica) bool {
+		peer := peers.GetPeer(member.Node())
+		return peer.IsAlive() && !peer.IsDraining
+	}
+	return slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool {
+		status := replica.Status()
+		isCurrent := func(member *wire.Replica) bool {
+			return isRunning(member) && led[status.Descriptor.ID()].IsCurrent(member.Node())
+		}
+		return status.IsActive && s.isVoter(status) && !isUnsupportedBy(status.Leader, nodes, results) &&
+			status.Descriptor.HasQuorum(isRunning) && !status.Descriptor.HasQuorum(isCurrent)
 	})
 }

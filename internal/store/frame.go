@@ -28,6 +28,8 @@ const (
 	frameSnapshot
 	// frameClock holds a wire.ClockMessage.
 	frameClock
+	// frameReplication holds a wire.ReplicationRequest. It is the payload of a call.
+	frameReplication
 )
 
 // envelope is a message with its shard and the other node.

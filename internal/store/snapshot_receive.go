@@ -91,10 +91,13 @@ func (r *snapshotReceiver) abortIdle(now time.Duration) {
 
 func (r *snapshotReceiver) abortAll() { r.abortIdle(math.MaxInt64) }
 
-// HandleCall takes one part of a snapshot from a peer's Call.
-func (s *Store) HandleCall(_ context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
+// HandleCall takes a replication request or one part of a snapshot from a peer's Call.
+func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
 	reader := frameReader{remaining: payload}
 	kind, origin := reader.readHeader()
+	if reader.err == nil && kind == frameReplication {
+		return s.answerReplicationRequest(ctx, reader.remaining)
+	}
 	var part wire.SnapshotPart
 	if err := errors.Join(reader.err, part.UnmarshalVTUnsafe(reader.remaining)); err != nil || kind != frameSnapshot {
 		return nil, errors.Join(fmt.Errorf("the call of kind %d is not a snapshot part", kind), err)

@@ -44,6 +44,8 @@ type Stats struct {
 	ReadLatency, WriteLatency Histogram
 	// CeilingHeadroom is how far the node's best grant is above the timestamps in use. Requests wait once it is negative.
 	CeilingHeadroom time.Duration
+	// Stall is how long the log's sync or a worker's cycle has been in progress, or 0 up to diskStallTimeout.
+	Stall time.Duration
 	// TimeCorrection is the time that the node stamps with, less its clock.
 	TimeCorrection time.Duration
 	// HasSkewedPeer is set while the clock of a live peer is beyond the bound of the local one.
@@ -63,6 +65,15 @@ func (s *Store) Stats() Stats {
 		Requests: c.requests.Load(), OverloadedRequests: c.overloadedRequests.Load(),
 		VersionsRemoved: c.versionsRemoved.Load(), LogSyncs: c.logSyncs.Load(), MessagesSent: c.messagesSent.Load(), ValueFilesCleaned: c.valueFilesCleaned.Load(),
 		SnapshotsSent: c.snapshotsSent.Load(), SnapshotsInstalled: c.snapshotsInstalled.Load(), SnapshotBytesSent: c.snapshotBytesSent.Load(),
+	}
+	stall := s.syncer.getSyncAge(now)
+	for _, w := range s.workers {
+		if startedAt := time.Duration(w.cycleStartedAt.Load()); startedAt != 0 {
+			stall = max(stall, now.Monotonic-startedAt)
+		}
+	}
+	if stall > diskStallTimeout {
+		stats.Stall = stall
 	}
 	for _, replica := range s.registry.list() {
 		descriptor := replica.Status().Descriptor

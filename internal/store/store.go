@@ -104,7 +104,7 @@ type Store struct {
 	tasks      *task.Group
 	isFailed   atomic.Bool
 	isDraining atomic.Bool
-	// hasCaughtUp is set permanently once every replica has applied what was committed when it met its leader.
+	// hasCaughtUp is set permanently by awaitCatchUp.
 	hasCaughtUp atomic.Bool
 
 	workers       []*worker
@@ -189,6 +189,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.tasks.Go(s.awaitCatchUp)
 	s.runPeriodically(idleWorkerTickInterval, s.ticker.start)
 	s.runPeriodically(lease.HeartbeatInterval, func() { s.heartbeats.sendHeartbeats(heartbeatPeriodic) })
 	s.runPeriodically(min(config.GCInterval, maintenanceInterval), s.sweeper.sweepReplicas)

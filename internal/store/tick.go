@@ -38,7 +38,6 @@ func (t *ticker) tick(interval time.Duration) {
 	}
 	s.tickHealth(now, interval)
 	s.safePoints.advance(now.Monotonic)
-	s.tickCatchUp(now)
 	version := s.peers.Snapshot().Version
 	isDue := version != t.tickedVersion || now.Monotonic-t.tickedAllAt >= idleWorkerTickInterval
 	if isDue {

@@ -37,3 +37,13 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="DriftproofCeilingExhausted", instance="b"}', value: 1}
+  # A restart leaves shards under-replicated for a few minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'driftproof_under_replicated_shards{instance="a"}', values: 0x5 3x4 0x10}
+      - {series: 'driftproof_under_replicated_shards{instance="b"}', values: 0x5 3x15}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[20m]))
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="DriftproofShardsUnderReplicated", instance="b"}', value: 1}

@@ -20,6 +20,8 @@ type Stats struct {
 	ReplicaCount, LeaderCount int
 	// LeaderlessCount counts the replicas that know no live leader.
 	LeaderlessCount int
+	// UnderReplicatedCount counts the shards that the node leads, and that have a voter that is not current.
+	UnderReplicatedCount int
 	// Watermark is the lowest of the shards that the node leads, or 0 if it leads none.
 	Watermark      hlc.Timestamp
 	ClockOffset    time.Duration
@@ -58,6 +60,16 @@ func (c *incarnation) fillStats(stats *Stats) {
 			}
 		} else if replica.Route.GetLeaderNodeId() == 0 {
 			stats.LeaderlessCount++
+		}
+	}
+	if replication, err := c.store.GetReplication(c.tasks.ctx, c.id, 0); err != nil {
+		stats.UnderReplicatedCount = stats.LeaderCount
+	} else {
+		stats.CeilingHeadroom = replication.GetLowestHeadroom(stats.CeilingHeadroom)
+		for _, led := range replication.LedShards {
+			if led.HasMissingVoter() {
+				stats.UnderReplicatedCount++
+			}
 		}
 	}
 	engine := c.engine.Metrics()

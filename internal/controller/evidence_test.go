@@ -1,0 +1,54 @@
+package controller
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// GetReplication finds every voter current.
+func (n *testNode) GetReplication(_ context.Context, node, _ keyspace.NodeID) (*wire.NodeReplication, error) {
+	result := &wire.NodeReplication{CanGrant: true}
+	n.shards.Update(func(shards []*catalogtest.Shard) {
+		for _, shard := range shards {
+			if shard.Route.LeaderNodeId == uint64(node) {
+				led := &wire.ShardReplication{Route: shard.Route}
+				for _, replica := range shard.Route.Shard.Replicas {
+					led.CurrentNodeIds = append(led.CurrentNodeIds, replica.NodeId)
+				}
+				result.LedShards = append(result.LedShards, led)
+			}
+		}
+	})
+	return result, nil
+}
+
+func (n *testNode) HasLease(context.Context, keyspace.ShardID, uint64) bool { return false }
+
+func TestLostVoterBeyondTheReplicationFactorIsMissing(t *testing.T) {
+	plan := makePlan(t, 1, 2, 2, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	sendReports(t, c, startTime, reports...)
+	shard := c.shards[0]
+	require.Len(t, shard.route.Shard.Replicas, 5)
+	require.False(t, c.isUnderReplicated(shard, nil, startTime))
+	c.mergeNode(&wire.NodeRecord{Node: plan.Nodes[4], Retired: true, Lost: true, Version: 1}, startTime)
+	require.Equal(t, 3, getReplicationFactor(keyspace.CatalogShard, c.nodeCount))
+	require.True(t, c.isUnderReplicated(shard, nil, startTime))
+}
+
+func TestShardsOfAnOlderBuildAreJudgedByReports(t *testing.T) {
+	plan := makePlan(t, 2, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	sendReports(t, c, startTime, reports...)
+	older := &wire.NodeReplication{IsUnsupported: true}
+	found := &evidence{answers: map[keyspace.NodeID]*wire.NodeReplication{1: older, 2: older, 3: older}}
+	requireShardCounts(t, c.buildStatus(found, startTime), 0, 0)
+	delete(found.answers, 3)
+	requireShardCounts(t, c.buildStatus(found, startTime), 0, 3)
+}

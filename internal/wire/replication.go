@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+// IsCurrent reports whether the shard has a current voter on node. r may be nil.
+func (r *ShardReplication) IsCurrent(node keyspace.NodeID) bool {
+	return slices.Contains(r.GetCurrentNodeIds(), uint64(node))
+}
+
+// HasMissingVoter reports whether some voter is not current.
+func (r *ShardReplication) HasMissingVoter() bool {
+	return slices.ContainsFunc(r.Route.Shard.Replicas, func(member *Replica) bool { return member.IsVoter() && !r.IsCurrent(member.Node()) })
+}
+
+// GetLowestHeadroom returns the lowest ceiling headroom of the shards that the node leads, or fallback if there is none. n may be nil.
+func (n *NodeReplication) GetLowestHeadroom(fallback time.Duration) time.Duration {
+	lowest := fallback
+	for index, led := range n.GetLedShards() {
+		if headroom := time.Duration(led.CeilingHeadroomMs) * time.Millisecond; index == 0 || headroom < lowest {
+			lowest = headroom
+		}
+	}
+	return lowest
+}
+
+// LedShards holds, for each shard, the view of the leader with the highest term.
+type LedShards map[keyspace.ShardID]*ShardReplication
+
+// Add merges the shards that one node leads. node may be nil.
+func (l LedShards) Add(node *NodeReplication) {
+	for _, led := range node.GetLedShards() {
+		if descriptor := led.GetRoute().GetShard(); descriptor != nil && led.Route.Term >= l[descriptor.ID()].GetRoute().GetTerm() {
+			l[descriptor.ID()] = led
+		}
+	}
+}
