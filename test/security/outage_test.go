@@ -3,6 +3,7 @@ package security_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,11 +35,18 @@ func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
 	require.NoError(t, survivor.Restart())
 
 	require.Eventually(t, func() bool {
-		response, err := f.anonymous.SendHTTP(f.ctx, "GET", survivor.HTTPAddress, "/readyz", nil)
+		response, err := f.anonymous.SendHTTP(f.ctx, "GET", survivor.HTTPAddress, "/healthz", nil)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == 200
 	}, testTimeout, pollInterval)
-	code, body := f.sendHTTP(survivor, valid, "GET /metrics")
-	require.Equal(t, "ok", code, body)
-	code, body = f.sendHTTP(survivor, revoked, "GET /metrics")
+	// A node without its peers is not ready, so the wait is for the valid token. The revoked one must fail throughout.
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(pollInterval) {
+		code, body := f.sendHTTP(survivor, revoked, "GET /metrics")
+		require.NotEqual(t, "ok", code, body)
+		if code, body = f.sendHTTP(survivor, valid, "GET /metrics"); code == "ok" {
+			break
+		}
+		require.True(t, time.Now().Before(deadline), "the valid token is refused with %s: %s", code, body)
+	}
+	code, body := f.sendHTTP(survivor, revoked, "GET /metrics")
 	require.Equal(t, "unauthenticated", code, body)
 }
