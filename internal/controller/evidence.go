@@ -87,7 +87,7 @@ func (c *cluster) listLiveNodes(now time.Time) (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-// mergeAnswers adds the answers of nodes to found, and learns their descriptors. It returns the nodes to ask again:
+// mergeAnswers adds the answers of nodes to found, and learns their routes. It returns the nodes to ask again:
 // those of the shards that have a majority but no known leader, and those of a shard whose split has left a gap.
 func (c *cluster) mergeAnswers(found *evidence, nodes []keyspace.NodeID, answers []*wire.NodeReplication, now time.Time) []keyspace.NodeID {
 	c.mutex.Lock()
@@ -98,7 +98,7 @@ func (c *cluster) mergeAnswers(found *evidence, nodes []keyspace.NodeID, answers
 		}
 		found.led.Add(answer)
 		for _, led := range answer.GetLedShards() {
-			c.mergeDescriptor(led.GetRoute().GetShard(), now)
+			c.mergeRoute(led.GetRoute(), false, now)
 		}
 	}
 	canGrant := func(replica *wire.Replica) bool { return found.canGrant(replica.Node()) }
