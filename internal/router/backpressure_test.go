@@ -48,3 +48,15 @@ func TestBackpressurePassesRequestsAsFastAsTheShardAnswers(t *testing.T) {
 	require.Equal(t, 1, countPassed(minSuppressionPeriod))
 	require.Equal(t, 1000, countPassed(suppressionRoundTrips*latency))
 }
+
+func TestBackpressureDoesNotEndAnUnresolvedWrite(t *testing.T) {
+	router, caller := newTestRouter(nil)
+	respond := playScript(errReset, &wire.Response{})
+	caller.handle = func(address string, request *wire.Request) (*wire.Response, error) {
+		// The refusal of another request starts a suppression that covers the next attempt.
+		refusedAt := time.Now().Add(maxSuppressionPeriod)
+		router.backpressure.recordResponse(request, testRefusal, refusedAt, func() time.Time { return refusedAt })
+		return respond(address, request)
+	}
+	require.NoError(t, router.Do(withTimeout(t, time.Minute), newRequest(wire.Operation_OPERATION_PUT, "key")).Err())
+}

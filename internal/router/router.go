@@ -89,7 +89,11 @@ func (r *Router) deliverToLeader(ctx context.Context, request *wire.Request, cla
 		}
 		request.ShardId = route.Shard.ShardId
 		if refusal := r.backpressure.check(request, delivery.now); refusal != nil {
-			return delivery.conclude(refusal)
+			if delivery.evaluateResponse(refusal) {
+				return delivery.conclude(refusal)
+			}
+			delivery.backOff(ctx)
+			continue
 		}
 		node := search.selectNode(route)
 		if node == 0 {
