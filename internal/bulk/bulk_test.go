@@ -54,3 +54,15 @@ func TestDirectoryNeedsNoReadableParent(t *testing.T) {
 	defer lock.Close()
 	require.NoError(t, exportDirectory{lock}.commitManifest(&Manifest{}))
 }
+
+func TestDirectoryIsCreatedInAnUnreadableParent(t *testing.T) {
+	if os.Geteuid() == 0 {
+		t.Skip("root reads every directory")
+	}
+	parent := t.TempDir()
+	require.NoError(t, os.Chmod(parent, 0o300))
+	t.Cleanup(func() { require.NoError(t, os.Chmod(parent, DirectoryMode)) })
+	lock, err := LockDirectory(filepath.Join(parent, "backups", "week-1"))
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+}

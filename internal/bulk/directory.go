@@ -42,7 +42,11 @@ func createDirectory(path string) error {
 	if err := os.MkdirAll(path, DirectoryMode); err != nil {
 		return err
 	}
-	return SyncPath(parent)
+	if err := SyncPath(parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	// An unreadable parent cannot be synced. On ext4, XFS and Btrfs, the sync of a new directory commits its entry too.
+	return SyncPath(path)
 }
 
 // SyncPath makes a file's content, or a directory's entries, durable.
