@@ -4,7 +4,7 @@ Found by an independent model that tested export and backup. A page lost against
 
 **Cause.** `Job.Call` retried once a second, and timed out for each request alone.
 
-**Fix.** It gives up only after the whole job has transferred nothing for the timeout, and reads retry every 20 ms. A tenant that sends many hundred times its limit can still starve a page: that needs a separate token bucket for backups.
+**Fix.** It gives up only after the whole job has transferred nothing for the timeout, and reads retry every 20 ms. Each node also [reserves one page a second](bug-batch-deficit-starves-backup.md).
 
 **Test.** `TestCallRepeatsARefusalWhileTheJobProgresses` and `TestFetchOutlastsATenantFarAboveItsLimit`.
 

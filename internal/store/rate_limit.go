@@ -26,33 +26,46 @@ func (l *rateLimiter) getBuckets() map[keyspace.TenantID]*tokenBucket {
 // takeToken returns a refusal, or nil.
 func (l *rateLimiter) takeToken(request *wire.Request, now time.Duration) *wire.Response {
 	if bucket := l.getBuckets()[keyspace.TenantID(request.TenantId)]; bucket != nil && request.IsRateLimited() {
-		return bucket.take(max(len(request.Steps), 1), now)
+		return bucket.take(request, now)
 	}
 	return nil
 }
 
+// reservedScanInterval is the time after a scan at which an empty bucket admits the next one, so that a tenant's
+// other requests cannot starve a backup of the cluster.
+const reservedScanInterval = time.Second
+
 // tokenBucket admits rate operations a second, and bursts of one second's worth.
 type tokenBucket struct {
-	mutex        sync.Mutex
-	rate, tokens float64
-	refilledAt   time.Duration
+	mutex                 sync.Mutex
+	rate, tokens          float64
+	refilledAt, scannedAt time.Duration
 	// requestCount counts the operations, admitted or not, since TakeTenantCounts.
 	requestCount atomic.Uint64
 }
 
-// take leaves tokens negative if operationCount exceeds it, so that a batch above one second's worth can pass.
-func (b *tokenBucket) take(operationCount int, now time.Duration) *wire.Response {
+// take leaves tokens negative if request's operations exceed it, so that a batch above one second's worth can pass.
+func (b *tokenBucket) take(request *wire.Request, now time.Duration) *wire.Response {
+	operationCount, isScan := max(len(request.Steps), 1), request.Operation == wire.Operation_OPERATION_SCAN
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.requestCount.Add(uint64(operationCount))
 	if now > b.refilledAt {
 		b.tokens, b.refilledAt = min(b.tokens+b.rate*(now-b.refilledAt).Seconds(), max(b.rate, 1)), now
 	}
-	if b.tokens < 1 {
+	switch {
+	case b.tokens >= 1:
+		b.tokens -= float64(operationCount)
+	case isScan && now-b.scannedAt >= reservedScanInterval:
+		// Reserved scans take at most half of the refill, so a deficit still ends.
+		b.tokens -= min(1, b.rate*reservedScanInterval.Seconds()/2)
+	default:
 		return wire.Refusef(wire.Code_CODE_OVERLOADED,
 			"the tenant is over its rate limit, of which this node admits %.4g operations a second", b.rate)
 	}
-	b.tokens -= float64(operationCount)
+	if isScan {
+		b.scannedAt = now
+	}
 	return nil
 }
 

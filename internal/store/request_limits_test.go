@@ -25,6 +25,24 @@ func TestRateLimitCountsEachItemOfABatch(t *testing.T) {
 	require.EqualValues(t, attemptCount*itemCount, s.TakeTenantCounts()[tenant])
 }
 
+func TestDeficitOfABatchDoesNotStarveScans(t *testing.T) {
+	const tenant, itemCount, secondCount = 1, 1000, 60
+	for _, rate := range []float64{0.01, 10} {
+		s := &Store{}
+		s.SetTenantLimits(map[keyspace.TenantID]float64{tenant: rate})
+		limiter := &s.admission.rateLimiter
+		require.Nil(t, limiter.takeToken(&wire.Request{Operation: wire.Operation_OPERATION_ATOMIC_BATCH, TenantId: tenant, Steps: make([]*wire.TransactionStep, itemCount)}, 0))
+		scanCount := 0
+		for now := time.Duration(0); now <= secondCount*time.Second; now += 20 * time.Millisecond {
+			require.NotNil(t, limiter.takeToken(&wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: tenant}, now))
+			if limiter.takeToken(&wire.Request{Operation: wire.Operation_OPERATION_SCAN, TenantId: tenant}, now) == nil {
+				scanCount++
+			}
+		}
+		require.Equal(t, secondCount, scanCount)
+	}
+}
+
 func TestEveryOperationHasBoundedKeys(t *testing.T) {
 	longestBound := make([]byte, keyspace.MaxKeyBytes+1)
 	require.NoError(t, validateRequest(&wire.Request{Operation: wire.Operation_OPERATION_SCAN, Key: longestBound, EndKey: longestBound}))
