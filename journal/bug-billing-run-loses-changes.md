@@ -6,6 +6,9 @@ Found by an independent model that tested export and backup. When `snapshot dele
 
 **Fix.** It writes a temporary file, names the result after its `--since`, records the new snapshot, and releases the old one last. The original script embeds the old commands, so it no longer applies.
 
-**Test.** `TestBillingRunSurvivesAFailureOfEachStep` runs the manual's text, and fails each step before and after its effect.
+Another independent model found two faults in that version. A killed run's `export` went on writing into the next run's file, so each run now removes the temporary files first.
+Failed runs left snapshots until the limit was reached, so each run releases those that its files record.
 
-**Cost.** A failed run can leave a snapshot for 49 hours.
+**Test.** `TestBillingRunIgnoresTheProcessesOfAKilledRun`. `TestBillingRunSurvivesAFailureOfEachStep` runs the manual's text, and fails each step before and after its effect.
+
+**Cost.** A snapshot whose creation got no response stays for 49 hours.

@@ -4,8 +4,13 @@ A known limit, which an independent model reproduced by rolling back all data di
 
 **Cause.** A timestamp does not identify its history. A cluster whose disks were all rolled back has the state of one that was stopped for that time.
 
-**Fix.** The billing procedure checks that the snapshot of its `--since` still exists, with its ID and timestamp. A rollback to before the snapshot removes it, as does a restore, and a later one keeps the state at that timestamp. **A bare `--since` without that check is still not detected**, so the original script still shows the fault. Refusing timestamps at which the whole cluster was down would need a record of those intervals in the catalog, and was not tried.
+**Fix.** Each export reports the checksum that [incremental backups](backup-continuity.md) use, and `--since` is refused without `--since-checksum`.
+`export` compares it after its scan, and omits the end marker on a mismatch. `export-all` compares the sum over all tenants first.
+A scan with `since` over HTTP or gRPC has no checksum: it is exact for the cluster's present history, and its caller must check a snapshot.
 
-**Test.** `TestBillingRunDetectsARollback`.
+**Earlier attempts.** The first fix checked a snapshot in the billing script, and left the command unsafe. A record of the cluster's downtime (reasoned) would miss
+a rollback after which both histories issue the same timestamps.
 
-**Cost.** One more request in each run.
+**Test.** `TestExportSinceDetectsARollback` and `TestBillingRunDetectsARollback`.
+
+**Cost.** Callers need one more flag. `export-all` visits every key once more for the check, and for each file that it keeps.

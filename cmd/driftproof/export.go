@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,9 +35,41 @@ func (f *tenantFlags) openTenantInJob(ctx context.Context, job bulk.Job, at clie
 	return bulk.Fetch(ctx, job, func(ctx context.Context) (*client.Tenant, error) { return f.openTenant(ctx, job.Cluster, at) })
 }
 
-func addIntervalFlags(command *cobra.Command) (at, since *client.Timestamp) {
-	return addTimestampFlag(command, "at", "timestamp to read at"),
-		addTimestampFlag(command, "since", "write only the net changes after this timestamp, deletes included")
+// uncheckedSince is the value of --since-checksum for changes that continue no earlier export.
+const uncheckedSince = "unchecked"
+
+type intervalFlags struct {
+	at, since     *client.Timestamp
+	checksumText  *string
+	sinceChecksum *bulk.Checksum
+}
+
+func addIntervalFlags(command *cobra.Command) *intervalFlags {
+	return &intervalFlags{
+		at:           addTimestampFlag(command, "at", "timestamp to read at"),
+		since:        addTimestampFlag(command, "since", "write only the net changes after this timestamp, deletes included"),
+		checksumText: command.Flags().String("since-checksum", "", "checksum that the export at --since reported, or '"+uncheckedSince+"' (required with --since)"),
+	}
+}
+
+func (f *intervalFlags) parseChecksum() error {
+	switch text := *f.checksumText; {
+	case *f.since == 0 && text != "":
+		return errors.New("--since-checksum needs --since")
+	case *f.since == 0 || text == uncheckedSince:
+		return nil
+	case text == "":
+		return errors.New("--since needs --since-checksum, which detects a restore or a rollback of the cluster: " +
+			"pass the checksum that the export at that timestamp reported, or '" + uncheckedSince + "' if the changes continue no earlier export")
+	default:
+		f.sinceChecksum = new(bulk.Checksum)
+		return f.sinceChecksum.UnmarshalText([]byte(text))
+	}
+}
+
+// getInterval follows parseChecksum. A relative timestamp is final only within runJob.
+func (f *intervalFlags) getInterval() bulk.Interval {
+	return bulk.Interval{At: *f.at, Since: *f.since, SinceChecksum: f.sinceChecksum}
 }
 
 func newExportCommand() *cobra.Command {
@@ -44,29 +77,29 @@ func newExportCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Write a tenant at one timestamp to standard output as JSON Lines",
 		Long: "Write a tenant at one timestamp to standard output as JSON Lines, in key order.\n" +
-			"The timestamp is printed to standard error. The export is complete only if the exit status is 0.",
-		Example: "  driftproof export --tenant acme > acme.jsonl\n  driftproof export --tenant acme --since -10m --at -5m",
+			"The timestamp and the checksum are printed to standard error. The export is complete only if the exit status is 0.",
+		Example: "  driftproof export --tenant acme > acme.jsonl\n  driftproof export --tenant acme --since $T1 --since-checksum $CHECKSUM1",
 		Args:    requireArguments,
 	}
 	flags, tenantFlags := addClientFlags(command, bulkTimeout), addTenantFlags(command, "name of the tenant (required)")
 	command.Flags().Lookup("output").Hidden = true // An export has one format.
 	flags.addZoneFlag(command)
-	at, since := addIntervalFlags(command)
-	command.PreRunE = func(*cobra.Command, []string) error { return tenantFlags.requireName() }
+	interval := addIntervalFlags(command)
+	command.PreRunE = func(*cobra.Command, []string) error { return cmp.Or(tenantFlags.requireName(), interval.parseChecksum()) }
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// A closed pipe is then an error, after which the snapshot is released.
 		signal.Ignore(syscall.SIGPIPE)
 		return flags.runJob(command, !isTerminal(command.OutOrStdout()), func(ctx context.Context, job bulk.Job, output printer) error {
-			tenant, err := tenantFlags.openTenantInJob(ctx, job, *at)
+			tenant, err := tenantFlags.openTenantInJob(ctx, job, *interval.at)
 			if err != nil {
 				return err
 			}
-			timestamp, err := job.Export(ctx, tenant, *since, *at, output.writer)
+			scanned, err := job.Export(ctx, tenant, interval.getInterval(), output.writer)
 			if err != nil {
 				return err
 			}
-			job.Progress.Printf("Exported %s from tenant %s (ID %d) at timestamp %d",
-				job.Progress.Summarize(), tenantFlags.name, tenant.Info().ID, timestamp)
+			job.Progress.Printf("Exported %s from tenant %s (ID %d) with checksum %s at timestamp %d",
+				job.Progress.Summarize(), tenantFlags.name, tenant.Info().ID, bulk.Checksum(scanned.Checksum), scanned.Timestamp)
 			return nil
 		})
 	}

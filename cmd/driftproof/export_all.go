@@ -17,19 +17,20 @@ func newExportAllCommand() *cobra.Command {
 			"DIR/export.json appears last, and lists the files. After a failure, repeat the command to resume it.",
 		Example: "  T1=$(driftproof snapshot create --exact --ttl 49h -o json | jq -r .timestamp)   # keeps T1 readable until tomorrow\n" +
 			"  driftproof export-all /billing/today --at $T1\n" +
-			"  driftproof export-all /billing/tomorrow --since $T1",
+			"  driftproof export-all /billing/tomorrow --since $T1 --since-checksum $(jq -r .checksum /billing/today/export.json)",
 		Args: requireArguments,
 	}
 	flags := addClientFlags(command, bulkTimeout)
 	flags.addZoneFlag(command)
-	at, since := addIntervalFlags(command)
+	interval := addIntervalFlags(command)
+	command.PreRunE = func(*cobra.Command, []string) error { return interval.parseChecksum() }
 	concurrency := command.Flags().Int("parallel", 16, "how many tenants to export at once")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *concurrency < 1 {
 			return fmt.Errorf("--parallel is %d, expected at least 1", *concurrency)
 		}
 		return flags.runJob(command, true, func(ctx context.Context, job bulk.Job, output printer) error {
-			manifest, err := job.ExportAll(ctx, arguments[0], bulk.ExportAllOptions{At: *at, Since: *since, Concurrency: *concurrency})
+			manifest, err := job.ExportAll(ctx, arguments[0], bulk.ExportAllOptions{Interval: interval.getInterval(), Concurrency: *concurrency})
 			if err != nil {
 				return err
 			}

@@ -1,11 +1,13 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,7 +26,7 @@ type record struct {
 	Value       *string `json:"value"`
 	ValueBase64 *[]byte `json:"value_base64"`
 	IsDeleted   bool    `json:"deleted"`
-	// Timestamp is ignored: the cluster stamps each write.
+	// Timestamp enters only the export's checksum: the cluster stamps each write.
 	Timestamp jsontext.Value `json:"timestamp"`
 }
 
@@ -47,8 +49,9 @@ func (d *recordDecoder) decodeWrite() (write Write, err error) {
 	case err != nil:
 		return write, describeFieldError(err)
 	}
-	err = cmp.Or(d.markers.checkRecord(decodeMarkers(d.input.GetSuffix()), write.Line), decoded.convert(&write))
-	return write, err
+	err = decoded.convert(&write)
+	timestamp, _ := strconv.ParseUint(string(bytes.Trim(decoded.Timestamp, `"`)), 10, 64) // A record outside an export needs none.
+	return write, cmp.Or(d.markers.checkRecord(decodeMarkers(d.input.GetSuffix()), write, timestamp), err)
 }
 
 func (r *record) convert(write *Write) error {

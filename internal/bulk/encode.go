@@ -16,6 +16,7 @@ type exportEncoder struct {
 	// retained is nil before the first item. itemCount includes it.
 	retained  *client.Item
 	itemCount int64
+	checksum  recordChecksum
 	buffer    []byte
 }
 
@@ -24,10 +25,11 @@ func (e *exportEncoder) encodePage(items []client.Item) []byte {
 	e.buffer = e.buffer[:0]
 	for index := range items {
 		if e.retained != nil {
-			e.buffer = appendRecord(e.buffer, *e.retained, encodeMarkers(e.itemCount, false))
+			e.buffer = appendRecord(e.buffer, *e.retained, encodeMarkers(e.itemCount, e.checksum, false))
 		}
 		e.retained = &items[index]
 		e.itemCount++
+		e.checksum.addRecord(e.retained.Key, uint64(e.retained.Timestamp))
 	}
 	return e.buffer
 }
@@ -37,7 +39,7 @@ func (e *exportEncoder) encodeLast(isComplete bool) []byte {
 	if e.retained == nil {
 		return nil
 	}
-	return appendRecord(e.buffer[:0], *e.retained, encodeMarkers(e.itemCount, isComplete))
+	return appendRecord(e.buffer[:0], *e.retained, encodeMarkers(e.itemCount, e.checksum, isComplete))
 }
 
 // appendRecord appends item as one line of JSON. Equal arguments give equal bytes.

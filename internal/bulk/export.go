@@ -10,9 +10,9 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-// Export writes tenant to output as JSON Lines in key order, and returns the timestamp read at: at, or
-// a fresh one if that is 0. If since is not 0 it writes only the net changes above since.
-func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client.Timestamp, output io.Writer) (client.Timestamp, error) {
+// Export writes tenant to output as JSON Lines in key order, or only its net changes if interval has a Since.
+func (j Job) Export(ctx context.Context, tenant *client.Tenant, interval Interval, output io.Writer) (ScanSummary, error) {
+	since, at := interval.Since, interval.At
 	// Only held timestamps are read from followers, so that the result does not depend on which replica lags.
 	var replicas client.ReadOption
 	var hold *Hold
@@ -28,30 +28,32 @@ func (j Job) Export(ctx context.Context, tenant *client.Tenant, since, at client
 	switch {
 	case err == nil:
 		defer hold.Release()
-		replicas, at = client.AllowFollower(), hold.Timestamp
+		replicas, interval.At = client.AllowFollower(), hold.Timestamp
 	case errors.Is(err, client.ErrPermissionDenied), errors.Is(err, client.ErrTenantNotFound):
 		j.Progress.Printf("warning: exporting without a snapshot, so garbage collection may end the export with below_watermark: %v", err)
 	default:
-		return 0, err
+		return ScanSummary{}, err
 	}
-	timestamp, err := j.writeRecords(ctx, tenant, since, output, selectTimestamp(at), replicas)
+	scanned, err := j.writeRecords(ctx, tenant, interval, output, replicas)
 	if err != nil {
-		return 0, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
+		return ScanSummary{}, fmt.Errorf("%w\nThe export is incomplete after %s", err, j.Progress.GetTotals())
 	}
-	return timestamp, nil
+	return scanned, nil
 }
 
-// writeRecords writes one export, and returns the timestamp read at.
-func (j Job) writeRecords(ctx context.Context, tenant *client.Tenant, since client.Timestamp, output io.Writer, options ...client.ReadOption) (client.Timestamp, error) {
+// writeRecords writes one export. It has no end marker after a failure.
+func (j Job) writeRecords(ctx context.Context, tenant *client.Tenant, interval Interval, output io.Writer, replicas client.ReadOption) (ScanSummary, error) {
+	options := []client.ReadOption{selectTimestamp(interval.At), replicas, client.WithChecksums()}
 	var encoder exportEncoder
-	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: since}, options, func(items []client.Item) error {
+	scanned, err := j.ReadPages(ctx, tenant, client.ScanQuery{Since: interval.Since}, options, func(items []client.Item) error {
 		return writeUntilDone(ctx, output, encoder.encodePage(items))
 	})
 	// After the end of ctx, an abandoned write may still use the encoder's buffer.
 	if ctx.Err() != nil {
-		return 0, cmp.Or(err, context.Cause(ctx))
+		return ScanSummary{}, cmp.Or(err, context.Cause(ctx))
 	}
-	return scanned.Timestamp, cmp.Or(err, writeUntilDone(ctx, output, encoder.encodeLast(err == nil)))
+	err = cmp.Or(err, interval.checkSinceChecksum(Checksum(scanned.SinceChecksum)))
+	return scanned, cmp.Or(err, writeUntilDone(ctx, output, encoder.encodeLast(err == nil)))
 }
 
 // writeUntilDone abandons a write to a blocked pipe when ctx ends.

@@ -16,8 +16,7 @@ import (
 
 // ExportAllOptions configures ExportAll.
 type ExportAllOptions struct {
-	// At is 0 for a fresh timestamp, or for that of the export to resume. Since is 0 for a full export.
-	At, Since client.Timestamp
+	Interval
 	// Concurrency is the most tenants in progress. It is positive.
 	Concurrency int
 }
@@ -51,6 +50,10 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 	default:
 		j.Progress.Printf("Resuming the export at timestamp %d (%s)", manifest.Timestamp, manifest.Timestamp.Time().Format(time.RFC3339))
 	}
+	if err := j.checkClusterSince(ctx, options.Interval, options.Concurrency); err != nil {
+		return nil, err
+	}
+	manifest.FormatVersion = FormatVersion // A resumed export can keep files of an earlier one.
 	if err := j.renewResumeSnapshots(ctx, directory, manifest); err != nil {
 		return nil, err
 	}
@@ -120,18 +123,21 @@ func (j Job) exportTenants(ctx context.Context, directory exportDirectory, manif
 	manifest.Tenants = make([]TenantFile, len(tenants))
 	// A failure lets the files in progress complete, so that a resumed run need not repeat them.
 	var hasFailed atomic.Bool
+	var checksum clusterChecksum
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for index := 0; index < len(tenants) && !hasFailed.Load(); index++ {
 		group.Go(func() (err error) {
-			if manifest.Tenants[index], err = j.exportFile(ctx, directory, manifest, tenants[index], recordedSizes); err != nil {
+			if manifest.Tenants[index], err = j.exportFile(ctx, directory, manifest, tenants[index], recordedSizes, &checksum); err != nil {
 				hasFailed.Store(true)
 				return fmt.Errorf("tenant %s: %w", tenants[index].Name, err)
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	manifest.Checksum = new(checksum.getSum())
+	return err
 }
 
 func (j Job) listDeletedTenants(ctx context.Context, since client.Timestamp, remaining []client.TenantInfo) ([]TenantIdentity, error) {
@@ -149,24 +155,30 @@ func (j Job) listDeletedTenants(ctx context.Context, since client.Timestamp, rem
 	return deleted, err
 }
 
-// exportFile writes the tenant's file unless it is complete. recordedSizes is empty unless the export was complete before.
+// exportFile writes the tenant's file unless it is complete, and adds the tenant to checksum.
+// recordedSizes is empty unless the export was complete before.
 func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest *Manifest, info client.TenantInfo,
-	recordedSizes map[string]int64,
+	recordedSizes map[string]int64, checksum *clusterChecksum,
 ) (TenantFile, error) {
 	// The ID keeps names apart that differ only in case, and no file starts with a dot or a hyphen.
 	file := TenantFile{TenantIdentity: TenantIdentity{info.Name, info.ID}, Path: fmt.Sprintf("%d-%s.jsonl", info.ID, info.Name)}
 	if info.CreatedAt <= manifest.Since {
 		file.Since = manifest.Since
 	}
-	if directory.checkFile(file.Path, recordedSizes) != nil {
-		err := directory.writeFile(file.Path, func(output io.Writer) error {
-			_, err := j.writeRecords(ctx, j.Cluster.OpenTenant(info), file.Since, output, client.At(manifest.Timestamp), client.AllowFollower())
+	var scanned ScanSummary
+	var err error
+	if directory.checkFile(file.Path, recordedSizes) == nil {
+		scanned, err = j.readChecksum(ctx, info, manifest.Timestamp)
+	} else {
+		err = directory.writeFile(file.Path, func(output io.Writer) (err error) {
+			scanned, err = j.writeRecords(ctx, j.Cluster.OpenTenant(info), Interval{At: manifest.Timestamp, Since: file.Since}, output, client.AllowFollower())
 			return err
 		})
-		if err != nil {
-			return file, err
-		}
 	}
+	if err != nil {
+		return file, err
+	}
+	checksum.addTenant(info, scanned)
 	status, err := os.Stat(directory.getPath(file.Path))
 	if err == nil {
 		file.ByteCount = status.Size()

@@ -17,6 +17,7 @@ const (
 	manifestName           = "export.json"
 	incompleteManifestName = "incomplete.json"
 	partialSuffix          = ".partial"
+	firstManifestVersion   = 3
 )
 
 // Manifest describes an export of all tenants.
@@ -26,6 +27,8 @@ type Manifest struct {
 	Timestamp     client.Timestamp `json:"timestamp"`
 	// Since is 0 for a full export.
 	Since client.Timestamp `json:"since"`
+	// Checksum is that of all tenants at Timestamp. It is nil until the export is complete.
+	Checksum *Checksum `json:"checksum,omitzero"`
 	// CatalogChecksum is that at Timestamp.
 	CatalogChecksum uint64 `json:"catalog_checksum,string"`
 	// ResumeSnapshotID keeps an incomplete export's oldest timestamp readable. It is 0 in a complete export.
@@ -80,8 +83,8 @@ func (d exportDirectory) readManifest() (manifest *Manifest, isComplete bool, er
 	if err := json.Unmarshal(data, manifest); err != nil {
 		return nil, false, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	if manifest.FormatVersion != FormatVersion {
-		return nil, false, fmt.Errorf("%s has format version %d; this binary supports version %d", path, manifest.FormatVersion, FormatVersion)
+	if manifest.FormatVersion < firstManifestVersion || manifest.FormatVersion > FormatVersion {
+		return nil, false, fmt.Errorf("%s has format version %d; this binary supports versions %d to %d", path, manifest.FormatVersion, firstManifestVersion, FormatVersion)
 	}
 	return manifest, isComplete, nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-const repeatHint = "Importing the whole input again is safe"
+const repeatHint = "Import the whole input again"
 
 // groupLimitHint replaces repeatHint, because a plain repeat would be refused too.
 const groupLimitHint = "To load a key group above its limit, repeat the import with --ignore-group-limit and an admin token. " +

@@ -5,40 +5,57 @@ package bulk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
-	// FormatVersion is the version of the exports that this build writes. Version 1 has no markers, and version 2 no record count.
-	FormatVersion    = 3
-	endMarker        = "\t\t"
-	timestampPrefix  = `,"timestamp":"`
-	editedExportHint = "If the file was edited on purpose, import the output of 'jq -c . FILE', which is not checked"
+	// FormatVersion is the version of the exports that this build writes.
+	// Version 1 has no markers, version 2 no record count, and version 3 no checksum.
+	FormatVersion        = 4
+	firstChecksumVersion = 4
+	checksumBits         = 32
+	endMarker            = "\t\t"
+	timestampPrefix      = `,"timestamp":"`
+	editedExportHint     = "If the file was edited on purpose, import the output of 'jq -c . FILE', which is not checked"
 )
 
 var (
 	// startMarker has as many spaces as the format version.
 	startMarker = "\t" + strings.Repeat(" ", FormatVersion)
-	// markerPattern captures the start marker's spaces, the record count and the end marker.
-	markerPattern = regexp.MustCompile(`^(?:\t( {2,}))?(?:( [ \t]{1,62})?(\t\t))?$`)
-	// A record count is a binary number. Its leading 1 is a space, so it differs from a start marker.
+	// markerPattern captures the start marker's spaces, the digits and the end marker.
+	markerPattern = regexp.MustCompile(`^(?:\t( {2,}))?(?:( [ \t]{1,94})?(\t\t))?$`)
+	// The digits are the record count and then the checksum, in binary. The leading 1 is a space, so they differ from a start marker.
 	countEncoder = strings.NewReplacer("1", " ", "0", "\t")
 	countDecoder = strings.NewReplacer(" ", "1", "\t", "0")
 )
 
+// recordChecksum covers the keys and timestamps of a sequence of records. It omits the values, which a user may correct.
+type recordChecksum uint32
+
+func (c *recordChecksum) addRecord(key []byte, timestamp uint64) {
+	var fields [20]byte
+	binary.BigEndian.PutUint32(fields[:], uint32(*c))
+	binary.BigEndian.PutUint64(fields[4:], xxhash.Sum64(key))
+	binary.BigEndian.PutUint64(fields[12:], timestamp)
+	*c = recordChecksum(xxhash.Sum64(fields[:]))
+}
+
 // encodeMarkers returns the markers of the record with recordNumber, which counts from 1.
-func encodeMarkers(recordNumber int64, isLast bool) string {
+func encodeMarkers(recordNumber int64, checksum recordChecksum, isLast bool) string {
 	switch {
 	case recordNumber == 1 && isLast:
 		return startMarker + endMarker
 	case recordNumber == 1:
 		return startMarker
 	case isLast:
-		return countEncoder.Replace(strconv.FormatInt(recordNumber, 2)) + endMarker
+		return countEncoder.Replace(fmt.Sprintf("%b%0*b", recordNumber, checksumBits, checksum)) + endMarker
 	}
 	return ""
 }
@@ -48,8 +65,8 @@ type markers struct {
 	// formatVersion is 0 unless the record is the first.
 	formatVersion int
 	isLast        bool
-	// recordCount is 0 unless the record states one.
-	recordCount int64
+	// digits is empty unless the record states a record count.
+	digits string
 }
 
 // decodeMarkers takes input that ends at a record's closing brace. Other whitespace than a marker gives the zero value.
@@ -64,22 +81,23 @@ func decodeMarkers(text []byte) markers {
 	if match == nil {
 		return markers{}
 	}
-	recordCount, _ := strconv.ParseInt("0"+countDecoder.Replace(match[2]), 2, 64) // markerPattern admits only valid numbers.
-	return markers{formatVersion: len(match[1]), isLast: match[3] != "", recordCount: recordCount}
+	return markers{formatVersion: len(match[1]), isLast: match[3] != "", digits: countDecoder.Replace(match[2])}
 }
 
 // markerChecker requires that the start and end markers of an input alternate, and that each pair spans its record count.
 type markerChecker struct {
 	// startLine is that of the start marker whose end marker is outstanding, or 0.
 	startLine int64
-	// recordCount counts the records from startLine on.
-	recordCount int64
+	// formatVersion is that of the export at startLine. recordCount and checksum cover the records from there on.
+	formatVersion int
+	recordCount   int64
+	checksum      recordChecksum
 	// exportCount counts the start markers.
 	exportCount int
 }
 
 // checkRecord is called for each record in turn.
-func (c *markerChecker) checkRecord(found markers, line int64) error {
+func (c *markerChecker) checkRecord(found markers, write Write, timestamp uint64) error {
 	if found.formatVersion > FormatVersion {
 		return fmt.Errorf("the export has format version %d; this binary supports versions up to %d", found.formatVersion, FormatVersion)
 	}
@@ -87,19 +105,37 @@ func (c *markerChecker) checkRecord(found markers, line int64) error {
 		if err := c.checkEnded(); err != nil {
 			return err
 		}
-		*c = markerChecker{startLine: line, exportCount: c.exportCount + 1}
+		*c = markerChecker{startLine: write.Line, formatVersion: found.formatVersion, exportCount: c.exportCount + 1}
 	}
 	c.recordCount++
+	c.checksum.addRecord(write.Key, timestamp)
 	switch {
 	case !found.isLast:
 		return nil
 	case c.startLine == 0:
 		return errors.New("this is the last record of an export whose first record is missing, so it is truncated or reordered. " + editedExportHint)
-	case found.recordCount != 0 && found.recordCount != c.recordCount:
-		return fmt.Errorf("the export that starts at line %d has %d records, but was written with %d. %s",
-			c.startLine, c.recordCount, found.recordCount, editedExportHint)
+	case found.digits != "":
+		if err := c.checkDigits(found.digits); err != nil {
+			return fmt.Errorf("the export that starts at line %d %w. %s", c.startLine, err, editedExportHint)
+		}
 	}
 	c.startLine = 0
+	return nil
+}
+
+func (c *markerChecker) checkDigits(digits string) error {
+	expectedChecksum := ""
+	if c.formatVersion >= firstChecksumVersion {
+		expectedChecksum = fmt.Sprintf("%0*b", checksumBits, c.checksum)
+	}
+	// An invalid number gives 0 or the maximum, and neither matches.
+	recordCount, _ := strconv.ParseInt(digits[:max(len(digits)-len(expectedChecksum), 0)], 2, 64)
+	switch {
+	case recordCount != c.recordCount:
+		return fmt.Errorf("has %d records, but was written with %d", c.recordCount, recordCount)
+	case !strings.HasSuffix(digits, expectedChecksum):
+		return errors.New("has a replaced or reordered record")
+	}
 	return nil
 }
 

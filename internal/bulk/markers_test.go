@@ -81,6 +81,28 @@ func TestMissingRecordIsRefusedUnlessMarkersAreRemoved(t *testing.T) {
 	}
 }
 
+func TestReplacedRecordIsRefused(t *testing.T) {
+	var encoder exportEncoder
+	export := string(encoder.encodePage([]client.Item{
+		{Key: []byte("a"), Timestamp: 1}, {Key: []byte("b"), Value: []byte("original"), Timestamp: 2}, {Key: []byte("d"), Timestamp: 3},
+	}))
+	export += string(encoder.encodeLast(true))
+	for field, replacement := range map[string]string{`"b"`: `"c"`, `"2"`: `"4"`} {
+		_, err := decodeAll(strings.NewReader(strings.Replace(export, field, replacement, 1)))
+		require.ErrorContains(t, err, "replaced or reordered record")
+	}
+	_, err := decodeAll(strings.NewReader(strings.Replace(export, "original", "corrected", 1)))
+	require.NoError(t, err)
+}
+
+func TestExportOfFormat3NeedsNoChecksum(t *testing.T) {
+	const first, last = `{"key":"a","value":"1"` + "\t   " + `,"timestamp":"1"}`, `{"key":"b","value":"2"` + " \t\t\t" + `,"timestamp":"2"}`
+	_, err := decodeAll(strings.NewReader(first + "\n" + last))
+	require.NoError(t, err)
+	_, err = decodeAll(strings.NewReader(first + "\n" + `{"key":"added","value":""}` + "\n" + last))
+	require.ErrorContains(t, err, "has 3 records, but was written with 2")
+}
+
 func TestExportOfFormat2NeedsNoRecordCount(t *testing.T) {
 	const first, last = `{"key":"a","value":"1"` + "\t  " + `,"timestamp":"1"}`, `{"key":"b","value":"2"` + "\t\t" + `,"timestamp":"2"}`
 	_, err := decodeAll(strings.NewReader(first + "\n" + last))

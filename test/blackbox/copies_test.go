@@ -131,7 +131,7 @@ func collectItems(ctx context.Context, tenant *goclient.Tenant, query goclient.S
 func appendInterval(o *operation, arguments ...string) []string {
 	arguments = append(arguments, "--at", formatDecimal(o.At))
 	if o.Since != 0 {
-		arguments = append(arguments, "--since", formatDecimal(o.Since))
+		arguments = append(arguments, "--since", formatDecimal(o.Since), "--since-checksum=unchecked")
 	}
 	return arguments
 }

@@ -78,7 +78,7 @@ func TestCommandsWorkOnFutureDataAfterClocksAreCorrected(t *testing.T) {
 		return strings.Contains(requireOutput(cluster, "scan", "--tenant", record.Name, "--prefix", "corrected", "--at=-1ms"), "second")
 	})
 	require.Equal(t, "second", requireOutput(cluster, "get", "--tenant", record.Name, "corrected", "--at=-1ms"))
-	require.NotContains(t, requireOutput(cluster, "export", "--tenant", record.Name, "--since=-1ms"), second.String())
+	require.NotContains(t, requireOutput(cluster, "export", "--tenant", record.Name, "--since=-1ms", "--since-checksum=unchecked"), second.String())
 	require.Contains(t, requireOutput(cluster, "tenant", "list", "--at=-1ms"), record.Name)
 	requireOutput(cluster, "snapshot", "create", "--at=-1ms")
 	tokenPath := filepath.Join(t.TempDir(), "token")

@@ -205,7 +205,7 @@ func (g *generator) exportTenant(tenant *tenantRecord, contents string) {
 	export := exportRecord{FileName: fmt.Sprintf("export-%d.jsonl", index+1), Timestamp: g.expected.BackupTimestamps[index]}
 	arguments := addConnectionFlags(g.cluster, "export", "--tenant", tenant.Name, "--at", export.Timestamp.String())
 	if index > 0 {
-		arguments = append(arguments, "--since", g.expected.Exports[index-1].Timestamp.String())
+		arguments = append(arguments, "--since", g.expected.Exports[index-1].Timestamp.String(), "--since-checksum=unchecked")
 	}
 	output, err := runCommand(g.t, g.binary, arguments...)
 	require.NoError(g.t, err)

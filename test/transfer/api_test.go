@@ -129,5 +129,5 @@ func TestScanOfChanges(t *testing.T) {
 	status, body := getHTTP(t, f.Nodes[2], "acme/keys?since=%d", since)
 	require.Equal(t, http.StatusGone, status, body)
 	require.Contains(t, body, since.String())
-	require.Contains(t, f.requireFailure("", "export", "-t", "acme", "--since", since.String()), "below_watermark")
+	require.Contains(t, f.requireFailure("", "export", "-t", "acme", "--since", since.String(), uncheckedFlag), "below_watermark")
 }

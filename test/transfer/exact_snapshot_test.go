@@ -45,7 +45,7 @@ func TestExportBetweenExactSnapshotsResumesBelowTheWatermark(t *testing.T) {
 	f.put(tenant, "changed", "3")
 	f.delete(tenant, "deleted")
 	at := f.createExactSnapshot()
-	interval := []string{"--since", since.Timestamp.String(), "--at", at.Timestamp.String()}
+	interval := []string{"--since", since.Timestamp.String(), uncheckedFlag, "--at", at.Timestamp.String()}
 	expected := f.requireSuccess("", append([]string{"export", "-t", "acme"}, interval...)...)
 	f.waitForWatermark(tenant, f.put(tenant, "changed", "4", "deleted", "4"))
 	_, err := tenant.Get(t.Context(), []byte("changed"), client.At(skipped))

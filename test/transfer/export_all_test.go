@@ -24,7 +24,7 @@ func (f *fixture) runExportAll(directory string, flags ...string) (manifest bulk
 	for _, file := range manifest.Tenants {
 		arguments := []string{"export", "-t", file.Name, "--at", manifest.Timestamp.String()}
 		if file.Since != 0 {
-			arguments = append(arguments, "--since", file.Since.String())
+			arguments = append(arguments, "--since", file.Since.String(), uncheckedFlag)
 		}
 		content, err := os.ReadFile(filepath.Join(directory, file.Path))
 		require.NoError(f.t, err)
@@ -53,7 +53,7 @@ func TestExportOfAllTenants(t *testing.T) {
 		_, paths = f.runExportAll(directory, "--at", since.String())
 		require.Equal(t, []string{"3-empty.jsonl", "1-kept.jsonl", "2-recreated.jsonl"}, paths)
 	}
-	changes, paths := f.runExportAll(t.TempDir(), "--since", since.String())
+	changes, paths := f.runExportAll(t.TempDir(), "--since", since.String(), uncheckedFlag)
 	require.Equal(t, []string{"3-empty.jsonl", "1-kept.jsonl", "4-recreated.jsonl"}, paths)
 	require.Equal(t, since, changes.Tenants[1].Since)
 	require.Equal(t, []bulk.TenantIdentity{{Name: "recreated", ID: 2}}, changes.DeletedTenants)
@@ -62,7 +62,7 @@ func TestExportOfAllTenants(t *testing.T) {
 		"holds a complete export":      {directory},
 		"is not empty":                 {filepath.Dir(directory)},
 		"--parallel is 0":              {t.TempDir(), "--parallel", "0"},
-		"above the export's timestamp": {t.TempDir(), "--at", since.String(), "--since", changes.Timestamp.String()},
+		"above the export's timestamp": {t.TempDir(), "--at", since.String(), "--since", changes.Timestamp.String(), uncheckedFlag},
 	} {
 		require.Contains(t, f.requireFailure("", append([]string{"export-all"}, arguments...)...), expected)
 	}
@@ -91,8 +91,8 @@ func TestExportOfAllTenantsResumesAfterTheRetention(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, "export.json"))
 	require.NoError(t, f.store.DeleteSnapshot(t.Context(), snapshot.ID))
 	changedAt := f.put(second, "key", "new")
-	for _, flag := range []string{"--at", "--since"} {
-		require.Contains(t, f.requireFailure("", "export-all", directory, flag, changedAt.String()), "holds an incomplete export")
+	for _, flags := range [][]string{{"--at", changedAt.String()}, {"--since", changedAt.String(), uncheckedFlag}} {
+		require.Contains(t, f.requireFailure("", append([]string{"export-all", directory}, flags...)...), "holds an incomplete export")
 	}
 	time.Sleep(3 * fastCleanup.Retention)
 	require.NoError(t, os.Remove(secondPath+".partial"))

@@ -32,7 +32,7 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 	f := startFixture(t, localcluster.Config{})
 	source, target := f.createTenant("source"), f.createTenant("target")
 	textAt := f.put(source, "parcel/1", "Zürich <a&b>\n")
-	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n"%s,"timestamp":"%d"}`+"\n", "\t   \t\t", textAt),
+	require.Equal(t, fmt.Sprintf(`{"key":"parcel/1","value":"Zürich <a&b>\n"%s,"timestamp":"%d"}`+"\n", "\t    \t\t", textAt),
 		f.requireSuccess("", "export", "-t", "source"))
 	since := f.put(source, "\xff\x00", "\x00\xfe", "empty", "", "largest", strings.Repeat("\"", client.MaxValueBytes))
 	full := f.requireSuccess("", "export", "-t", "source")
@@ -41,7 +41,7 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 
 	f.delete(source, "\xff\x00")
 	at := f.put(source, "empty", "filled")
-	changes := f.requireSuccess("", "export", "-t", "source", "--since", since.String())
+	changes := f.requireSuccess("", "export", "-t", "source", "--since", since.String(), uncheckedFlag)
 	require.Equal(t, 2, strings.Count(changes, "\n"))
 	f.requireSuccess(changes, "import", "-t", "target", "-")
 	require.Equal(t, f.readTenant(source), f.readTenant(target))
@@ -51,9 +51,9 @@ func TestExportAndImportRoundTrip(t *testing.T) {
 		"the output is repeatable, also after the deletion")
 	unusedAt := f.store.SessionTimestamp()
 	f.createTenant("source", "successor", "1")
-	require.Equal(t, changes, f.requireSuccess("", "export", "-t", "source", "--since", since.String(), "--at", at.String()))
-	require.Contains(t, f.requireFailure("", "export", "-t", "source", "--since", since.String()), "re-created")
-	require.Equal(t, f.requireSuccess("", "export", "-t", "source"), f.requireSuccess("", "export", "-t", "source", "--since", unusedAt.String()))
+	require.Equal(t, changes, f.requireSuccess("", "export", "-t", "source", "--since", since.String(), uncheckedFlag, "--at", at.String()))
+	require.Contains(t, f.requireFailure("", "export", "-t", "source", "--since", since.String(), uncheckedFlag), "re-created")
+	require.Equal(t, f.requireSuccess("", "export", "-t", "source"), f.requireSuccess("", "export", "-t", "source", "--since", unusedAt.String(), uncheckedFlag))
 	require.Empty(t, f.listSnapshots())
 }
 

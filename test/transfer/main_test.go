@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	waitTimeout  = time.Minute
-	pollInterval = 20 * time.Millisecond
+	waitTimeout   = time.Minute
+	pollInterval  = 20 * time.Millisecond
+	uncheckedFlag = "--since-checksum=unchecked"
 )
 
 var fastCleanup = localcluster.Config{Retention: time.Second, GCInterval: 100 * time.Millisecond}

@@ -77,6 +77,9 @@ func TestBillingRunSurvivesAFailureOfEachStep(t *testing.T) {
 				output, err = f.runProcedure(directory, script, 0, false)
 			}
 			require.NoError(t, err, "step %d: %s", step, output)
+			if !strings.Contains(output, "injected failure") {
+				require.Len(t, f.listSnapshots(), 1, "after step %d", step)
+			}
 
 			paths, err := filepath.Glob(filepath.Join(directory, "changes-since-*"))
 			require.NoError(t, err)
@@ -92,6 +95,22 @@ func TestBillingRunSurvivesAFailureOfEachStep(t *testing.T) {
 		}
 	}
 	require.Greater(t, keyCount, 16, "failures were injected")
+}
+
+func TestBillingRunIgnoresTheProcessesOfAKilledRun(t *testing.T) {
+	t.Parallel()
+	script, f, directory := readBillingProcedure(t), startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	f.createTenant("acme", "key", "value")
+	survivingOutput, err := os.Create(filepath.Join(directory, "changes.tmp"))
+	require.NoError(t, err)
+	defer survivingOutput.Close()
+	output, err := f.runProcedure(directory, script, 0, false)
+	require.NoError(t, err, output)
+	_, err = survivingOutput.WriteString("output of the killed run")
+	require.NoError(t, err)
+	changes, err := os.ReadFile(filepath.Join(directory, "changes-since-0.jsonl"))
+	require.NoError(t, err)
+	require.Equal(t, f.requireSuccess("", "export", "-t", "acme"), string(changes))
 }
 
 func TestBillingRunDetectsARollback(t *testing.T) {

@@ -51,7 +51,7 @@ func TestRestoreOfOneTenant(t *testing.T) {
 	settings, err := f.store.GetSettings(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, map[client.TenantID]float64{3: 5000, 4: 5000}, settings.TenantLimits)
-	require.Contains(t, f.requireFailure("", "export", "-t", "acme", "--since", second.Timestamp.String()), "re-created")
+	require.Contains(t, f.requireFailure("", "export", "-t", "acme", "--since", second.Timestamp.String(), uncheckedFlag), "re-created")
 	require.NotZero(t, f.runBackup(directory).Since)
 	require.Equal(t, expected, restoreIntoNewCluster(t, directory))
 }

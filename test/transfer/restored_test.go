@@ -30,8 +30,8 @@ func TestTimestampsFromBeforeARestoreAreRefused(t *testing.T) {
 	const cause = "precedes the end of this cluster's restore"
 	for _, timestamp := range []client.Timestamp{earlier, summary.Timestamp, later, tenant.Info().CreatedAt - 1} {
 		for _, arguments := range [][]string{
-			{"export", "-t", "acme", "--since"},
-			{"export", "-t", "lost", "--since"},
+			{"export", "-t", "acme", uncheckedFlag, "--since"},
+			{"export", "-t", "lost", uncheckedFlag, "--since"},
 			{"export", "-t", "acme", "--at"},
 			{"get", "kept", "-t", "acme", "--at"},
 			{"snapshot", "create", "-t", "acme", "--ttl", "1h", "--at"},
@@ -53,8 +53,8 @@ func TestTimestampsFromBeforeARestoreAreRefused(t *testing.T) {
 	}
 
 	f.delete(tenant, "kept")
-	require.Contains(t, f.requireSuccess("", "export", "-t", "acme", "--since", restoredAt.String()), `{"key":"kept","deleted":true`)
-	require.Contains(t, f.requireSuccess("", "export", "-t", "lost", "--since", restoredAt.String()), `{"key":"other"`)
+	require.Contains(t, f.requireSuccess("", "export", "-t", "acme", "--since", restoredAt.String(), uncheckedFlag), `{"key":"kept","deleted":true`)
+	require.Contains(t, f.requireSuccess("", "export", "-t", "lost", "--since", restoredAt.String(), uncheckedFlag), `{"key":"other"`)
 	_, err = f.store.TenantAt(t.Context(), "lost", restoredAt)
 	require.ErrorIs(t, err, client.ErrTenantNotFound)
 }

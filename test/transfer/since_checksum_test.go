@@ -1,0 +1,45 @@
+package transfer
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/localcluster"
+)
+
+func TestExportSinceDetectsARollback(t *testing.T) {
+	t.Parallel()
+	f, directory := startFixture(t, localcluster.Config{}), t.TempDir()
+	tenant, deleted := f.createTenant("acme", "key", "first"), f.createTenant("deleted", "key", "first")
+	rollBack := f.copyDataDirectories()
+	since := f.put(tenant, "key", "second").String()
+	_, diagnostics, err := f.runCommand("", "export", "-t", "acme", "--at", since)
+	require.NoError(t, err)
+	match := regexp.MustCompile(`with checksum (\w+)`).FindStringSubmatch(diagnostics)
+	require.NotNil(t, match, diagnostics)
+	manifest, paths := f.runExportAll(directory, "--at", since)
+	require.NoError(t, os.Remove(filepath.Join(directory, paths[0])))
+	repaired, _ := f.runExportAll(directory, "--at", since)
+	require.Equal(t, manifest.Checksum, repaired.Checksum, "a kept file counts like a written one")
+
+	exportArguments := []string{"export", "-t", "acme", "--since", since, "--since-checksum", match[1]}
+	f.put(tenant, "later", "third")
+	f.deleteTenant(deleted)
+	require.Contains(t, f.requireSuccess("", exportArguments...), "third")
+	f.runExportAll(t.TempDir(), "--since", since, "--since-checksum", manifest.Checksum.String())
+
+	rollBack()
+	f.requireSuccess("", "put", "-t", "acme", "later", "fourth")
+	require.Contains(t, f.requireFailure("", "export", "-t", "acme", "--since", since), "needs --since-checksum")
+	require.Contains(t, f.requireFailure("", "export-all", t.TempDir(), "--since", since), "needs --since-checksum")
+	changes, diagnostics, err := f.runCommand("", exportArguments...)
+	require.Error(t, err)
+	require.Contains(t, diagnostics, "start again with a full export")
+	require.Contains(t, f.requireFailure(changes, "import", "-t", "acme", "-"), "truncated")
+	require.Contains(t, f.requireFailure("", "export-all", t.TempDir(), "--since", since, "--since-checksum", manifest.Checksum.String()),
+		"start again with a full export")
+}
