@@ -27,12 +27,12 @@ func TestReadOnlyTokenExportsOneIncarnation(t *testing.T) {
 	defer job.Progress.Stop()
 
 	var output strings.Builder
-	_, err = job.Export(f.ctx, job.Cluster.OpenTenant(info), info.CreatedAt, 0, &output)
+	_, err = job.Export(f.ctx, job.Cluster.OpenTenant(info), bulk.Interval{Since: info.CreatedAt}, &output)
 	require.NoError(t, err)
 	require.JSONEq(t, fmt.Sprintf(`{"key": "k", "value": "value", "timestamp": "%d"}`, writtenAt), output.String())
 
 	// The token cannot see the predecessor, yet its changes must not span the re-creation.
-	_, err = job.Export(f.ctx, job.Cluster.OpenTenant(info), predecessor.CreatedAt, 0, io.Discard)
+	_, err = job.Export(f.ctx, job.Cluster.OpenTenant(info), bulk.Interval{Since: predecessor.CreatedAt}, io.Discard)
 	require.ErrorContains(t, err, "re-created")
 	_, body := f.sendHTTP(f.Nodes[0], credentials, fmt.Sprintf("GET /v1/tenants/acme/keys?since=%d", predecessor.CreatedAt))
 	require.Contains(t, body, "re-created")
