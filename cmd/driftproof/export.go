@@ -85,7 +85,9 @@ func newExportCommand() *cobra.Command {
 	command.Flags().Lookup("output").Hidden = true // An export has one format.
 	flags.addZoneFlag(command)
 	interval := addIntervalFlags(command)
-	command.PreRunE = func(*cobra.Command, []string) error { return cmp.Or(tenantFlags.requireName(), interval.parseChecksum()) }
+	command.PreRunE = func(*cobra.Command, []string) error {
+		return cmp.Or(tenantFlags.requireName(), interval.parseChecksum())
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// A closed pipe is then an error, after which the snapshot is released.
 		signal.Ignore(syscall.SIGPIPE)
