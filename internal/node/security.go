@@ -120,6 +120,12 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 	serveStream := batchconn.NewHandler(submit, p.streamBudget)
 	return func(stream *framing.Stream) error {
 		p.scheduleReads(stream)
+		// The stream answers pings during a stall, so only its end makes the client repeat the held requests on other nodes.
+		go func() {
+			if waitForNewStall(stream.Context(), p.node.GetLatestStall) {
+				stream.Close()
+			}
+		}()
 		return serveStream(stream)
 	}, batchconn.CheckClusterID(ctx, p.getClusterID())
 }

@@ -13,7 +13,8 @@ import (
 // each request, on any task, and respond must not block either.
 func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	s.counters.requests.Add(uint64(len(requests)))
-	now, startedAt := s.config.Clock.Read().Monotonic, s.config.Runtime.Now()
+	reading := s.config.Clock.Read()
+	now, startedAt := reading.Monotonic, s.config.Runtime.Now()
 	finish := func(call *shard.Call, response *wire.Response) {
 		if response.Code == wire.Code_CODE_OVERLOADED {
 			s.counters.overloadedRequests.Add(1)
@@ -31,6 +32,8 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 		switch refusal, err := s.admit(request, now), validateRequest(request); {
 		case err != nil:
 			call.Finish(wire.ErrorResponse(err))
+		case s.isWorkerStalled(request, reading): // Unlike CODE_OVERLOADED, this sends the caller to another replica.
+			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout))
 		case refusal != nil:
 			call.Finish(refusal)
 		case s.fairQueue.isLimiting() && request.IsSheddable() && !s.admission.isLightTenant(request):

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -45,6 +46,14 @@ func (n *Node) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 	for _, request := range requests {
 		respond(wire.ErrorResponse(err).WithID(request.Id))
 	}
+}
+
+// GetLatestStall is that of the store, or 0 while none is open.
+func (n *Node) GetLatestStall() time.Duration {
+	if current := n.current.Load(); current != nil {
+		return current.store.GetLatestStall()
+	}
+	return 0
 }
 
 func isNodeRequest(request *wire.Request) bool {
