@@ -67,6 +67,9 @@ func (s *grpcService) serveWrite(ctx context.Context, request tenantRequest, aft
 }
 
 func (s *grpcService) Put(ctx context.Context, request *pb.PutRequest) (*pb.WriteResponse, error) {
+	if request.Value == nil {
+		return nil, convertToGRPCError(errUnsetValue)
+	}
 	return s.serveWrite(ctx, request, request.After, kv.Write{
 		Key: request.Key, Value: request.Value,
 		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
@@ -81,6 +84,9 @@ func (s *grpcService) Delete(ctx context.Context, request *pb.DeleteRequest) (*p
 }
 
 func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequest) (*pb.WriteBatchResponse, error) {
+	if err := requireValues(request.Writes); err != nil {
+		return nil, convertToGRPCError(err)
+	}
 	writes := make([]kv.Write, len(request.Writes))
 	for index, write := range request.Writes {
 		writes[index] = kv.Write{

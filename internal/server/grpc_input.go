@@ -33,6 +33,19 @@ func validateCall(ctx context.Context, request proto.Message) error {
 	return refuseUnknownFields(request)
 }
 
+const emptyValueHint = "to send an empty value, generate the client from this release's driftproof.proto"
+
+var errUnsetValue = wire.InvalidArgumentf("value is not set; %s", emptyValueHint)
+
+func requireValues(writes []*pb.Write) error {
+	for index, write := range writes {
+		if write.Value == nil && !write.Delete {
+			return wire.InvalidArgumentf("writes[%d] has neither value nor delete; %s", index, emptyValueHint)
+		}
+	}
+	return nil
+}
+
 func refuseUnknownFields[Message proto.Message](messages ...Message) error {
 	for _, message := range messages {
 		if unknown := message.ProtoReflect().GetUnknown(); len(unknown) > 0 {

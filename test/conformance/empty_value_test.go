@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
@@ -12,7 +11,6 @@ import (
 
 func TestEveryWriteMethodStoresAnEmptyValue(t *testing.T) {
 	f, key, empty := startAtomicFixture(t), []byte("p/1/a"), []byte{}
-	require.Zero(t, proto.Size(&pb.PutRequest{Value: empty})+proto.Size(&pb.Write{Value: empty}), "released stubs send an empty value as an unset one")
 	for name, writeEmptyValue := range map[string]func(){
 		"HTTP put": func() { f.http.send(t, "PUT", "/v1/tenants/acme/keys/p/1/a", "") },
 		"HTTP write-batch": func() {

@@ -180,7 +180,7 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 	path, _ := api.createTenant(t, name)
 	api.send(t, "PUT", path+"/keys/k", "original", "Idempotency-Key", "used").requireWrite(t)
 	before, key := dumpState(t, api, path), []byte("k")
-	extendedWrite := &pb.Write{Key: key}
+	extendedWrite := &pb.Write{Key: key, Value: key}
 	extendedWrite.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
 	for _, header := range []string{"idempotency-key", "if-match", "if-none-match", "driftproof-after"} {
 		_, err := pb.NewDriftproofClient(connection).Put(metadata.AppendToOutgoingContext(t.Context(), header, "1"),
@@ -198,16 +198,18 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 		{"CreateTenant", &pb.CreateTenantRequest{Name: name}, codes.AlreadyExists, "tenant_exists"},
 		{"GetTenant", &pb.GetTenantRequest{Name: name, Id: 999}, codes.NotFound, "tenant_not_found"},
 		{"DeleteTenant", &pb.DeleteTenantRequest{Name: name}, codes.InvalidArgument, invalid},
-		{"Put", &pb.PutRequest{Key: key}, codes.InvalidArgument, invalid},
-		{"Put", &pb.PutRequest{Tenant: name}, codes.InvalidArgument, invalid},
-		{"Put", &pb.PutRequest{Tenant: name, TenantId: 999, Key: key}, codes.NotFound, "tenant_not_found"},
-		{"Put", &pb.PutRequest{Tenant: name, Key: make([]byte, maxKeyBytes+1)}, codes.InvalidArgument, "too_large"},
+		{"Put", &pb.PutRequest{Key: key, Value: key}, codes.InvalidArgument, invalid},
+		{"Put", &pb.PutRequest{Tenant: name, Value: key}, codes.InvalidArgument, invalid},
+		{"Put", &pb.PutRequest{Tenant: name, TenantId: 999, Key: key, Value: key}, codes.NotFound, "tenant_not_found"},
+		{"Put", &pb.PutRequest{Tenant: name, Key: make([]byte, maxKeyBytes+1), Value: key}, codes.InvalidArgument, "too_large"},
 		{"Put", &pb.PutRequest{Tenant: name, Key: key, Value: make([]byte, maxValueBytes+1)}, codes.InvalidArgument, "too_large"},
-		{"Put", &pb.PutRequest{Tenant: name, Key: key, IfMatch: new(uint64(0))}, codes.FailedPrecondition, "condition_failed"},
-		{"Put", &pb.PutRequest{Tenant: name, Key: key, IfMatch: new(uint64(1)), IfAbsent: true}, codes.InvalidArgument, invalid},
-		{"Put", &pb.PutRequest{Tenant: name, Key: key, After: math.MaxUint64}, codes.OutOfRange, "future_timestamp"},
+		{"Put", &pb.PutRequest{Tenant: name, Key: key, IfMatch: new(uint64(0)), Value: key}, codes.FailedPrecondition, "condition_failed"},
+		{"Put", &pb.PutRequest{Tenant: name, Key: key, IfMatch: new(uint64(1)), IfAbsent: true, Value: key}, codes.InvalidArgument, invalid},
+		{"Put", &pb.PutRequest{Tenant: name, Key: key, After: math.MaxUint64, Value: key}, codes.OutOfRange, "future_timestamp"},
 		{"Put", &pb.Tenant{Name: name, Deleting: true}, codes.InvalidArgument, invalid}, // Field 4 has another wire type.
-		{"Put", &pb.PutRequest{Tenant: name, Key: key, IdempotencyKey: "used"}, codes.InvalidArgument, invalid},
+		{"Put", &pb.PutRequest{Tenant: name, Key: key, IdempotencyKey: "used", Value: key}, codes.InvalidArgument, invalid},
+		{"Put", &pb.PutRequest{Tenant: name, Key: key}, codes.InvalidArgument, invalid},
+		{"WriteBatch", &pb.WriteBatchRequest{Tenant: name, Writes: []*pb.Write{{Key: key, Value: key}, {Key: key}}}, codes.InvalidArgument, invalid},
 		{"Delete", &pb.DeleteRequest{Tenant: name, Key: key, IdempotencyKey: "used"}, codes.InvalidArgument, invalid},
 		{"Delete", &pb.PutRequest{Tenant: name, Key: key, Value: key}, codes.InvalidArgument, invalid}, // Field 5 is unknown.
 		{"WriteBatch", &pb.WriteBatchRequest{Tenant: name, Writes: []*pb.Write{extendedWrite}}, codes.InvalidArgument, invalid},
@@ -215,7 +217,7 @@ func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient
 		{"Get", &pb.GetRequest{Tenant: name, Key: key, At: new(uint64(math.MaxUint64))}, codes.OutOfRange, "future_timestamp"},
 		{"MultiGet", &pb.MultiGetRequest{Tenant: name}, codes.InvalidArgument, invalid},
 		{"MultiGet", &pb.MultiGetRequest{Tenant: name, Keys: slices.Repeat([][]byte{key}, 1001)}, codes.InvalidArgument, "too_large"},
-		{"WriteBatch", &pb.WriteBatchRequest{Tenant: name, Writes: slices.Repeat([]*pb.Write{{Key: key}}, 100000)}, codes.InvalidArgument, "too_large"},
+		{"WriteBatch", &pb.WriteBatchRequest{Tenant: name, Writes: slices.Repeat([]*pb.Write{{Key: key, Value: key}}, 100000)}, codes.InvalidArgument, "too_large"},
 		{"Scan", &pb.ScanRequest{Tenant: name, PageToken: "AAAA"}, codes.InvalidArgument, invalid},
 		{"History", &pb.HistoryRequest{Tenant: name}, codes.InvalidArgument, invalid},
 		{"CreateSnapshot", &pb.CreateSnapshotRequest{Tenant: name}, codes.InvalidArgument, invalid},

@@ -19,7 +19,7 @@ func TestRefusalsCarryTheTimestampThatTheyReveal(t *testing.T) {
 		require.Equal(t, response.getTimestamp(t), parseDecimal(t, response.requireJSON(t, 200)["timestamp"]))
 		return response.getTimestamp(t)
 	}
-	_, putError := f.grpc.Put(t.Context(), &pb.PutRequest{Tenant: "acme", Key: key, IfAbsent: true})
+	_, putError := f.grpc.Put(t.Context(), &pb.PutRequest{Tenant: "acme", Key: key, Value: key, IfAbsent: true})
 	_, deleteError := f.grpc.Delete(t.Context(), &pb.DeleteRequest{Tenant: "acme", Key: key, IdempotencyKey: "used"})
 	commandMatch := regexp.MustCompile(`condition_failed: .*at timestamp (\d+)`).FindStringSubmatch(f.run(t, "", "put -t acme k v --if-absent").stderr)
 	require.NotNil(t, commandMatch)
@@ -30,7 +30,7 @@ func TestRefusalsCarryTheTimestampThatTheyReveal(t *testing.T) {
 		"HTTP batch reuse":       sendBatch(`{"key": "aw==", "value": "", "idempotency_key": "used"}`),
 		"gRPC condition":         parseDecimal(t, requireStatus(t, putError, codes.FailedPrecondition, "condition_failed").Metadata["timestamp"]),
 		"gRPC reuse":             parseDecimal(t, requireStatus(t, deleteError, codes.InvalidArgument, "invalid_argument").Metadata["timestamp"]),
-		"gRPC batch condition":   invoke(t, f.grpc.WriteBatch, &pb.WriteBatchRequest{Tenant: "acme", Writes: []*pb.Write{{Key: key, IfAbsent: true}}}).Timestamp,
+		"gRPC batch condition":   invoke(t, f.grpc.WriteBatch, &pb.WriteBatchRequest{Tenant: "acme", Writes: []*pb.Write{{Key: key, Value: key, IfAbsent: true}}}).Timestamp,
 		"command line condition": parseDecimal(t, commandMatch[1]),
 	} {
 		require.GreaterOrEqual(t, timestamp, version, name)

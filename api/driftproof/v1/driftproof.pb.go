@@ -820,8 +820,8 @@ type PutRequest struct {
 	// The client's session timestamp, or 0.
 	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Key   []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	// Protobuf sends an empty value as an unset one, so both store 0 bytes.
-	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// Required, and may be empty.
+	Value []byte `protobuf:"bytes,5,opt,name=value,proto3,oneof" json:"value,omitempty"`
 	// Scoped to the tenant ID and the key, and remembered for at least the retention period.
 	// A repeat returns the first result. Reusing it for another value or operation is invalid_argument,
 	// as is a condition that would have given another result.
@@ -1062,8 +1062,9 @@ func (x *WriteResponse) GetTimestamp() uint64 {
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// Deletes the key. Excludes value. A Write with neither stores 0 bytes.
+	// A put must set it, and it may be empty.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	// Deletes the key. Excludes value.
 	Delete         bool    `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
 	IdempotencyKey string  `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	IfMatch        *uint64 `protobuf:"varint,5,opt,name=if_match,json=ifMatch,proto3,oneof" json:"if_match,omitempty"`
@@ -3628,17 +3629,18 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\"5\n" +
 	"\x14DeleteTenantResponse\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x01 \x01(\x04R\tdeletedAt\"\xf2\x01\n" +
+	"deleted_at\x18\x01 \x01(\x04R\tdeletedAt\"\x81\x02\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\x12'\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x05 \x01(\fH\x00R\x05value\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
-	"\bif_match\x18\a \x01(\x04H\x00R\aifMatch\x88\x01\x01\x12\x1b\n" +
-	"\tif_absent\x18\b \x01(\bR\bifAbsentB\v\n" +
+	"\bif_match\x18\a \x01(\x04H\x01R\aifMatch\x88\x01\x01\x12\x1b\n" +
+	"\tif_absent\x18\b \x01(\bR\bifAbsentB\b\n" +
+	"\x06_valueB\v\n" +
 	"\t_if_match\"\xdf\x01\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
@@ -3650,14 +3652,15 @@ const file_api_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tif_absent\x18\b \x01(\bR\bifAbsentB\v\n" +
 	"\t_if_match\"-\n" +
 	"\rWriteResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xba\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc9\x01\n" +
 	"\x05Write\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
-	"\bif_match\x18\x05 \x01(\x04H\x00R\aifMatch\x88\x01\x01\x12\x1b\n" +
-	"\tif_absent\x18\x06 \x01(\bR\bifAbsentB\v\n" +
+	"\bif_match\x18\x05 \x01(\x04H\x01R\aifMatch\x88\x01\x01\x12\x1b\n" +
+	"\tif_absent\x18\x06 \x01(\bR\bifAbsentB\b\n" +
+	"\x06_valueB\v\n" +
 	"\t_if_match\"\x8c\x01\n" +
 	"\x11WriteBatchRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1b\n" +
