@@ -31,6 +31,19 @@ func (l *rateLimiter) takeToken(request *wire.Request, now time.Duration) *wire.
 	return nil
 }
 
+// refundBatch undoes takeToken for an atomic batch, whose next attempt would otherwise meet the deficit of this one.
+func (l *rateLimiter) refundBatch(request *wire.Request) {
+	bucket, itemCount := l.getBuckets()[keyspace.TenantID(request.TenantId)], uint64(len(request.Steps))
+	if bucket == nil || itemCount == 0 || !request.IsRateLimited() {
+		return
+	}
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	bucket.tokens = min(bucket.tokens+float64(itemCount), max(bucket.rate, 1))
+	// TakeTenantCounts may have taken the batch's count already.
+	bucket.requestCount.Add(max(bucket.requestCount.Swap(0), itemCount) - itemCount)
+}
+
 // reservedScanInterval is the time after a scan at which an empty bucket admits the next one, so that a tenant's
 // other requests cannot starve a backup of the cluster.
 const reservedScanInterval = time.Second

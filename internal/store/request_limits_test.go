@@ -43,6 +43,19 @@ func TestDeficitOfABatchDoesNotStarveScans(t *testing.T) {
 	}
 }
 
+func TestRedirectedBatchIsNotCharged(t *testing.T) {
+	runWithStore(t, func(f *storeFixture) {
+		f.store.SetTenantLimits(map[keyspace.TenantID]float64{1: 1})
+		batch := &wire.Request{Operation: wire.Operation_OPERATION_ATOMIC_BATCH, TenantId: 1, Steps: make([]*wire.TransactionStep, 1000)}
+		for _, code := range []wire.Code{wire.Code_CODE_REDIRECT, wire.Code_CODE_STALE_ATTEMPT, wire.Code_CODE_CONDITION_FAILED} {
+			require.Empty(f, f.store.TakeTenantCounts())
+			require.Nil(f, f.store.admission.rateLimiter.takeToken(batch, 0))
+			f.store.recordResponse(batch, &wire.Response{Code: code}, time.Now())
+		}
+		require.NotNil(f, f.store.admission.rateLimiter.takeToken(batch, 0))
+	})
+}
+
 func TestEveryOperationHasBoundedKeys(t *testing.T) {
 	longestBound := make([]byte, keyspace.MaxKeyBytes+1)
 	require.NoError(t, validateRequest(&wire.Request{Operation: wire.Operation_OPERATION_SCAN, Key: longestBound, EndKey: longestBound}))

@@ -49,6 +49,9 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 }
 
 func (s *Store) recordResponse(request *wire.Request, response *wire.Response, startedAt time.Time) {
+	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_STALE_ATTEMPT {
+		s.admission.rateLimiter.refundBatch(request)
+	}
 	if response.Code == wire.Code_CODE_REDIRECT || response.Code == wire.Code_CODE_OVERLOADED {
 		return
 	}
