@@ -14,5 +14,8 @@ The [check of heartbeats](bug-live-node-declared-lost.md) also stops each of the
 
 **Cost.** One more round of requests. If a coordinator fails after its reservation, the named nodes do not count for other declarations for a minute.
 
-**Limits.** Reservations are in memory, and builds of cluster version 2 keep none. A restart of the common node between the two declarations, or a coordinator that is cut off for over a minute just after recording
-the loss, removes this protection. The first ID must then also have been silent to all nodes for 3 s, and have returned. Durable reservations without an expiry would let one failed coordinator block all later declarations.
+**Restarts.** At first reservations were only in memory, so a restart of the common node removed the protection. A node now stores a reservation before it answers, and restores it for a whole minute.
+`TestReservationSurvivesARestart` shows that. A reservation and its release each take up to 100 ms and a sync longer.
+
+**Limits.** Builds of cluster version 2 keep no reservations. A coordinator that is cut off for over a minute just after recording the loss loses this protection.
+The first ID must then also have been silent to all nodes for 3 s, and have returned. Reservations without an expiry would let one failed coordinator block all later declarations.

@@ -6,6 +6,7 @@ package core
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 // reservationLifetime is how long a declaration whose coordinator has failed restricts others. It exceeds rebuildTimeout.
 const reservationLifetime = time.Minute
 
-// declarationTable holds the declarations that are reserved on this node.
+// declarationTable holds the declarations that are reserved on this node. A reservation is durable before its answer.
 type declarationTable struct {
 	mutex        sync.Mutex
 	reservations []reservation
@@ -43,6 +44,38 @@ func (t *declarationTable) update(request *wire.InspectionRequest, now time.Time
 		declarations = append(declarations, reserved.declaration)
 	}
 	return declarations
+}
+
+// restore reserves the declarations that an earlier process has stored, for a whole lifetime.
+func (t *declarationTable) restore(stored []*wire.Declaration, self uint64, now time.Time) {
+	for _, declaration := range stored {
+		if declaration = declaration.CloneVT(); declaration.RebuildingNodeId == self {
+			declaration.RebuildingNodeId = 0 // The rebuild has ended with that process.
+		}
+		t.update(&wire.InspectionRequest{Reservation: declaration}, now)
+	}
+}
+
+func isSameDeclaration(first, second *wire.Declaration) bool { return first.Id == second.Id }
+
+// saveReservations stores the reserved declarations if they have changed. One task at a time may call it.
+func (n *Node) saveReservations() error {
+	reserved := n.declarations.update(&wire.InspectionRequest{}, n.config.Runtime.Now())
+	if slices.EqualFunc(reserved, n.directory.GetReservations(), isSameDeclaration) {
+		return nil
+	}
+	if err := n.directory.SaveReservations(reserved); err != nil {
+		return fmt.Errorf("save the reserved declarations: %w", err)
+	}
+	return nil
+}
+
+// isInspectionDurable reports whether a restart would keep the lost IDs, the reservation and the release of request.
+func (n *Node) isInspectionDurable(request *wire.InspectionRequest) bool {
+	isStored := func(id uint64) bool {
+		return slices.ContainsFunc(n.directory.GetReservations(), func(stored *wire.Declaration) bool { return stored.Id == id })
+	}
+	return len(n.excludeLostIDs(request.LostNodeIds)) == 0 && (request.Reservation == nil || isStored(request.Reservation.Id)) && !isStored(request.ReleasedId)
 }
 
 // declaration is the coordinator's state of one attempt.

@@ -238,12 +238,15 @@ func (c *incarnation) listQuarantined() (ids []keyspace.NodeID) {
 	return ids
 }
 
-// maintainDirectory saves the cluster version, deletes the data of former IDs once no shard needs it,
+// maintainDirectory saves the cluster version and the reservations, deletes the data of former IDs once no shard needs it,
 // and fails once this ID is lost. It is the only task that changes the identity.
 func (c *incarnation) maintainDirectory(ctx context.Context) error {
 	directory, runtime := c.node.directory, c.node.config.Runtime
 	for runtime.WaitForTick(ctx, maintenanceInterval) == nil {
 		if err := c.saveClusterVersion(); err != nil {
+			return err
+		}
+		if err := c.node.saveReservations(); err != nil {
 			return err
 		}
 		if c.node.member.IsLost(c.id) {

@@ -142,6 +142,7 @@ func Open(config Config) (*Node, error) {
 		directory: directory,
 	}
 	n.space.Store(&datadir.Space{})
+	n.declarations.restore(directory.GetReservations(), directory.Identity().NodeId, config.Runtime.Now())
 	n.router = router.New(router.Config{Caller: memberCaller{n}, Runtime: config.Runtime, Seeds: config.Seeds, Zone: config.Zone})
 	n.member = membership.New(membership.Config{
 		Address:        config.Address,

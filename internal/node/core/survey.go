@@ -55,12 +55,12 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	runtime := c.node.config.Runtime
 	ctx, cancel := runtime.WithTimeout(c.tasks.ctx, inspectionTimeout)
 	defer cancel()
-	for c.node.member.AddLostNodes(ids); len(c.node.excludeLostIDs(ids)) > 0; {
+	declarations := c.node.declarations.update(request, runtime.Now())
+	for c.node.member.AddLostNodes(ids); !c.node.isInspectionDurable(request); {
 		if err := runtime.Sleep(ctx, lossPollInterval); err != nil {
 			return nil, err
 		}
 	}
-	declarations := c.node.declarations.update(request, runtime.Now())
 	report := c.node.describeProcess()
 	report.Declarations, report.LivePeerIds = declarations, c.store.ListLivePeerIDs()
 	controller.AddStoreState(report, c.store)
