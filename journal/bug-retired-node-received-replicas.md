@@ -14,3 +14,6 @@ Waiting only for the requests was not enough: a new controller does not know its
 **Tests.** `TestLeavingNodeReceivesNoReplica` in `internal/sim`, and `TestNodeIsRetiredOnlyOnceItCanReceiveNoReplica` in `internal/controller`.
 
 **Cost.** A decommission takes one or two more reports. Reports have three new fields, which older builds ignore.
+
+**After a failover.** A new controller still retired a node after 5 s of silence, although a leader could hold its predecessor's request. It now waits until it has run, or the node has been silent, for a minute.
+See `TestSilentNodeIsNotRetiredBeforeAnEarlierControllersRequestsExpire`.

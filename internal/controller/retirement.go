@@ -3,6 +3,7 @@ package controller
 // A node's ID is retired only once no shard can still give it a replica. The descriptors do not show that: a leader
 // may hold a request to add a learner, and completes the move by itself. So a live node must confirm that it is empty
 // and accepts no learner. For any other node, each request that has named it must have been resolved.
+// An earlier controller's requests are unknown, so they count as unresolved until additionTimeout has passed.
 
 import (
 	"context"
@@ -62,6 +63,10 @@ func (p *placer) willStayEmpty(entry *nodeEntry, now time.Time) bool {
 		if sent.node == keyspace.NodeID(entry.node.Id) {
 			return false
 		}
+	}
+	// A displaced node does not run, so it installs no snapshot. No controller sends a request for a silent node.
+	if c := p.cluster; c.feed.epoch > 1 && !entry.isDisplaced && max(now.Sub(c.startedAt), entry.silentFor) < additionTimeout {
+		return false
 	}
 	return isLive || entry.silentFor >= startTimeout
 }

@@ -1,0 +1,32 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestSilentNodeIsNotRetiredBeforeAnEarlierControllersRequestsExpire(t *testing.T) {
+	for name, test := range map[string]struct {
+		controllerAge, silence time.Duration
+		expectedIDs            []keyspace.NodeID
+	}{
+		"new controller": {time.Second, startTimeout, nil},
+		"old controller": {additionTimeout, startTimeout, []keyspace.NodeID{2}},
+		"long silence":   {time.Second, additionTimeout, []keyspace.NodeID{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan, now := makePlan(t, 1, 1), startTime.Add(test.controllerAge)
+			c := loadPlan(plan, 2)
+			leaving := &wire.Node{Id: 2, Address: "leaving", DiskToken: "leaving"}
+			c.mergeNode(&wire.NodeRecord{Node: leaving, Mode: wire.NodeMode_NODE_MODE_DECOMMISSIONED, Version: 5}, startTime)
+			sendReports(t, c, now, makeReports(plan)...)
+			c.nodesByID[2].silentFor = test.silence
+			require.Equal(t, test.expectedIDs, newPlacer(c).listEmptyLeavingNodes(now))
+		})
+	}
+}
