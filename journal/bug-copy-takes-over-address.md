@@ -26,4 +26,7 @@ The first script for the moved node waits for the original's quarantine, which n
 **Cost.** A move takes up to 1 s longer if the old address drops packets, as does a quarantine while a node is silent. An old disk at a new address must be emptied by hand.
 Announcements carry the runs and witnesses. A node of `457dfda` sends neither, and still accepts a copy's address.
 
-**Limit.** A node that has no witness of an ID, and cannot reach its original, accepts the copy's address until the copy has exited and the original answers.
+**Without a witness.** A node that had no witness of an ID, and could not reach its original, still accepted the copy's address. It now also checks the witnesses of up to eight of that ID's peers.
+See `TestNodeWithoutAWitnessAsksThePeersOfAMovedNode`.
+
+**Limit.** If it reaches none of them either, it accepts the address until the copy has exited and the original answers.

@@ -12,4 +12,7 @@
 
 **Cost.** A cluster cannot be created while half of the `--join` list is absent.
 
-**Limit.** Two simultaneous calls that reach a common node, but not each other, can still both succeed.
+**Simultaneous calls.** Two calls that reached a common node, but not each other, still both succeeded. That node now names its earlier callers, and the later call must reach them.
+See `TestConcurrentInitsThatShareOneNodeCreateAtMostOneCluster`. After a failed `init`, one on another node thus needs the first node to run, or the others to restart.
+
+**Limit.** The list of callers is in memory. It is lost if the common node restarts before it has learned of the first cluster.

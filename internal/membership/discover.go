@@ -113,8 +113,8 @@ func (m *Member) saveDecision(found *decision) error {
 	return m.saveAddresses()
 }
 
-// recordCaller handles an announcement while this node is uninitialized. It returns the contacts to answer with.
-func (m *Member) recordCaller(request *wire.Announcement) (contacts []string) {
+// recordCaller handles an announcement while this node is uninitialized. It returns the addresses to answer with.
+func (m *Member) recordCaller(request *wire.Announcement) (contacts, initiators []string) {
 	address := request.Sender.Address
 	m.mutex.Lock()
 	// A cluster that once had a node at this address keeps calling it. That finds a wiped node that has
@@ -128,13 +128,14 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts []string) {
 		m.priorityAddresses.add(address)
 	}
 	if request.IsInitializing {
-		contacts = slices.Concat(m.config.Seeds, m.contacts)
+		m.initiators.add(address)
+		contacts, initiators = slices.Concat(m.config.Seeds, m.contacts), slices.Clone(m.initiators)
 	}
 	m.mutex.Unlock()
 	if shouldPull {
 		m.pollRequested.notify()
 	}
-	return contacts
+	return contacts, initiators
 }
 
 // Join returns once the identity has a node ID, which it asks the controller for. Discover must have

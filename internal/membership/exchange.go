@@ -32,7 +32,7 @@ func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement,
 	response := m.makeAnnouncement()
 	switch {
 	case response.ClusterId == "":
-		response.Contacts = m.recordCaller(request)
+		response.Contacts, response.Initiators = m.recordCaller(request)
 	case request.ClusterId == "":
 		if plan := m.config.Storage.Identity().Plan; containsToken(plan.GetNodes(), request.Sender.DiskToken) {
 			response.Plan = plan

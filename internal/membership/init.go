@@ -29,14 +29,16 @@ type survey struct {
 	refusal error
 	// competitor is the other initializing node with the lowest disk token, or nil.
 	competitor *wire.Node
+	// silentInitiators have called one of nodes from Init, and did not answer. They may have created a cluster.
+	silentInitiators addressSet
 }
 
 // Init creates a cluster of the uninitialized nodes that this node can find, and returns its durable plan.
 // It waits for the nodes until ctx is done. Discover must be running.
 //
-// Two concurrent calls on different nodes never put one node in two plans, if either finds the other:
-// each announces that it is initializing before it surveys, and commits only after a survey without a
-// competitor. Of two competitors, the one with the higher disk token aborts.
+// Two concurrent calls on different nodes never put one node in two plans: each announces that it is initializing
+// before it surveys, and commits only after a survey without a competitor. The common node names the earlier
+// caller to the later one, which must reach it. Of two competitors, the one with the higher disk token aborts.
 func (m *Member) Init(ctx context.Context, request *wire.InitRequest) (*wire.BootstrapPlan, error) {
 	// A plan for this node alone checks the arguments before any wait.
 	if _, err := makePlan("validation", []*wire.Node{m.DescribeSelf()}, request); err != nil {
@@ -140,7 +142,7 @@ func (m *Member) awaitNodes(ctx context.Context, nodeCount int) ([]*wire.Node, e
 		if nodeCount == 0 {
 			isComplete = len(current.silentSeeds) == 0 && runtime.Now().Sub(stableSince) >= stablePeriod
 		}
-		if current.competitor == nil && isComplete {
+		if current.competitor == nil && len(current.silentInitiators) == 0 && isComplete {
 			return current.nodes, nil
 		}
 		if current.competitor != nil && current.competitor.DiskToken < m.config.Storage.Identity().DiskToken {
@@ -188,10 +190,15 @@ func (m *Member) runSurvey(ctx context.Context) (survey, error) {
 				if err := result.addNode(peer); err != nil {
 					return survey{}, err
 				}
-				pending.add(peer.Contacts...)
+				pending.add(slices.Concat(peer.Contacts, peer.Initiators)...)
+				result.silentInitiators.add(peer.Initiators...)
 			}
 		}
 	}
+	m.mutex.Lock()
+	result.silentInitiators.add(m.initiators...)
+	m.mutex.Unlock()
+	result.silentInitiators = slices.DeleteFunc(result.silentInitiators, collectAddresses(result.nodes).contains)
 	slices.SortFunc(result.nodes, func(a, b *wire.Node) int { return cmp.Compare(a.Address, b.Address) })
 	return result, m.checkUninitialized()
 }
@@ -222,6 +229,9 @@ func (s *survey) describeTimeout(nodeCount int) error {
 	}
 	if s.refusal != nil {
 		message += "; " + wire.ErrorResponse(s.refusal).Message
+	}
+	if len(s.silentInitiators) > 0 {
+		message += "; no answer from " + formatAddresses(s.silentInitiators) + ", where another init may have created a cluster (if it has not, restart the other nodes)"
 	}
 	if s.competitor != nil {
 		message += "; another init is in progress on the node at " + s.competitor.Address

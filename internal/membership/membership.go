@@ -103,6 +103,8 @@ type Member struct {
 	decision *decision
 	// contacts holds the addresses that the uninitialized node has exchanged with.
 	contacts addressSet
+	// initiators holds the addresses that have called the uninitialized node from Init. Any of them may have put it in a plan.
+	initiators addressSet
 	// priorityAddresses are added to the next round.
 	priorityAddresses addressSet
 	// ownAddresses holds the addresses at which this node has reached itself.

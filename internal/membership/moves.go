@@ -17,14 +17,16 @@ import (
 // A copy of a data directory has the ID, the disk token and a higher start count than its original, so a record cannot show
 // whether a node has moved or has been copied (S10). A node therefore takes no other address for a known ID from any record.
 // It asks both addresses itself, and changes its address book only if the process at the new one has the ID, with a history
-// that includes this node's witness, and no such process remains at the old one. Until then it refuses the new address's
-// frames, reports and lost IDs, so a copy never becomes a witnessed run beside its original.
+// that includes this node's witness (without one, those of the ID's peers), and no such process remains at the old one.
+// Until then it refuses the new address's frames, reports and lost IDs, so a copy never becomes a witnessed run beside its original.
 
 const (
 	// storePollInterval separates the checks whether the store is open, while a move waits for its witnesses.
 	storePollInterval = 20 * time.Millisecond
 	// moveRetryInterval separates two verifications of a move that has failed one.
 	moveRetryInterval = time.Second
+	// maxWitnessPeers bounds the nodes whose witnesses one verification asks for.
+	maxWitnessPeers = 8
 )
 
 // move is a claim that the node with id is at address.
@@ -103,15 +105,36 @@ func (m *Member) verifyMove(ctx context.Context, claimed move) error {
 	if len(moved.PeerRecord.GetRuns()) == 0 && moved.Sender.Build.GetRange().Maximum >= clusterversion.Fenced {
 		return nil // It announces itself again once its store is open. An earlier build never sends its history.
 	}
-	if m.findRun(ctx, move{claimed.id, oldAddress}) != nil {
+	asked := append([]move{{claimed.id, oldAddress}}, m.listWitnessPeers(moved)...)
+	answers := make([]*wire.Announcement, len(asked))
+	task.RunParallel(m.config.Runtime, len(asked), len(asked), func(index int) { answers[index] = m.findRun(ctx, asked[index]) })
+	if answers[0] != nil {
 		m.warn("two processes have one node ID: stop the one that runs on a copy of the data directory",
 			"peer", claimed.id, "address", oldAddress, "ignored_address", claimed.address)
 		return fmt.Errorf("node %d still answers at %s", claimed.id, oldAddress)
+	}
+	for _, peer := range answers[1:] {
+		if isOutdated(moved.Sender.Id, moved.PeerRecord, peer.GetPeerRecord()) {
+			return fmt.Errorf("node %d has witnessed a sync of node %d that the run at %s lacks", peer.Sender.Id, claimed.id, claimed.address)
+		}
 	}
 	m.config.Router.PutNode(moved.Sender)
 	m.config.Logger.Info("a node has moved", "peer", claimed.id, "address", claimed.address, "old_address", oldAddress)
 	m.RequestRefresh()
 	return nil
+}
+
+// listWitnessPeers returns nodes that have exchanged frames with the sender of moved, or nothing if this node has a witness of it.
+func (m *Member) listWitnessPeers(moved *wire.Announcement) (peers []move) {
+	if m.config.MakePeerRecord().FindWitness(moved.Sender.Id) != nil {
+		return nil
+	}
+	for _, node := range m.ListActiveNodes() {
+		if len(peers) < maxWitnessPeers && node.Id != moved.Sender.Id && moved.PeerRecord.FindWitness(node.Id) != nil {
+			peers = append(peers, move{keyspace.NodeID(node.Id), node.Address})
+		}
+	}
+	return peers
 }
 
 // findRun returns the announcement of the process that advertises expected's ID and address, unless it is silent or outdated.

@@ -2,10 +2,12 @@ package membership_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,7 +35,9 @@ type testNetwork struct {
 	nodes          map[string]*testNode
 	joinedIDs      map[string]uint64
 	exchangeCounts map[string]int
-	log            bytes.Buffer
+	// isCut holds the pairs of a caller's and a receiver's address whose exchanges fail.
+	isCut map[[2]string]bool
+	log   bytes.Buffer
 }
 
 type testNode struct {
@@ -44,11 +48,13 @@ type testNode struct {
 	disk      *vfs.MemFS
 	directory *datadir.Directory
 	stop      func()
+	// peerRecord, if not nil, is the result of makePeerRecord.
+	peerRecord atomic.Pointer[wire.PeerRecord]
 }
 
 func runWithNetwork(t *testing.T, test func(t *testing.T, network *testNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &testNetwork{t: t, nodes: map[string]*testNode{}, joinedIDs: map[string]uint64{}, exchangeCounts: map[string]int{}})
+		test(t, &testNetwork{t: t, nodes: map[string]*testNode{}, joinedIDs: map[string]uint64{}, exchangeCounts: map[string]int{}, isCut: map[[2]string]bool{}})
 	})
 }
 
@@ -59,13 +65,19 @@ func (n *testNetwork) Exchange(ctx context.Context, address string, request *wir
 	}
 	n.mutex.Lock()
 	n.exchangeCounts[address]++
-	node := n.nodes[address]
+	node, isCut := n.nodes[address], n.isCut[[2]string{request.Sender.Address, address}]
 	n.mutex.Unlock()
-	if node == nil {
+	if node == nil || isCut {
 		return nil, errors.New("connection refused")
 	}
 	response, err := node.HandleExchange(request.CloneVT())
 	return response.CloneVT(), errors.Join(err, runtime.Sleep(ctx, task.RandomDuration(runtime, 5*time.Millisecond)))
+}
+
+func (n *testNetwork) cutLink(first, second string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isCut[[2]string{first, second}], n.isCut[[2]string{second, first}] = true, true
 }
 
 // Write collects the log of all nodes.
@@ -102,9 +114,9 @@ func (n *testNode) Control(_ context.Context, request *wire.ControlRequest) (*wi
 	return &wire.ControlResponse{NodeId: network.joinedIDs[token], Directory: n.Directory()}, nil
 }
 
-// makePeerRecord stands for an open store that has witnessed nothing.
+// makePeerRecord stands for an open store that, by default, has witnessed nothing.
 func (n *testNode) makePeerRecord() *wire.PeerRecord {
-	return &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}}
+	return cmp.Or(n.peerRecord.Load(), &wire.PeerRecord{Runs: []*wire.Run{{BootId: 1}}})
 }
 
 func (n *testNode) getIdentity() *wire.Identity { return n.directory.Identity() }
