@@ -65,7 +65,8 @@ type Authenticator struct {
 	// confirmedAt is the last time that ObserveLogLength found the table complete, or nil.
 	confirmedAt atomic.Pointer[time.Time]
 	// appendLock keeps this node's changes from competing for one sequence number.
-	appendLock *semaphore.Weighted
+	appendLock     *semaphore.Weighted
+	controlLimiter controlLimiter
 }
 
 // refresh is one read of the log, shared by all requests that wait for it.

@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxControlBytes bounds the control request of a token, which is decoded before it is authorized.
+// maxControlBytes bounds the control request of a token.
 const maxControlBytes = 1 << 20
 
 // guard authorizes the requests of one stream of package batchconn.
@@ -51,9 +51,13 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_DIRECTORY:
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
 		case g.principal.token != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
-			g.submitControl(request, respond)
+			if respond, isAdmitted := g.admitControl(request, respond); isAdmitted {
+				g.submitControl(request, respond)
+			}
 		case g.view != nil && request.Resolved:
-			go g.submitResolvedRead(request, respond)
+			if respond, isAdmitted := g.admitControl(request, respond); isAdmitted {
+				go g.submitResolvedRead(request, respond)
+			}
 		case g.principal.token != nil && isRead(request):
 			reads = append(slices.Grow(reads, len(requests)-index), request)
 		default:
@@ -106,6 +110,9 @@ func (g *guard) submitControl(request *wire.Request, respond func(*wire.Response
 func (g *guard) authorizeControl(value []byte) (*wire.ControlRequest, error) {
 	if len(value) > maxControlBytes {
 		return nil, wire.Errorf(wire.Code_CODE_TOO_LARGE, "the control request has %d bytes; the limit is %d", len(value), maxControlBytes)
+	}
+	if err := g.principal.authorizeEncodedControl(value); err != nil {
+		return nil, err
 	}
 	request := &wire.ControlRequest{}
 	if err := request.UnmarshalVT(value); err != nil {

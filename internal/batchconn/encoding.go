@@ -15,6 +15,8 @@ const (
 	maxBatchBytes = 256 << 10
 	// maxRequestFields is above the step count of the catalog's largest transaction.
 	maxRequestFields = 1 << 16
+	// maxDecodedRequests is how many requests of a frame are decoded and submitted at once.
+	maxDecodedRequests = 256
 	// requestsField is the number of RequestBatch.requests.
 	requestsField protowire.Number = 1
 	// requestPrefixBytes covers the tag and the length of a batch's first request, and its ID, which is its first field.
@@ -42,12 +44,24 @@ func appendMessage(buffer []byte, message interface{ MarshalToSizedBufferVT([]by
 	return buffer
 }
 
-// decodeBatch refuses a large batch of small requests, or a request of many small steps, which would
-// take a hundred times its size to decode. The requests alias data.
-func decodeBatch(data []byte) ([]*wire.Request, error) {
+// splitBatch returns the first maxDecodedRequests requests of an encoded batch, and the rest. It refuses a large batch of small requests.
+func splitBatch(data []byte) (first, rest []byte, err error) {
 	if _, _, firstLength := protowire.ConsumeField(data); len(data) > 2*maxBatchBytes && firstLength != len(data) {
-		return nil, fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
+		return nil, nil, fmt.Errorf("a batch of several requests has %d bytes; the limit is %d", len(data), 2*maxBatchBytes)
 	}
+	rest = data
+	for count := 0; count < maxDecodedRequests && len(rest) > 0; count++ {
+		_, _, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return nil, nil, protowire.ParseError(length)
+		}
+		rest = rest[length:]
+	}
+	return data[:len(data)-len(rest)], rest, nil
+}
+
+// decodeBatch refuses a request of many small steps, which would take a hundred times its size to decode. The requests alias data.
+func decodeBatch(data []byte) ([]*wire.Request, error) {
 	// A field has at least 2 bytes, so only a long request can exceed maxRequestFields.
 	for rest := data; len(rest) > 2*maxRequestFields; {
 		_, _, tagLength := protowire.ConsumeTag(rest)

@@ -35,7 +35,13 @@ type Config struct {
 // exactly once for each, with Id copied, by the request's timeout. respond does not block.
 type SubmitFunction = func(requests []*wire.Request, respond func(*wire.Response))
 
-// Pool is a router.Caller with one connection for each address. It is safe for concurrent use.
+// connectionKey separates large requests from small ones, because a node reads no further request of a stream while one waits for memory.
+type connectionKey struct {
+	address string
+	isLarge bool
+}
+
+// Pool is a router.Caller with one connection for each connectionKey. It is safe for concurrent use.
 type Pool struct {
 	config Config
 	// ctx is canceled by Close.
@@ -44,7 +50,7 @@ type Pool struct {
 	tasks  sync.WaitGroup
 
 	// connections is replaced under mutex and never modified, so that Call takes no shared lock.
-	connections atomic.Pointer[map[string]*connection]
+	connections atomic.Pointer[map[connectionKey]*connection]
 	mutex       sync.Mutex
 }
 
@@ -52,7 +58,7 @@ type Pool struct {
 func NewPool(config Config) *Pool {
 	pool := &Pool{config: config}
 	pool.ctx, pool.cancel = context.WithCancel(context.Background())
-	pool.connections.Store(&map[string]*connection{})
+	pool.connections.Store(&map[connectionKey]*connection{})
 	return pool
 }
 
@@ -61,9 +67,11 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
 		return p.callLocal(ctx, request)
 	}
-	target := (*p.connections.Load())[address]
+	// The other half of maxBatchBytes covers the fields that MeasurePayload omits.
+	key := connectionKey{address: address, isLarge: request.MeasurePayload() > maxBatchBytes/2}
+	target := (*p.connections.Load())[key]
 	if target == nil {
-		if target = p.addConnection(address); target == nil {
+		if target = p.addConnection(key); target == nil {
 			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
 		}
 	}
@@ -93,28 +101,28 @@ func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Resp
 }
 
 // addConnection returns nil after Close.
-func (p *Pool) addConnection(address string) *connection {
+func (p *Pool) addConnection(key connectionKey) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.ctx.Err() != nil {
 		return nil
 	}
-	if existing := (*p.connections.Load())[address]; existing != nil {
+	if existing := (*p.connections.Load())[key]; existing != nil {
 		return existing
 	}
-	added := newConnection(address, p.config)
-	p.updateConnections(func(connections map[string]*connection) { connections[address] = added })
+	added := newConnection(key.address, p.config)
+	p.updateConnections(func(connections map[connectionKey]*connection) { connections[key] = added })
 	p.tasks.Go(func() {
 		added.run(p.ctx)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.updateConnections(func(connections map[string]*connection) { delete(connections, address) })
+		p.updateConnections(func(connections map[connectionKey]*connection) { delete(connections, key) })
 	})
 	return added
 }
 
 // updateConnections requires p.mutex.
-func (p *Pool) updateConnections(update func(map[string]*connection)) {
+func (p *Pool) updateConnections(update func(map[connectionKey]*connection)) {
 	connections := maps.Clone(*p.connections.Load())
 	update(connections)
 	p.connections.Store(&connections)

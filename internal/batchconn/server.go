@@ -33,6 +33,9 @@ var defaultLimits = streamLimits{
 // responseOverheadBytes approximates the memory of a wire.Response beyond its encoded size.
 const responseOverheadBytes = 256
 
+// maxQueuedResponses pauses a stream as pauseBytes does. It bounds the responses without data, which count toward no budget.
+const maxQueuedResponses = 512
+
 // NewHandler serves streams of ServiceName. It answers OPERATION_PING itself and passes the rest to submit.
 // A node's streams share budget, whose capacity is at least membudget.MinCapacity.
 func NewHandler(submit SubmitFunction, budget *membudget.Budget) framing.Handler {
@@ -50,14 +53,33 @@ func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLi
 			if err != nil {
 				return err
 			}
-			requests, err := decodeBatch(frame)
-			if err != nil {
-				budget.Release(heldBytes)
+			if err := state.submitFrame(frame, heldBytes, submit); err != nil {
 				return err
 			}
-			state.submitBatch(requests, &activeBatch{submit: submit, size: len(frame), heldBytes: heldBytes})
 		}
 		return nil
+	}
+}
+
+// submitFrame takes over heldBytes. It submits frame in parts, because a request of 2 bytes and its refusal take several hundred in memory.
+func (s *serverStream) submitFrame(frame []byte, heldBytes int64, submit SubmitFunction) error {
+	for remaining := frame; ; heldBytes = 0 {
+		part, rest, err := splitBatch(remaining)
+		if len(part) < len(frame) {
+			part = slices.Clone(part) // A request in progress must not retain more than its batch's size.
+		}
+		var requests []*wire.Request
+		if err == nil {
+			requests, err = decodeBatch(part)
+		}
+		if err != nil {
+			s.budget.Release(heldBytes)
+			return err
+		}
+		s.submitBatch(requests, &activeBatch{submit: submit, size: len(part), heldBytes: heldBytes})
+		if remaining = rest; len(rest) == 0 || !s.awaitCapacity(s.writer.Context()) {
+			return nil
+		}
 	}
 }
 
@@ -129,11 +151,16 @@ func (s *serverStream) closeWhenIdle(stream *framing.Stream) {
 	}
 }
 
+// hasCapacity requires s.mutex.
+func (s *serverStream) hasCapacity() bool {
+	return s.unsentBytes <= s.limits.pauseBytes && len(s.queue) <= maxQueuedResponses
+}
+
 // awaitCapacity blocks while the client does not read its responses. It returns false once ctx is done.
 func (s *serverStream) awaitCapacity(ctx context.Context) bool {
 	for {
 		s.mutex.Lock()
-		hasCapacity := s.unsentBytes <= s.limits.pauseBytes
+		hasCapacity := s.hasCapacity()
 		s.mutex.Unlock()
 		if hasCapacity {
 			return true
@@ -248,15 +275,15 @@ func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bo
 		}
 	}
 	s.watchWrite(cost)
+	if !s.hasCapacity() {
+		notify(s.receiverSignal)
+	}
 	hasMore = len(responses) < len(s.queue)
 	if hasMore {
 		clear(s.queue[:len(responses)])
 		s.queue = s.queue[len(responses):]
 	} else {
 		s.queue = slices.Delete(s.queue, 0, len(responses))
-	}
-	if s.unsentBytes > s.limits.pauseBytes {
-		notify(s.receiverSignal)
 	}
 	s.unsentBytes -= cost
 	hasMore = hasMore || s.writing != (heldMemory{}) // The next call releases it.

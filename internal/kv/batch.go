@@ -21,14 +21,23 @@ const (
 	MaxBatchBytes = 32 << 20
 	// batchConcurrency bounds the outstanding requests of one call.
 	batchConcurrency = 256
+	// minBatchConcurrency needs no reservation.
+	minBatchConcurrency = 4
 	// maxShedDuration is how long a MultiGet repeats shed keys without reading any. The lowest rate limit admits one a second.
 	maxShedDuration = 2 * time.Second
 	// shedRetryDelay exceeds a round trip, and lets a rate limit admit many keys in each round.
 	shedRetryDelay = 200 * time.Millisecond
 )
 
-func (db *DB) runParallel(count int, function func(index int)) {
-	task.RunParallel(db.runtime, count, batchConcurrency, function)
+// runParallel uses fewer goroutines if the Reservation of ctx has no memory for them.
+func (db *DB) runParallel(ctx context.Context, count int, function func(index int)) {
+	concurrency := min(count, batchConcurrency)
+	if reservation := GetReservation(ctx); reservation != nil && concurrency > minBatchConcurrency {
+		grantedCount, release := reservation.AcquireWorkers(concurrency - minBatchConcurrency)
+		defer release()
+		concurrency = minBatchConcurrency + grantedCount
+	}
+	task.RunParallel(db.runtime, count, concurrency, function)
 }
 
 func validateBatchLength(length int, noun string) error {
@@ -134,7 +143,7 @@ func (t *Tenant) readKeys(ctx context.Context, view readView, keys [][]byte, res
 func (db *DB) repeatShedReads(ctx context.Context, indexes []int, hasProgressed bool, read func(index int) *wire.Response) *wire.Response {
 	for progressedAt := db.runtime.Now(); ; {
 		refusals := make([]*wire.Response, len(indexes))
-		db.runParallel(len(indexes), func(position int) { refusals[position] = read(indexes[position]) })
+		db.runParallel(ctx, len(indexes), func(position int) { refusals[position] = read(indexes[position]) })
 		var shedIndexes []int
 		for position, refusal := range refusals {
 			if refusal != nil {
@@ -188,7 +197,7 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 	}
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
-	t.session.db.runParallel(len(chains), func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
+	t.session.db.runParallel(ctx, len(chains), func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
 	if t.absence != nil && !slices.ContainsFunc(results, func(result WriteResult) bool { return !t.isPinAbsent(result.Err) }) {
 		return nil, t.absence
 	}

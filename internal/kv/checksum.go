@@ -190,7 +190,7 @@ func (c *replicaChecker) hashVoters(ctx context.Context, position keyspace.Key, 
 	}
 	// The leader goes first, because it commits the entry that the others wait for.
 	hashOnNode(0)
-	c.db.runParallel(len(nodes)-1, func(index int) { hashOnNode(index + 1) })
+	c.db.runParallel(ctx, len(nodes)-1, func(index int) { hashOnNode(index + 1) })
 	for index, response := range responses {
 		address, _ := c.db.router.FindAddress(nodes[index])
 		check.Replicas = append(check.Replicas, ReplicaChecksum{

@@ -192,7 +192,7 @@ func (t *Tenant) readAtFreshTimestamp(ctx context.Context, view readView, spans 
 	if view.at == 0 {
 		db := t.session.db
 		timestamps, errs := make([]hlc.Timestamp, len(spans)), make([]error, len(spans))
-		db.runParallel(len(spans), func(index int) {
+		db.runParallel(ctx, len(spans), func(index int) {
 			timestamps[index], errs[index] = db.router.ReadTimestamp(ctx, spans[index], view.after, view.allowLease)
 		})
 		for _, err := range errs {

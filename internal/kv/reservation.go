@@ -10,6 +10,8 @@ import (
 type Reservation interface {
 	// Reserve returns an error if the call may not hold byteCount more bytes. The read then fails with that error.
 	Reserve(byteCount int64) error
+	// AcquireWorkers grants the call up to maxCount more goroutines until release.
+	AcquireWorkers(maxCount int) (grantedCount int, release func())
 }
 
 type reservationKey struct{}

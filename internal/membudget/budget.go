@@ -34,6 +34,7 @@ type Budget struct {
 	capacity    int64
 	large       *semaphore.Weighted
 	smallBytes  atomic.Int64
+	workerCount atomic.Int64
 	waiterCount atomic.Int64
 	// waitCount is the number of waits that have ended.
 	waitCount atomic.Uint64

@@ -51,6 +51,10 @@ func (r *reservation) Reserve(byteCount int64) error {
 	return nil
 }
 
+func (r *reservation) AcquireWorkers(maxCount int) (grantedCount int, release func()) {
+	return r.budget.AcquireWorkers(maxCount)
+}
+
 // receiveLargeRequest waits up to timeout for the memory of a request of byteCount bytes, and then calls read.
 func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, timeout time.Duration, read func() ([]byte, error)) ([]byte, error) {
 	heldBytes, err := r.budget.AdmitRequest(ctx, byteCount, timeout)

@@ -20,20 +20,28 @@ const maxResponseMargin = 100 * time.Millisecond
 
 // RegisterGRPC adds the public API, the health service and reflection to server, which must use wire.Codec.
 func RegisterGRPC(server *grpc.Server, config Config) {
-	server.RegisterService(addAdmission(pb.Driftproof_ServiceDesc, &config), &grpcService{config: &config})
-	server.RegisterService(addAdmission(healthpb.Health_ServiceDesc, &config), &healthService{checkReady: config.CheckReady})
-	reflection.Register(server)
+	admitted := admittingServer{server, newCallAdmission(&config)}
+	pb.RegisterDriftproofServer(admitted, &grpcService{config: &config})
+	healthpb.RegisterHealthServer(admitted, &healthService{checkReady: config.CheckReady})
+	reflection.Register(admitted)
 }
 
-func addAdmission(description grpc.ServiceDesc, config *Config) *grpc.ServiceDesc {
+// admittingServer applies admission to every method that is registered through it.
+type admittingServer struct {
+	*grpc.Server
+	admission *callAdmission
+}
+
+func (s admittingServer) RegisterService(original *grpc.ServiceDesc, service any) {
+	description := *original
 	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
-		description.Methods[index].Handler = admitBeforeDecoding(method.Handler, config)
+		description.Methods[index].Handler = s.admission.admitBeforeDecoding(method.Handler)
 	}
 	for index, stream := range description.Streams {
-		description.Streams[index].Handler = admitStream(stream.Handler, config)
+		description.Streams[index].Handler = s.admission.admitStream(stream)
 	}
-	return &description
+	s.Server.RegisterService(&description, service)
 }
 
 // getCallTimeout ends shortly before the client's deadline, so that the client learns the cause, and whether a write may have been applied.

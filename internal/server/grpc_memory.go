@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/membudget"
@@ -34,11 +33,16 @@ type messageReader interface {
 }
 
 // admitBeforeDecoding counts a call against the budget, from before its request is read until its response is sent.
-func admitBeforeDecoding(handler grpc.MethodHandler, config *Config) grpc.MethodHandler {
+func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		memory := newCallReservation(ctx, config)
+		budget, release, err := a.admitCall(ctx, callOverheadBytes)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		memory := newCallReservation(ctx, budget)
 		response, err := handler(service, kv.WithReservation(ctx, memory), func(request any) error {
-			return receiveRequest(ctx, config, memory, request)
+			return a.receiveRequest(ctx, memory, request, nil)
 		}, interceptor)
 		if message, isGenerated := response.(generatedMessage); err == nil && isGenerated && memory.largeBytes > 0 {
 			if size := message.SizeVT(); size > membudget.SmallBytes {
@@ -50,45 +54,59 @@ func admitBeforeDecoding(handler grpc.MethodHandler, config *Config) grpc.Method
 	}
 }
 
-// admitStream is admitBeforeDecoding for a method with one request and a stream of small responses.
-func admitStream(handler grpc.StreamHandler, config *Config) grpc.StreamHandler {
+// admitStream is admitBeforeDecoding for a streaming method, whose messages are small.
+func (a *callAdmission) admitStream(description grpc.StreamDesc) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
-		return handler(service, admittedStream{stream, config})
+		budget, release, err := a.admitCall(stream.Context(), unreadCallBytes)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return description.Handler(service, admittedStream{stream, a, budget, &description})
 	}
 }
 
 type admittedStream struct {
 	grpc.ServerStream
-	config *Config
+	admission   *callAdmission
+	budget      *membudget.Budget
+	description *grpc.StreamDesc
 }
 
 func (s admittedStream) RecvMsg(request any) error {
-	memory := newCallReservation(s.Context(), s.config)
+	memory := newCallReservation(s.Context(), s.budget)
 	defer memory.release()
-	return receiveRequest(s.Context(), s.config, memory, request)
+	return s.admission.receiveRequest(s.Context(), memory, request, s.description)
 }
 
-func newCallReservation(ctx context.Context, config *Config) *reservation {
+func newCallReservation(ctx context.Context, budget *membudget.Budget) *reservation {
 	caller, _ := peer.FromContext(ctx)
-	return &reservation{budget: config.Budget, connection: connlimit.FindConnection(caller.LocalAddr)}
+	return &reservation{budget: budget, connection: connlimit.FindConnection(caller.LocalAddr)}
 }
 
-// receiveRequest replaces RecvMsg for the only request of a call.
-func receiveRequest(ctx context.Context, config *Config, memory *reservation, request any) error {
+// receiveRequest replaces RecvMsg. stream is nil for a unary method.
+func (a *callAdmission) receiveRequest(ctx context.Context, memory *reservation, request any, stream *grpc.StreamDesc) error {
 	reader := grpc.ServerTransportStreamFromContext(ctx).(messageReader)
 	header := make([]byte, 5) // A compression flag and a length.
 	if err := reader.ReadMessageHeader(header); err != nil {
+		if stream != nil && stream.ClientStreams && errors.Is(err, io.EOF) {
+			return io.EOF
+		}
 		return convertToGRPCError(refuseIncompleteMessage(err))
 	}
 	if header[0] != 0 {
 		return convertToGRPCError(wire.InvalidArgumentf("the request is compressed, expected an uncompressed message"))
 	}
 	length := int64(binary.BigEndian.Uint32(header[1:]))
-	if length > wire.MaxMessageBytes {
-		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE, "the request has %d bytes; the limit is %d", length, wire.MaxMessageBytes))
+	maxLength := int64(wire.MaxMessageBytes)
+	if stream != nil {
+		maxLength = membudget.SmallBytes
 	}
-	if length > membudget.SmallBytes && config.Authenticator != nil { // The interceptor needs the decoded request, and so would let anyone hold the memory.
-		if _, err := (grpcGuard{config.Authenticator}).authorize(ctx, auth.AccessAuthenticated, nil); err != nil {
+	if length > maxLength {
+		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE, "the request has %d bytes; the limit is %d", length, maxLength))
+	}
+	if length > membudget.SmallBytes && a.config.Authenticator != nil { // No public method needs a large request.
+		if err := a.authenticateCaller(ctx); err != nil {
 			return err
 		}
 	}
@@ -113,15 +131,11 @@ func receiveRequest(ctx context.Context, config *Config, memory *reservation, re
 }
 
 func receiveMessage(ctx context.Context, memory *reservation, reader messageReader, length int64) ([]byte, error) {
-	if length <= membudget.SmallBytes { // It fits the stream's flow-control window, so it is already on its way.
-		data, err := readMessage(reader, int(length))
-		if err != nil {
-			return nil, err
-		}
-		return data, memory.Reserve(callOverheadBytes + length)
-	}
-	if err := memory.Reserve(callOverheadBytes + membudget.SmallBytes); err != nil {
+	if err := memory.Reserve(min(length, membudget.SmallBytes)); err != nil {
 		return nil, err
+	}
+	if length <= membudget.SmallBytes {
+		return readMessage(reader, int(length))
 	}
 	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() ([]byte, error) {
 		return readMessage(reader, int(length))
