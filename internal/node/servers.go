@@ -96,7 +96,7 @@ func (p *process) serve(ctx context.Context, listeners listeners) error {
 	grpcListener := p.connections.WrapListener(listeners.grpc)
 	httpListener := p.startSecurity(ctx, group, p.connections.WrapListener(listeners.http))
 	group.Go(func() error { return ignoreError(grpcServer.Serve(grpcListener), grpc.ErrServerStopped) })
-	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
+	group.Go(func() error { return ignoreError(server.ServeHTTP(httpServer, httpListener), http.ErrServerClosed) })
 	group.Go(func() error {
 		defer stop() // A decommissioned node returns nil, which does not cancel the group.
 		// The servers outlive the store, so that they deliver its answers to the requests in progress.

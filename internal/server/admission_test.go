@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/membudget"
+)
+
+func TestCallIsRefusedBeforeItsRequestArrives(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for expected, authenticator := range map[codes.Code]*auth.Authenticator{
+		codes.ResourceExhausted: nil, codes.Unauthenticated: auth.NewAuthenticator(auth.Config{}),
+	} {
+		config := newUninitializedConfig()
+		config.Authenticator = authenticator
+		require.True(t, config.Budget.TryAcquireSmall(budgetBytes))
+		stream, err := serveGRPC(t, config).NewStream(ctx, &grpc.StreamDesc{}, pb.Driftproof_Get_FullMethodName)
+		require.NoError(t, err)
+		require.Equal(t, expected, status.Code(stream.RecvMsg(&pb.GetResponse{})))
+	}
+}
+
+func TestCallsWithoutATokenHaveTheirOwnBudget(t *testing.T) {
+	const capacity = 1 << 20
+	config := newUninitializedConfig()
+	config.Authenticator, config.Budget = auth.NewAuthenticator(auth.Config{}), membudget.New(capacity)
+	health := healthpb.NewHealthClient(serveGRPC(t, config))
+	var lastError error
+	for range capacity / membudget.SmallBytes {
+		stream, err := health.Watch(t.Context(), &healthpb.HealthCheckRequest{})
+		require.NoError(t, err)
+		_, lastError = stream.Recv()
+	}
+	require.Equal(t, codes.ResourceExhausted, status.Code(lastError))
+	require.True(t, config.Budget.TryAcquireSmall(capacity))
+}
+
+func TestReflectionRefusesALargeMessage(t *testing.T) {
+	stream, err := reflectionpb.NewServerReflectionClient(serveGRPC(t, newUninitializedConfig())).ServerReflectionInfo(t.Context())
+	require.NoError(t, err)
+	_ = stream.Send(&reflectionpb.ServerReflectionRequest{Host: strings.Repeat("h", membudget.SmallBytes)}) // Recv returns its error.
+	_, err = stream.Recv()
+	require.ErrorContains(t, err, "the limit is 65536")
+}
+
+func TestHeaderLinesAreLimitedForEachRequest(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config := newLargeValueConfig()
+	config.Logger = slog.New(slog.DiscardHandler)
+	server := NewHTTPServer(config)
+	go func() { _ = ServeHTTP(server, listener) }() // Close ends it.
+	defer server.Close()
+	isAccepted := func(headerCount int) bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut,
+			"http://"+listener.Addr().String()+"/v1/tenants/t/keys/k", strings.NewReader(strings.Repeat("\n", 20_000)))
+		require.NoError(t, err)
+		for index := range headerCount {
+			request.Header.Set(fmt.Sprint("X-", index), "v")
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, response.Body)
+		return err == nil && response.StatusCode == http.StatusOK
+	}
+	for range 3 {
+		require.True(t, isAccepted(150))
+	}
+	require.False(t, isAccepted(2000))
+}
