@@ -31,8 +31,6 @@ type callResult struct {
 	err      error
 }
 
-var callPool = sync.Pool{New: func() any { return &call{result: make(chan callResult, 1)} }}
-
 // connection holds the calls to one address, across the streams that run opens in turn.
 type connection struct {
 	address string
@@ -44,6 +42,8 @@ type connection struct {
 	// isInDemand is set by a call that failed fast, and cleared by run.
 	isInDemand atomic.Bool
 	silences   silenceHistory
+	// callPool is not global, because a channel must not cross the boundary of a synctest bubble.
+	callPool sync.Pool
 
 	mutex sync.Mutex
 	// stream is nil unless the node has accepted one.
@@ -67,6 +67,7 @@ type connection struct {
 
 func newConnection(address string, config Config) *connection {
 	c := &connection{address: address, config: config, calls: map[uint64]*call{}, watchdogSignal: make(chan struct{}, 1)}
+	c.callPool.New = func() any { return &call{result: make(chan callResult, 1)} }
 	if config.Dialer.Connect == nil {
 		c.config.Dialer.Connect = dialWithoutLinger
 	}
@@ -82,8 +83,8 @@ func notify(channel chan struct{}) {
 }
 
 func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	pending := callPool.Get().(*call)
-	defer callPool.Put(pending)
+	pending := c.callPool.Get().(*call)
+	defer c.callPool.Put(pending)
 	idleStream, err := c.enqueueCall(ctx, request, pending)
 	if err != nil {
 		return nil, err

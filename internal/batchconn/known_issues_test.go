@@ -119,7 +119,7 @@ func TestLargePutDoesNotDelayTheFailoverOfOtherCalls(t *testing.T) {
 		start := time.Now()
 		_, err := pool.Call(t.Context(), linkAddress, newPut(nil))
 		require.Error(t, err)
-		require.Less(knownissue.ExpectFailure(t), time.Since(start), time.Second)
+		require.Less(t, time.Since(start), time.Second)
 	})
 }
 
@@ -160,7 +160,7 @@ func TestSmallCallDoesNotWaitBehindLargeOnesThatWaitForMemory(t *testing.T) {
 		synctest.Wait()
 		start := time.Now()
 		require.NoError(t, callWithRetry(t, pool, nil))
-		require.Less(knownissue.ExpectFailure(t), time.Since(start), time.Second)
+		require.Less(t, time.Since(start), time.Second)
 	})
 }
 

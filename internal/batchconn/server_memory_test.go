@@ -1,6 +1,8 @@
 package batchconn
 
 import (
+	"bytes"
+	"context"
 	"sync/atomic"
 	"testing"
 
@@ -73,4 +75,22 @@ func TestStalledReaderLosesItsMemoryToAWaiter(t *testing.T) {
 	require.Eventually(t, func() bool { return executionCount.Load() >= 100 }, testTimeout, pollInterval)
 	require.False(t, budget.TryAcquire(budget.GetCapacity()))
 	requireAllMemory(t, budget)
+}
+
+// closedWriter sends no response, and ends every wait for capacity.
+type closedWriter struct{ streamWriter }
+
+func (closedWriter) ScheduleWrite() {}
+
+func (closedWriter) Context() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+func TestUnsentResponsesStopTheDecodingOfAFrame(t *testing.T) {
+	stream := &serverStream{writer: closedWriter{}, budget: newLargeBudget(), limits: defaultLimits}
+	frame := bytes.Repeat(wire.Marshal(&wire.RequestBatch{Requests: []*wire.Request{{}}}), 100_000)
+	require.NoError(t, stream.submitFrame(frame, 0, echoValues))
+	require.LessOrEqual(t, len(stream.queue), 1024)
 }

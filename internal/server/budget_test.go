@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,8 +41,10 @@ func (largeValueCaller) Call(_ context.Context, _ string, request *wire.Request)
 	return response, err
 }
 
-func newLargeValueConfig() Config {
-	shardRouter := router.New(router.Config{Caller: largeValueCaller{}, Runtime: task.System{}})
+func newLargeValueConfig() Config { return newCallerConfig(largeValueCaller{}) }
+
+func newCallerConfig(caller router.Caller) Config {
+	shardRouter := router.New(router.Config{Caller: caller, Runtime: task.System{}})
 	shardRouter.Learn(&wire.Directory{
 		Nodes: []*wire.Node{{Id: 1, Address: "node"}},
 		Routes: []*wire.Route{{LeaderNodeId: 1, Shard: &wire.Descriptor{
@@ -105,4 +110,35 @@ func TestMemoryBudgetCoversBothProtocols(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, getCode(api.Get(t.Context(), getSmall)))
 	requireError(t, serveRequest(handler, "GET", "/v1/tenants/t/keys/small", ""), 429, "overloaded")
 	require.Equal(t, 200, serveRequest(handler, "GET", "/healthz", "").Code)
+}
+
+// blockedCaller counts gets, and answers none before its deadline.
+type blockedCaller struct{ getCount atomic.Int64 }
+
+func (c *blockedCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if request.Operation == wire.Operation_OPERATION_GET {
+		c.getCount.Add(1)
+		<-ctx.Done()
+	}
+	return largeValueCaller{}.Call(ctx, address, request)
+}
+
+func TestBatchesShareALimitOfGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := &blockedCaller{}
+		config := newCallerConfig(caller)
+		config.Budget = membudget.New(membudget.MinCapacity)
+		handler, body := NewHTTPHandler(config), `{"keys":[`+strings.Repeat(`"aw==",`, 255)+`"aw=="]}`
+		var calls sync.WaitGroup
+		for range 50 {
+			calls.Go(func() { serveRequest(handler, "POST", multiGetTarget, body) })
+		}
+		synctest.Wait()
+		getCount := caller.getCount.Load()
+		calls.Wait()
+		time.Sleep(time.Minute) // The background tasks of the router must end inside the bubble.
+		require.InDelta(t, 1024, getCount, 256)
+		grantedCount, _ := config.Budget.AcquireWorkers(512)
+		require.Equal(t, 512, grantedCount, "finished calls hold no goroutine")
+	})
 }

@@ -78,7 +78,7 @@ func TestTenantTokenCannotBlockControlRequests(t *testing.T) {
 		isOverloaded = response.StatusCode == http.StatusTooManyRequests
 		return isOverloaded
 	})
-	require.False(knownissue.ExpectFailure(t), isOverloaded, "the administrator's status request is refused as overloaded")
+	require.False(t, isOverloaded, "the administrator's status request is refused as overloaded")
 }
 
 func TestHandshakesWithoutATokenLeaveHalfTheThroughput(t *testing.T) {

@@ -23,7 +23,6 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -33,6 +32,7 @@ import (
 var securedNode = localcluster.Config{NodeCount: 1, IsSecure: true}
 
 func TestGRPCCallsWithoutATokenStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
 	f := startFixture(t, securedNode)
 	connection, err := grpc.NewClient(f.Nodes[0].Address, f.loadAnonymousCredentials().DialOptions()...)
 	require.NoError(t, err)
@@ -43,10 +43,11 @@ func TestGRPCCallsWithoutATokenStayWithinMemory(t *testing.T) {
 		}
 		<-ctx.Done()
 	})
-	require.LessOrEqual(knownissue.ExpectFailure(t), peakMiB, maxResidentMiB)
+	require.LessOrEqual(t, peakMiB, maxResidentMiB)
 }
 
 func TestIncompleteHTTPHeadersStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
 	f := startFixture(t, securedNode)
 	request := []byte("GET /healthz HTTP/1.1\r\nHost: localhost\r\n")
 	for index := range 16_000 {
@@ -61,7 +62,7 @@ func TestIncompleteHTTPHeadersStayWithinMemory(t *testing.T) {
 			_, _ = io.Copy(io.Discard, connection)
 		}
 	})
-	require.LessOrEqual(knownissue.ExpectFailure(t), peakMiB, maxResidentMiB)
+	require.LessOrEqual(t, peakMiB, maxResidentMiB)
 }
 
 // measurePeakWithFrame sends frame repeatedly on each of 16 streams of a read-only token, and reads no response.
@@ -79,18 +80,21 @@ func (f *fixture) measurePeakWithFrame(frame []byte) (peakMiB int) {
 }
 
 func TestEmptyRequestsStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
 	frame := bytes.Repeat(wire.Marshal(&wire.RequestBatch{Requests: []*wire.Request{{}}}), 256<<10)
-	require.LessOrEqual(knownissue.ExpectFailure(t), startFixture(t, securedNode).measurePeakWithFrame(frame), maxResidentMiB)
+	require.LessOrEqual(t, startFixture(t, securedNode).measurePeakWithFrame(frame), maxResidentMiB)
 }
 
 func TestRefusedControlRequestsStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
 	reports := &wire.ReportBatch{Reports: slices.Repeat([]*wire.NodeReport{{}}, 524_000)}
 	control := wire.Marshal(&wire.ControlRequest{Operation: &wire.ControlRequest_ReportBatch{ReportBatch: reports}})
 	frame := wire.Marshal(&wire.RequestBatch{Requests: []*wire.Request{{Id: 1, Operation: wire.Operation_OPERATION_CONTROL, Value: control}}})
-	require.LessOrEqual(knownissue.ExpectFailure(t), startFixture(t, securedNode).measurePeakWithFrame(frame), maxResidentMiB)
+	require.LessOrEqual(t, startFixture(t, securedNode).measurePeakWithFrame(frame), maxResidentMiB)
 }
 
 func TestReflectionCallsStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
 	const sentBytes = 60 << 20
 	f := startFixture(t, securedNode)
 	credentials := f.createReadOnlyCredentials()
@@ -111,10 +115,11 @@ func TestReflectionCallsStayWithinMemory(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
-	require.LessOrEqual(knownissue.ExpectFailure(t), peakMiB, maxResidentMiB)
+	require.LessOrEqual(t, peakMiB, maxResidentMiB)
 }
 
 func TestMultiGetsWithoutAMajorityStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
 	f := startFixture(t, localcluster.Config{})
 	var keys [][]byte
 	for index := range 256 {
@@ -138,5 +143,5 @@ func TestMultiGetsWithoutAMajorityStayWithinMemory(t *testing.T) {
 		sendMultiGet(ctx)
 		time.Sleep(100 * time.Millisecond)
 	})
-	require.LessOrEqual(knownissue.ExpectFailure(t), peakMiB, maxResidentMiB)
+	require.LessOrEqual(t, peakMiB, maxResidentMiB)
 }
