@@ -77,7 +77,7 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{"internal/store/heartbeats.go", "SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)"}},
 	},
 	{
-		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `(?i)future_timestamp|ahead of the clock`,
+		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `expected success: .* put .* after=\d+ -> unavailable`,
 		edits: []edit{{clusterClockFile, "c.cover(t, maxGranted, now)", ""}},
 	},
 	{

@@ -33,7 +33,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/ceiling.go", "!isBlocked || s.state.Shard.HasQuorum(s.member.AgreesWithClock)", "true"}, demandFilter, skipClusterClockCheck},
 	},
 	{
-		name: "fix-demand-from-clock", guard: inSimulation("TestSuccessiveClockStepsLeaveNoDemand"), expected: `clock-bound violated|expected within .* a new tenant takes a put`,
+		name: "fix-demand-from-clock", guard: inSimulation("TestSuccessiveClockStepsLeaveNoDemand"), expected: `has recorded a ceiling (59m|1h)\S+ ahead of true time`,
 		edits: []edit{skipClusterClockCheck, demandFilter},
 	},
 	{

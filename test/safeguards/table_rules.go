@@ -138,11 +138,11 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-sealed-replica-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysUntilItIsAbsorbed"), expected: wrongRead,
-		edits: []edit{skipAbsorbCheck, {"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
+		edits: []edit{skipAbsorbCheck, skipRemainder, {"internal/store/lifecycle.go", "!s.claims.isAwaited(id) && ", ""}},
 	},
 	{
 		name: "S2-reservation-keeps-keys", guard: inSimulation("TestSealedReplicaKeepsItsKeysDuringASnapshotOfTheLeftShard"), expected: lostWrite,
-		edits: []edit{skipAbsorbCheck, {"internal/store/claims.go", "left.isReserved || ", ""}},
+		edits: []edit{skipAbsorbCheck, skipRemainder, {"internal/store/claims.go", "left.isReserved || ", ""}},
 	},
 	{
 		name: "S2-flush-before-seal", guard: inSimulation("TestRightShardIsFlushedBeforeItsSeal"), expected: lostWrite,
@@ -173,7 +173,7 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{skipAbsorbCheck},
 	},
 	{
-		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving`,
+		name: "S5-truncation-limit", guard: inSimulation("TestLogKeepsEntriesThatTheEngineHasNotFlushed"), expected: `the cluster settles: .* is not serving|unapplied entries .* due to compaction`,
 		edits: []edit{{"internal/store/log_truncation.go", "limit := (*durableIndexes)[group.Shard]", "limit := ^uint64(0)"}},
 	},
 	{
