@@ -11,3 +11,5 @@ Found by an independent model that tested the guards of a secured cluster.
 **Tests.** `TestEveryEndpointWithEveryCredential`, which had expected `admin` to be permitted, and `TestWireProtocolIsClassified`.
 
 **Cost.** None. The chaos runs already use a node certificate.
+
+**Second check.** A leader also refuses a split to an ID that has a tombstone on its node, whoever sends it (`TestSplitRefusesTheIDOfAMergedShard`). It does not know the tombstones of other nodes.

@@ -63,8 +63,8 @@ func (r *reshaper) planReshape(call *Call) (reshape *wire.Reshape, problem strin
 		// The first replica campaigns first, so the new shard starts with this leader.
 		members, own := reshape.Created.Replicas, slices.IndexFunc(current.Replicas, func(member *wire.Replica) bool { return member.ID() == r.member.ID() })
 		members[0], members[own] = members[own], members[0]
-		if bytes.Equal(key, current.StartKey) || r.host.FindDescriptor(reshape.Created.ID()) != nil {
-			problem = "the key is the shard's start key, or other_shard_id is in use"
+		if bytes.Equal(key, current.StartKey) || r.host.GetEstablishment(reshape.Created.ID()) != EstablishmentUnknown {
+			problem = "the key is the shard's start key, or other_shard_id is or was in use"
 		}
 	}
 	if problem != "" {
