@@ -40,7 +40,7 @@ func (c *cluster) updateInactivity(entry *nodeEntry) {
 }
 
 func (c *cluster) listAbsentNodes() *wire.AbsentNodes {
-	absent := &wire.AbsentNodes{ClusterId: c.id}
+	absent := &wire.AbsentNodes{ClusterId: c.id, Epoch: c.feed.epoch, NodeSequence: c.feed.nodeChanges.sequence}
 	for _, entry := range c.nodes {
 		if entry.isLost {
 			absent.LostNodeIds = append(absent.LostNodeIds, entry.node.Id)
@@ -65,6 +65,13 @@ func (c *cluster) listSilences() *wire.NodeSilences {
 		}
 	}
 	return stored
+}
+
+func (a *Agent) applyAbsentNodes(absent *wire.AbsentNodes) {
+	if absent != nil && a.config.OnAbsentNodes != nil {
+		a.storedLostIDs = absent.LostNodeIds
+		a.config.OnAbsentNodes(absent)
+	}
 }
 
 // listUnstoredLostNodes returns the IDs that this node knows to be lost, and the catalog may not.

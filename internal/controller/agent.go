@@ -134,6 +134,7 @@ func (a *Agent) Run(ctx context.Context) {
 		response, err := a.sendReport(ctx)
 		switch now := runtime.Now(); {
 		case response.GetDecommissioned():
+			a.applyAbsentNodes(response.AbsentNodes)
 			if a.config.OnDecommissioned != nil {
 				a.config.OnDecommissioned()
 			}
@@ -331,10 +332,7 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 	if a.config.OnClusterVersion != nil {
 		a.config.OnClusterVersion(response.GetClusterVersion())
 	}
-	if absent := response.GetAbsentNodes(); absent != nil && a.config.OnAbsentNodes != nil {
-		a.storedLostIDs = absent.LostNodeIds
-		a.config.OnAbsentNodes(absent)
-	}
+	a.applyAbsentNodes(response.GetAbsentNodes())
 	if directory := response.GetDirectory(); directory != nil {
 		a.config.Router.Learn(directory)
 		// A removed learner never campaigns, so it keeps its leader.

@@ -33,7 +33,8 @@ func (c *cluster) applyReport(report *wire.NodeReport, now time.Time) (*wire.Rep
 	case entry.isDisplaced:
 		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "another data directory has just taken over the address of node %d", report.Node.Id)
 	case entry.isRetired && !entry.isLost && entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED:
-		return &wire.ReportResponse{Decommissioned: true}, nil
+		c.updateInactivity(entry)
+		return &wire.ReportResponse{Decommissioned: true, AbsentNodes: c.listAbsentNodes()}, nil
 	case entry.isRetired:
 		return nil, describeRetiredNode(entry.node)
 	}

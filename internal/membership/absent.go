@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,19 +47,52 @@ func (m *Member) AddLostNodes(ids []uint64) {
 func (m *Member) LearnAbsentNodes(absent *wire.AbsentNodes) {
 	m.AddLostNodes(absent.LostNodeIds)
 	m.mutex.Lock()
-	m.inactiveIDs = absent.InactiveNodeIds
+	// The controller's list holds even if its epoch is lower, as after a rollback of all disks.
+	newest := slices.MaxFunc([]*wire.AbsentNodes{absent, m.inactive}, compareAbsenceVersions)
+	m.inactive = &wire.AbsentNodes{InactiveNodeIds: absent.InactiveNodeIds, Epoch: newest.Epoch, NodeSequence: newest.NodeSequence}
 	m.mutex.Unlock()
 	m.absenceChanged.notify()
+}
+
+// mergeInactiveNodes takes the inactive IDs of a peer's record if that is newer. A node that still counts them
+// may be unable to verify its clock, and the catalog may need that node before a controller can tell it.
+func (m *Member) mergeInactiveNodes(absent *wire.AbsentNodes) {
+	m.mutex.Lock()
+	isNewer := compareAbsenceVersions(absent, m.inactive) > 0
+	if isNewer {
+		m.inactive = absent
+	}
+	m.mutex.Unlock()
+	if isNewer {
+		m.absenceChanged.notify()
+	}
+}
+
+func (m *Member) getInactiveNodes() *wire.AbsentNodes {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.inactive
+}
+
+// AnnounceAbsentNodes runs one round of exchanges. A decommissioned node calls it before it exits, because the controller may fail before it tells the others.
+func (m *Member) AnnounceAbsentNodes(ctx context.Context) { m.refreshAddresses(ctx, false) }
+
+func compareAbsenceVersions(a, b *wire.AbsentNodes) int {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNodeSequence(), b.GetNodeSequence()))
 }
 
 // saveAbsentNodes stores each change of the two sets, until ctx is done or the disk fails.
 func (m *Member) saveAbsentNodes(ctx context.Context) error {
 	for storage := m.config.Storage; ; {
 		m.mutex.Lock()
-		current := &wire.AbsentNodes{ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs, InactiveNodeIds: m.inactiveIDs}
+		current := &wire.AbsentNodes{
+			ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs,
+			InactiveNodeIds: m.inactive.GetInactiveNodeIds(), Epoch: m.inactive.GetEpoch(), NodeSequence: m.inactive.GetNodeSequence(),
+		}
 		m.mutex.Unlock()
 		addedIDs := slices.DeleteFunc(slices.Clone(current.LostNodeIds), func(id uint64) bool { return m.IsLost(keyspace.NodeID(id)) })
-		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, storage.GetAbsentNodes().GetInactiveNodeIds()) {
+		saved := storage.GetAbsentNodes()
+		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, saved.GetInactiveNodeIds()) || compareAbsenceVersions(current, saved) != 0 {
 			if err := storage.SaveAbsentNodes(current); err != nil {
 				return fmt.Errorf("save the IDs of the absent nodes: %w", err)
 			}

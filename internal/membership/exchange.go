@@ -60,6 +60,7 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 	if identity.ClusterId != "" {
 		announcement.Nodes = m.config.Router.ListNodes()
 		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
+		announcement.AbsentNodes = m.getInactiveNodes()
 		announcement.PeerRecord = m.config.MakePeerRecord()
 	}
 	return announcement
@@ -73,6 +74,7 @@ func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announce
 		return false
 	}
 	if m.admitAnnouncement(announcement) {
+		m.mergeInactiveNodes(announcement.AbsentNodes)
 		m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
 		m.AddLostNodes(announcement.LostNodeIds)
 	}

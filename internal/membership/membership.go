@@ -85,7 +85,7 @@ type Member struct {
 	pollRequested notifier
 	// discovered is set once the cluster ID is durable and the router has it.
 	discovered task.Signal
-	// absenceChanged is notified after a change of lostIDs or inactiveIDs.
+	// absenceChanged is notified after a change of lostIDs or inactive.
 	absenceChanged notifier
 	// isStandalone is set if ownAddresses contains every seed.
 	isStandalone atomic.Bool
@@ -113,8 +113,9 @@ type Member struct {
 	pendingMoves []move
 	// lookupCounts counts the calls of ResolveAddress since the last round.
 	lookupCounts map[keyspace.NodeID]int
-	// lostIDs and inactiveIDs are the next wire.AbsentNodes to be stored. The slices are immutable.
-	lostIDs, inactiveIDs []uint64
+	// lostIDs, and the inactive IDs and version of inactive, are the next wire.AbsentNodes to be stored. Both are immutable.
+	lostIDs  []uint64
+	inactive *wire.AbsentNodes
 	// joinRefusal is the error of the last attempt of Join if only an operator can remove its cause, and otherwise nil.
 	joinRefusal error
 	// isRefreshDue is set if the next iteration of Run must exchange.
@@ -133,7 +134,7 @@ func New(config Config) *Member {
 		absenceChanged: notifier{runtime: config.Runtime},
 		moveQueued:     notifier{runtime: config.Runtime},
 		lostIDs:        config.Storage.GetAbsentNodes().GetLostNodeIds(),
-		inactiveIDs:    config.Storage.GetAbsentNodes().GetInactiveNodeIds(),
+		inactive:       config.Storage.GetAbsentNodes(),
 		discovered:     config.Runtime.NewSignal(),
 		lookupCounts:   make(map[keyspace.NodeID]int),
 		warnedAt:       make(map[string]time.Time),
@@ -169,9 +170,10 @@ func (m *Member) describeIdentity(identity *wire.Identity) *wire.Node {
 // learnIdentity gives the router nodes and everything that the durable identity holds.
 func (m *Member) learnIdentity(nodes []*wire.Node) {
 	identity := m.config.Storage.Identity()
-	directory := &wire.Directory{
-		ClusterId: identity.ClusterId,
-		Nodes:     slices.Concat(nodes, identity.Plan.GetNodes()),
+	directory := &wire.Directory{ClusterId: identity.ClusterId, Nodes: nodes}
+	// A founder that the saved address book lacks has been retired.
+	if identity.Plan != nil && len(m.savedNodes) == 0 {
+		directory.Nodes = slices.Concat(nodes, identity.Plan.GetNodes())
 	}
 	for _, shard := range identity.Plan.GetShards() {
 		directory.Routes = append(directory.Routes, &wire.Route{Shard: shard})

@@ -3,6 +3,8 @@ package membership
 import (
 	"context"
 	"slices"
+
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // minReplicatedNodeCount is the size from which a cluster gives its shards more than one voter.
@@ -14,14 +16,20 @@ func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirme
 
 // IsReplicated reports whether the address book has enough nodes for a second voter.
 func (m *Member) IsReplicated() bool {
-	return len(m.config.Router.ListNodes()) >= minReplicatedNodeCount
+	return len(m.listCountedNodes()) >= minReplicatedNodeCount
+}
+
+// listCountedNodes omits the inactive nodes, which an outdated address book can still list. A lost node may have voted, and counts.
+func (m *Member) listCountedNodes() []*wire.Node {
+	self, inactiveIDs := m.config.Storage.Identity().NodeId, m.getInactiveNodes().GetInactiveNodeIds()
+	return slices.DeleteFunc(m.config.Router.ListNodes(), func(node *wire.Node) bool { return node.Id != self && containsID(inactiveIDs, node.Id) })
 }
 
 // confirmClusterSize asks every seed and every known node, until they have all answered or one knows a third node.
 func (m *Member) confirmClusterSize(ctx context.Context) error {
 	isUndecided := func() bool { return !m.IsUnreplicated() && !m.IsReplicated() }
 	for interval := minPollInterval; isUndecided(); interval = min(2*interval, maxPollInterval) {
-		nodes, isComplete := m.config.Router.ListNodes(), true
+		nodes, isComplete := m.listCountedNodes(), true
 		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
 		for _, answer := range m.exchangeWith(ctx, addresses) {
 			isComplete = isComplete && answer.err == nil
@@ -29,7 +37,7 @@ func (m *Member) confirmClusterSize(ctx context.Context) error {
 				m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, answer.announcement)
 			}
 		}
-		m.isConfirmedSmall.Store(isComplete && len(m.config.Router.ListNodes()) == len(nodes))
+		m.isConfirmedSmall.Store(isComplete && slices.EqualFunc(m.listCountedNodes(), nodes, func(a, b *wire.Node) bool { return a.Id == b.Id }))
 		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 	switch {
 	case i.hasFailedSync && errors.Is(err, errInjected):
 		c.counts["stop after a failed sync"]++
-	case err != nil || i.ctx.Err() == nil:
+	case err != nil || (i.ctx.Err() == nil && !node.isDecommissioned):
 		c.Errorf("%s stopped without an injected cause: %v", node, err)
 	}
 	if i.hasFailedSync {

@@ -41,7 +41,7 @@ func TestReturningNodeRejoinsOverSlowLinks(t *testing.T) {
 		c.Sleep(time.Minute)
 		f.waitForWrite("the shard serves over the slow links")
 		f.acknowledging.Kill()
-		require.True(knownissue.ExpectFailure(t), isWritableWithin(f.client, f.tenant, "right", time.Minute), "two of three voters run, but no put succeeds")
+		require.True(c, isWritableWithin(f.client, f.tenant, "right", time.Minute), "two of three voters run, but no put succeeds")
 	})
 }
 

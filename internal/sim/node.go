@@ -13,6 +13,9 @@ import (
 
 // Node is one machine: an address, a clock, a disk, and at most one running process.
 type Node struct {
+	// isDecommissioned permits the process to exit by itself.
+	isDecommissioned bool
+
 	// DropsSnapshot, if not nil, selects the shards whose snapshots do not reach this node. A simulated transfer
 	// takes milliseconds, so this simulates that of a large shard. A script may change it at any time.
 	DropsSnapshot func(*wire.Descriptor) bool

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -22,6 +23,9 @@ import (
 
 // exclusionDelay is longer than a restart of a process, which should cost no write of the catalog.
 const exclusionDelay = 5 * lease.Period
+
+// checkpointTimeout outlasts a catalog transaction over slow links, because an abandoned update leaves a peer excluded.
+const checkpointTimeout = 30 * time.Second
 
 // Controller sends a request to the catalog's leader: the method of router.Router.
 type Controller interface {
@@ -123,7 +127,7 @@ func (c *checkpointer) update(hasSilentPeer bool) error {
 // The condition keeps an outdated read from restoring a checkpoint that was withdrawn.
 func (c *checkpointer) compareAndSwap(expected, next *wire.Checkpoint) (*wire.Checkpoint, error) {
 	s, runs := c.store, c.store.peers.Snapshot().Runs
-	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, wire.DefaultTimeout)
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, checkpointTimeout)
 	defer cancel()
 	request := &wire.CheckpointRequest{
 		NodeId: uint64(s.config.Node), Checkpoint: next, Runs: runs, ExpectedSequence: expected.GetWitness().GetSequence(),

@@ -162,7 +162,9 @@ type Announcement struct {
 	// The sender's runs and witnesses, while its store is open. Unset by a build below cluster version 3.
 	PeerRecord *PeerRecord `protobuf:"bytes,81,opt,name=peer_record,json=peerRecord,proto3" json:"peer_record,omitempty"`
 	// In an uninitialized node's response to an initializing one: the addresses of all nodes that have called it from Init.
-	Initiators    []string `protobuf:"bytes,82,rep,name=initiators,proto3" json:"initiators,omitempty"`
+	Initiators []string `protobuf:"bytes,82,rep,name=initiators,proto3" json:"initiators,omitempty"`
+	// The sender's record. Unset by a build below cluster version 3.
+	AbsentNodes   *AbsentNodes `protobuf:"bytes,83,opt,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *Announcement) GetPeerRecord() *PeerRecord {
 func (x *Announcement) GetInitiators() []string {
 	if x != nil {
 		return x.Initiators
+	}
+	return nil
+}
+
+func (x *Announcement) GetAbsentNodes() *AbsentNodes {
+	if x != nil {
+		return x.AbsentNodes
 	}
 	return nil
 }
@@ -418,7 +427,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xa1\x03\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xa1\x03\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -434,7 +443,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xe8\x03\n" +
+	"\x10\v\"\xb0\x04\n" +
 	"\fAnnouncement\x12'\n" +
 	"\x0fminimum_version\x18\x01 \x01(\rR\x0eminimumVersion\x124\n" +
 	"\x06sender\x18\x02 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x06sender\x12\x1d\n" +
@@ -451,7 +460,8 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"peerRecord\x12\x1e\n" +
 	"\n" +
 	"initiators\x18R \x03(\tR\n" +
-	"initiators\"l\n" +
+	"initiators\x12F\n" +
+	"\fabsent_nodes\x18S \x01(\v2#.driftproof.internal.v1.AbsentNodesR\vabsentNodes\"l\n" +
 	"\vInitRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +
@@ -494,7 +504,8 @@ var file_internal_wire_membership_proto_goTypes = []any{
 	(*ClusterVersion)(nil), // 5: driftproof.internal.v1.ClusterVersion
 	(*Node)(nil),           // 6: driftproof.internal.v1.Node
 	(*PeerRecord)(nil),     // 7: driftproof.internal.v1.PeerRecord
-	(Code)(0),              // 8: driftproof.internal.v1.Code
+	(*AbsentNodes)(nil),    // 8: driftproof.internal.v1.AbsentNodes
+	(Code)(0),              // 9: driftproof.internal.v1.Code
 }
 var file_internal_wire_membership_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.Identity.plan:type_name -> driftproof.internal.v1.BootstrapPlan
@@ -503,17 +514,18 @@ var file_internal_wire_membership_proto_depIdxs = []int32{
 	6,  // 3: driftproof.internal.v1.Announcement.nodes:type_name -> driftproof.internal.v1.Node
 	4,  // 4: driftproof.internal.v1.Announcement.plan:type_name -> driftproof.internal.v1.BootstrapPlan
 	7,  // 5: driftproof.internal.v1.Announcement.peer_record:type_name -> driftproof.internal.v1.PeerRecord
-	8,  // 6: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
-	6,  // 7: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
-	1,  // 8: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
-	2,  // 9: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
-	1,  // 10: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
-	3,  // 11: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 6: driftproof.internal.v1.Announcement.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	9,  // 7: driftproof.internal.v1.InitResponse.code:type_name -> driftproof.internal.v1.Code
+	6,  // 8: driftproof.internal.v1.InitResponse.nodes:type_name -> driftproof.internal.v1.Node
+	1,  // 9: driftproof.internal.v1.Membership.Exchange:input_type -> driftproof.internal.v1.Announcement
+	2,  // 10: driftproof.internal.v1.Membership.Init:input_type -> driftproof.internal.v1.InitRequest
+	1,  // 11: driftproof.internal.v1.Membership.Exchange:output_type -> driftproof.internal.v1.Announcement
+	3,  // 12: driftproof.internal.v1.Membership.Init:output_type -> driftproof.internal.v1.InitResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_membership_proto_init() }
@@ -522,6 +534,7 @@ func file_internal_wire_membership_proto_init() {
 		return
 	}
 	file_internal_wire_control_proto_init()
+	file_internal_wire_recovery_proto_init()
 	file_internal_wire_request_proto_init()
 	file_internal_wire_store_proto_init()
 	file_internal_wire_version_proto_init()

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +41,7 @@ func TestTwoNodesServeAfterARebootOnceAFounderIsReplaced(t *testing.T) {
 	require.NoError(t, localcluster.PollUntilNil(makeContext(t, harness.WaitTimeout), putKey))
 	require.NoError(t, remaining.PowerOff())
 	require.NoError(t, remaining.Restart())
-	require.NoError(knownissue.ExpectFailure(t), localcluster.PollUntilNil(makeContext(t, 15*time.Second), putKey))
+	require.NoError(t, localcluster.PollUntilNil(makeContext(t, harness.WaitTimeout), putKey))
 }
 
 func TestKeyGroupStaysWithinItsSizeLimit(t *testing.T) {

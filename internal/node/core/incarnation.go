@@ -224,6 +224,7 @@ func (c *incarnation) startControl() {
 		OnTokenLog:         config.OnTokenLog,
 		OnDecommissioned: func() {
 			c.logger.Info("this node has been decommissioned, and stops; to use the machine again, empty its data directory")
+			c.node.member.AnnounceAbsentNodes(c.tasks.ctx)
 			c.tasks.fail(nil)
 		},
 	})
