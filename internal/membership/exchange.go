@@ -37,8 +37,10 @@ func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement,
 		if plan := m.config.Storage.Identity().Plan; containsToken(plan.GetNodes(), request.Sender.DiskToken) {
 			response.Plan = plan
 		}
-	case !m.mergeAnnouncement(response.ClusterId, request):
-		response.Nodes, response.PeerRecord = nil, nil // The cluster ID alone lets the caller report the mismatch too.
+	default:
+		if isSameCluster, _ := m.mergeAnnouncement(response.ClusterId, request); !isSameCluster {
+			response.Nodes, response.PeerRecord = nil, nil // The cluster ID alone lets the caller report the mismatch too.
+		}
 	}
 	return response, nil
 }
@@ -66,19 +68,19 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 	return announcement
 }
 
-// mergeAnnouncement learns the address book of a node of clusterID. It reports false for another cluster.
-func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announcement) bool {
+// mergeAnnouncement learns the address book of a node of clusterID, if it admits that node.
+func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announcement) (isSameCluster, isAdmitted bool) {
 	if announcement.ClusterId != clusterID {
 		m.warn("refusing a node of another cluster: check --join, or empty the data directory of the misplaced node",
 			"address", announcement.Sender.Address, "peer_cluster_id", announcement.ClusterId, "cluster_id", clusterID)
-		return false
+		return false, false
 	}
-	if m.admitAnnouncement(announcement) {
+	if isAdmitted = m.admitAnnouncement(announcement); isAdmitted {
 		m.mergeInactiveNodes(announcement.AbsentNodes)
 		m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
 		m.AddLostNodes(announcement.LostNodeIds)
 	}
-	return true
+	return true, isAdmitted
 }
 
 // exchangeWith exchanges with each address in parallel, and returns the answers in the same order.

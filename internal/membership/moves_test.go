@@ -48,3 +48,16 @@ func TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent(t *testing.T) {
 		require.NoError(t, nodes[0].CheckAddress(3, "copy"))
 	})
 }
+
+func TestCopyThatItsPeerDoesNotAdmitConfirmsNoSmallCluster(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		nodes := network.startCluster("a", "b")
+		copied := network.start(nodes[0].disk.CrashClone(noUnsyncedData), "copy", "b")
+		waitUntilIdle()
+		require.False(t, copied.IsUnreplicated())
+
+		nodes[0].stop()
+		waitUntilIdle()
+		require.True(t, copied.IsUnreplicated(), "a moved node serves")
+	})
+}

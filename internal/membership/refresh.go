@@ -106,7 +106,8 @@ func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
 	hasAnswer := len(answers) == 0
 	for _, answer := range answers {
 		if peer := answer.announcement; peer.GetClusterId() != "" && peer.Sender.DiskToken != identity.DiskToken {
-			hasAnswer = m.mergeAnnouncement(identity.ClusterId, peer) || hasAnswer
+			isSameCluster, _ := m.mergeAnnouncement(identity.ClusterId, peer)
+			hasAnswer = hasAnswer || isSameCluster
 		}
 	}
 	return hasAnswer

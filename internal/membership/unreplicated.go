@@ -33,8 +33,10 @@ func (m *Member) confirmClusterSize(ctx context.Context) error {
 		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
 		for _, answer := range m.exchangeWith(ctx, addresses) {
 			isComplete = isComplete && answer.err == nil
-			if answer.announcement.GetClusterId() != "" {
-				m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, answer.announcement)
+			if peer := answer.announcement; peer.GetClusterId() != "" {
+				// The nodes of an answer that is not admitted are not learned, so it says nothing of the cluster's size.
+				isSameCluster, isAdmitted := m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, peer)
+				isComplete = isComplete && (isAdmitted || !isSameCluster)
 			}
 		}
 		m.isConfirmedSmall.Store(isComplete && slices.EqualFunc(m.listCountedNodes(), nodes, func(a, b *wire.Node) bool { return a.Id == b.Id }))

@@ -24,5 +24,6 @@ func TestNodeThatMissedADecommissionCompletesAMajority(t *testing.T) {
 		failed.Kill()
 		outdated.Start()
 		require.True(c, isWritableWithin(client, tenant, "key", 20*time.Second), "two of three voters run, but no put succeeds")
+		replaced.WipeDisk()
 	})
 }
