@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -61,7 +62,7 @@ func TestRebuiltShardRefusesReadsThatAMissedWriteWouldChange(t *testing.T) {
 		c.Partition(f.lagging)
 		missed := f.sendUnrecorded(wire.Operation_OPERATION_PUT, "missed", 0, 0)
 		require.NoError(c, missed.Err())
-		require.True(c, f.client.CreateSnapshot(f.tenant, time.Minute, 0).IsServed())
+		require.True(c, f.client.CreateSnapshot(f.tenant, time.Minute, hlc.Timestamp(missed.Timestamp)).IsServed())
 		result := f.killAndRebuild(f.leader, f.acknowledging)
 		require.Less(c, listRebuilt(result, f.original.Span())[0].Survivor.Stamp, missed.Timestamp)
 		require.Equal(c, wire.Code_CODE_BELOW_WATERMARK, f.sendUnrecorded(wire.Operation_OPERATION_GET, "missed", missed.Timestamp, 0).Code)
