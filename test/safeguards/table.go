@@ -29,8 +29,8 @@ var (
 	demandFilter     = edit{"internal/lease/heartbeat.go", "timestamp > now.Timestamp()", "true"}
 	// skipAbsorbCheck removes the second check of S2, which would turn a lost write into a rebuilt node.
 	skipAbsorbCheck = edit{"internal/store/reshape.go", "own == nil || !own.merge.IsFrozen() || own.descriptor.Generation != right.Generation", "own == nil && false"}
-	// skipRemainder deletes the keys of each destroyed replica, which S9 would keep.
-	skipRemainder = edit{"internal/store/lifecycle.go", "kept = s.describeRemainder(slot, owned.span)", ""}
+	// skipRemainder deletes the keys that a replica gives up, which S9 would keep.
+	skipRemainder = edit{"internal/store/remainders.go", "slot.replica == nil || gate == nil", "true"}
 	// skipRecovery makes every replica trust its disk (R1 to R3).
 	skipRecovery = edit{"internal/consensus/member.go", "m.host.IsSpanConfirmed(m.state.Shard.Span())", "true"}
 	// skipClusterClockCheck leaves only the checks between two nodes (T6).

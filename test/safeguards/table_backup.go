@@ -25,6 +25,9 @@ var backupSafeguards = []safeguard{
 	},
 	{
 		name: "export-record-count", guard: test{"internal/bulk", "TestMissingRecordIsRefusedUnlessMarkersAreRemoved"}, expected: missingFailure,
-		edits: []edit{{"internal/bulk/markers.go", "found.recordCount != c.recordCount", "false"}},
+		edits: []edit{
+			{"internal/bulk/markers.go", "recordCount != c.recordCount", "false"},
+			{"internal/bulk/markers.go", "!strings.HasSuffix(digits, expectedChecksum)", `!strings.HasSuffix(digits, "")`},
+		},
 	},
 }

@@ -38,7 +38,7 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "T6-drift", guard: test{"internal/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
-		edits: []edit{{clockCheckFile, "t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "}, {clockCheckFile, "t.acceptedOffset, t.verifiedOffset, t.heldCorrection = 0, 0, 0", ""}},
+		edits: []edit{{clockCheckFile, "t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "}, {clockCheckFile, "t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0", ""}},
 	},
 	{
 		name: "T6-grant-needs-agreement", guard: test{"internal/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,

@@ -154,7 +154,7 @@ var ruleSafeguards = []safeguard{
 	},
 	{
 		name: "S2-frozen-follower", guard: inSimulation("TestFrozenFollowerAnswersNoRead"), expected: wrongRead,
-		edits: []edit{{"internal/shard/read.go", " && !r.view.IsFrozen", ""}},
+		edits: []edit{skipRemainder, {"internal/shard/read.go", " && !r.view.IsFrozen", ""}},
 	},
 	{
 		name: "S2-unclaimed-replica-stays", guard: inSimulation("TestSealedReplicaOutlastsItsClaim"), expected: `gave up ID .* although its disk was intact`,
