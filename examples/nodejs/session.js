@@ -41,9 +41,16 @@ function validateMessage(type, message) {
 
 function isValidValue(field, value) {
   if (field.resolvedType instanceof protobuf.Enum) return Object.hasOwn(field.resolvedType.values, value);
-  if (field.type === "uint64") return typeof value === "string" ? /^\d+$/.test(value) : Number.isSafeInteger(value);
+  if (field.type === "uint64") return isUnsignedInteger(value, 64n);
+  if (field.type === "uint32") return isUnsignedInteger(value, 32n);
   if (field.type === "bool") return typeof value === "boolean";
-  return value !== undefined && value !== null;
+  if (field.type === "string") return typeof value === "string";
+  if (field.type === "bytes") return value instanceof Uint8Array;
+  return typeof value === "object" && value !== null; // Every other field of a request is a message.
+}
+
+function isUnsignedInteger(value, bitCount) {
+  return (typeof value === "string" || Number.isSafeInteger(value)) && /^\d+$/.test(value) && BigInt(value) < 1n << bitCount;
 }
 
 // Returns an error's code name, such as "condition_failed". An error of gRPC itself has none, and may follow an applied write.
