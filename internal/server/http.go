@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/kv"
@@ -168,7 +169,7 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 }
 
 func newErrorResponse(status int, code, message string) response {
-	return response{status: status, document: apijson.Error{Code: code, Message: message}}
+	return response{status: status, document: apijson.Error{Code: code, Message: auth.RedactSecrets(message)}}
 }
 
 func convertToHTTPError(err error) response {

@@ -24,7 +24,10 @@ func TestErrorsQuoteNoMisplacedToken(t *testing.T) {
 	} {
 		checkText(f.requireExitStatus(1, token, arguments...))
 	}
-	for _, request := range []string{"GET /v1/tenants/" + token + "!", "GET /v1/tenants?timeout=" + token, "GET /v1/tenants?" + token} {
+	for _, request := range []string{
+		"GET /v1/tenants/" + token + "!", "GET /v1/tenants?timeout=" + token, "GET /v1/tenants?" + token,
+		"DELETE /v1/token/" + token, "DELETE /v1/tokens/" + token + "/",
+	} {
 		_, body := f.sendHTTP(f.Nodes[0], credentials, request)
 		checkText(body)
 	}
