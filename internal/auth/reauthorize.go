@@ -33,7 +33,7 @@ func (c GuardedCaller) Call(ctx context.Context, address string, request *wire.R
 		return wire.ErrorResponse(err), nil
 	}
 	response, err := c.Caller.Call(ctx, address, request)
-	if err == nil && isRead(request) {
+	if err == nil && router.IsReadOnly(request) {
 		response = principal.reauthorizeRead(response)
 	}
 	return response, err

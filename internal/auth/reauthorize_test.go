@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -68,4 +69,34 @@ func TestRevokedAdminCreatesNoToken(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, response.Code)
 		require.Len(t, catalog.items, 2)
 	})
+}
+
+func TestRevocationRefusesControlReadsInProgress(t *testing.T) {
+	encodeControl := func(name protoreflect.Name) *wire.Request {
+		return &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: wire.Marshal(setField(&wire.ControlRequest{}, name))}
+	}
+	for expected, requests := range map[wire.Code][]*wire.Request{
+		wire.Code_CODE_OK: {encodeControl("delete_tenant"), encodeControl("create_snapshot"), {Operation: wire.Operation_OPERATION_REBUILD}},
+		wire.Code_CODE_UNAUTHENTICATED: {
+			encodeControl("list_tenants"), encodeControl("resolve_tenant"), encodeControl("list_snapshots"), encodeControl("get_tenant_rate"),
+			{Operation: wire.Operation_OPERATION_CHECKSUM},
+			{Operation: wire.Operation_OPERATION_SURVEY_STATUS},
+			{Operation: wire.Operation_OPERATION_SCAN_APPLIED_CATALOG},
+		},
+	} {
+		for _, request := range requests {
+			principal := newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_ADMIN)
+			revokeToken := func(*wire.Request) *wire.Response {
+				principal.revocationSequence.Store(2)
+				return &wire.Response{}
+			}
+			require.Equal(t, expected, sendGuarded(t, principal, request, revokeToken).Code, "%s on a stream", request)
+
+			principal = newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_ADMIN)
+			caller := GuardedCaller{callerFunction(func(_ context.Context, request *wire.Request) *wire.Response { return revokeToken(request) })}
+			response, err := caller.Call(WithPrincipal(t.Context(), principal), "", request)
+			require.NoError(t, err)
+			require.Equal(t, expected, response.Code, "%s through the node's router", request)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/batchconn"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 			if respond, isAdmitted := g.admitControl(request, respond); isAdmitted {
 				go g.submitResolvedRead(request, respond)
 			}
-		case g.principal.token != nil && isRead(request):
+		case g.principal.token != nil && router.IsReadOnly(request):
 			reads = append(slices.Grow(reads, len(requests)-index), request)
 		default:
 			permitted = append(permitted, request)
@@ -68,8 +69,13 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		g.submit(permitted, respond)
 	}
 	if len(reads) > 0 {
-		g.submit(reads, func(response *wire.Response) { respond(g.principal.reauthorizeRead(response)) })
+		g.submit(reads, g.reauthorizeResponses(respond))
 	}
+}
+
+// reauthorizeResponses returns respond for read-only requests, which a revocation refuses until they return.
+func (g *guard) reauthorizeResponses(respond func(*wire.Response)) func(*wire.Response) {
+	return func(response *wire.Response) { respond(g.principal.reauthorizeRead(response)) }
 }
 
 func (g *guard) authorizeRequest(request *wire.Request) error {
@@ -101,6 +107,9 @@ func (g *guard) submitControl(request *wire.Request, respond func(*wire.Response
 		control.ProtoReflect().SetUnknown(nil)
 	}
 	request.Value = wire.Marshal(control)
+	if router.IsReadOnly(request) {
+		respond = g.reauthorizeResponses(respond)
+	}
 	if control.IsTenantToken && control.GetResolveTenant() != nil {
 		respond = filterValue(respond, g.view.filterResolution)
 	}

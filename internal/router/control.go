@@ -54,10 +54,19 @@ func exchangeControl(request *wire.ControlRequest, send func(*wire.Request) *wir
 	return result, nil
 }
 
+// IsReadOnly reports whether a refusal may replace the response to request, because that states the outcome of no write.
+func IsReadOnly(request *wire.Request) bool {
+	if request.Operation != wire.Operation_OPERATION_CONTROL {
+		return classifyOperation(request.Operation) == classReadOnly
+	}
+	control := &wire.ControlRequest{}
+	return control.UnmarshalVT(request.Value) == nil && classifyControl(control) == classReadOnly
+}
+
 func classifyControl(request *wire.ControlRequest) retryClass {
 	switch request.Operation.(type) {
 	case *wire.ControlRequest_ResolveTenant, *wire.ControlRequest_ListTenants, *wire.ControlRequest_ListSnapshots,
-		*wire.ControlRequest_GetSafePoint, *wire.ControlRequest_GetStatus, *wire.ControlRequest_ListShards,
+		*wire.ControlRequest_GetSafePoint, *wire.ControlRequest_GetStatus, *wire.ControlRequest_ListShards, *wire.ControlRequest_GetTenantRate,
 		*wire.ControlRequest_GetCatalogInfo, *wire.ControlRequest_GetSettings, *wire.ControlRequest_Report, *wire.ControlRequest_ReportBatch:
 		return classReadOnly
 	default:
