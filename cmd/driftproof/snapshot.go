@@ -38,7 +38,7 @@ func addSnapshotFlags(command *cobra.Command) snapshotFlags {
 	}
 }
 
-// runOnScope selects the cluster, or the tenant that had the name at --at, or else has it now.
+// runOnScope selects the cluster, or the tenant of openTenant.
 func (f snapshotFlags) runOnScope(command *cobra.Command, run func(context.Context, printer, snapshotScope) error) error {
 	return f.client.runConnected(command, func(ctx context.Context, cluster *connection) error {
 		if !f.tenant.isGiven() {
@@ -47,12 +47,21 @@ func (f snapshotFlags) runOnScope(command *cobra.Command, run func(context.Conte
 		if err := f.tenant.requireName(); err != nil {
 			return err
 		}
-		tenant, err := f.tenant.openTenant(ctx, cluster.Client, getAtFlag(command))
+		tenant, err := f.openTenant(ctx, command, cluster.Client)
 		if err != nil {
 			return err
 		}
 		return run(ctx, cluster.printer, tenant)
 	})
+}
+
+// openTenant returns the tenant that had the name at --at, or else has it now.
+// --tenant-id may refer to a deleted tenant, so the request then checks the name itself.
+func (f snapshotFlags) openTenant(ctx context.Context, command *cobra.Command, cluster *client.Client) (*client.Tenant, error) {
+	if command.Flags().Changed("tenant-id") {
+		return cluster.OpenTenantID(f.tenant.name, client.TenantID(f.tenant.id))
+	}
+	return f.tenant.openTenant(ctx, cluster, getAtFlag(command))
 }
 
 func formatSnapshots(snapshots ...kv.Snapshot) table {

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -67,7 +68,7 @@ func (t *Tenant) CreateSnapshot(ctx context.Context, ttl time.Duration, at Optio
 
 // DeleteSnapshot releases one of the tenant's snapshots.
 func (t *Tenant) DeleteSnapshot(ctx context.Context, id uint64) error {
-	tenant, err := t.resolveID(ctx)
+	tenant, err := t.resolveSnapshotOwner(ctx)
 	if err != nil {
 		return err
 	}
@@ -76,11 +77,20 @@ func (t *Tenant) DeleteSnapshot(ctx context.Context, id uint64) error {
 
 // ListSnapshots returns the tenant's snapshots.
 func (t *Tenant) ListSnapshots(ctx context.Context) ([]Snapshot, error) {
-	tenant, err := t.resolveID(ctx)
+	tenant, err := t.resolveSnapshotOwner(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return t.session.listSnapshots(ctx, tenant)
+}
+
+// resolveSnapshotOwner is resolveID that also accepts the deleted tenant of the caller's token, whose snapshots outlive it.
+func (t *Tenant) resolveSnapshotOwner(ctx context.Context) (keyspace.TenantID, error) {
+	id, err := t.resolveID(ctx)
+	if deleted, ok := errors.AsType[deletedTenantError](err); ok && deleted.tenant.Name == t.name && t.matchesPin(deleted.tenant.ID) {
+		return deleted.tenant.ID, nil
+	}
+	return id, err
 }
 
 func (s *Session) createSnapshot(ctx context.Context, tenant keyspace.TenantID, ttl time.Duration, at OptionalTimestamp, isExact bool) (Snapshot, error) {

@@ -87,3 +87,24 @@ func TestTokenExhaustsOnlyItsOwnSnapshots(t *testing.T) {
 	_, err = f.admin.CreateSnapshot(f.ctx, time.Hour)
 	require.NoError(t, err)
 }
+
+func TestCLIReleasesSnapshotOfDeletedTenant(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	tenant := f.createTenant("own")
+	credentials, _ := f.createToken(client.RoleReadOnly, "own")
+	snapshot, err := f.connect(credentials).OpenTenant(tenant).CreateSnapshot(f.ctx, time.Hour)
+	require.NoError(t, err)
+	_, err = f.admin.DeleteTenant(f.ctx, "own", tenant.ID)
+	require.NoError(t, err)
+
+	idFlag := fmt.Sprint("--tenant-id=", tenant.ID)
+	require.Contains(t, f.runCommand(credentials.Token, "snapshot", "list", "--tenant=own", idFlag), snapshot.Timestamp.String())
+	successor, err := f.connect(credentials).OpenTenantID("own", f.createTenant("own").ID)
+	require.NoError(t, err)
+	require.ErrorIs(t, successor.DeleteSnapshot(f.ctx, snapshot.ID), client.ErrTenantNotFound)
+	f.runCommand(credentials.Token, "snapshot", "delete", fmt.Sprint(snapshot.ID), "--tenant=own", idFlag)
+	remaining, err := f.admin.ListSnapshots(f.ctx)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+}
