@@ -161,6 +161,8 @@ func testGRPCData(t *testing.T, api pb.DriftproofClient) {
 	require.Zero(t, batch.Results[1].Timestamp)
 	require.Greater(t, batch.Timestamp, batch.Results[0].Timestamp, "the condition was evaluated after the put")
 	require.GreaterOrEqual(t, batch.Timestamp, batch.Results[2].Timestamp)
+	laterRead := invoke(t, api.MultiGet, &pb.MultiGetRequest{Tenant: name, Keys: [][]byte{key, other}})
+	require.LessOrEqual(t, batch.Timestamp, laterRead.Timestamp, "a read without a session is at or above every timestamp that its shards issued")
 	require.True(t, bytes.Equal(large, invoke(t, api.Get, &pb.GetRequest{Tenant: name, Key: other}).Value))
 	requireEqualMessage(t, &pb.MultiGetResponse{Timestamp: first, Results: []*pb.GetResult{
 		{Key: other}, {Key: key, Found: true, Value: []byte("one"), Timestamp: first},
@@ -173,6 +175,9 @@ func testGRPCData(t *testing.T, api pb.DriftproofClient) {
 	requireEqualMessage(t, &pb.Item{Key: other, Timestamp: batch.Results[2].Timestamp},
 		invoke(t, api.Scan, &pb.ScanRequest{Tenant: name, Reverse: true, KeysOnly: true}).Items[0])
 	require.Len(t, invoke(t, api.Scan, &pb.ScanRequest{Tenant: name, End: other, Limit: math.MaxUint32}).Items, 1)
+
+	batch = invoke(t, api.WriteBatch, &pb.WriteBatchRequest{Tenant: name, Writes: []*pb.Write{{Key: key, Delete: true}, {Key: other, Delete: true}}})
+	require.Equal(t, max(batch.Results[0].Timestamp, batch.Results[1].Timestamp), batch.Timestamp)
 }
 
 func testGRPCBadInput(t *testing.T, connection *grpc.ClientConn, api *httpClient) {

@@ -140,6 +140,7 @@ func testHTTPBadInput(t *testing.T, api *httpClient) {
 		{"POST", path + "/write-batch", `{"writes":[{"key":"aw==","if_match":""}]}`, nil, invalid, "if_match"},
 		{"POST", path + "/write-batch", `{"writes":[{"key":"aw=="}]}`, []string{"Idempotency-Key", "a"}, invalid, "idempotency_key"},
 		{"POST", path + "/write-batch", `{"writes":[{"key":"aw==","value":"MQ=="},{"key":"aw=="}]}`, nil, invalid, "writes[1] has no value"},
+		{"POST", path + "/write-batch", `{"writes":[{"key":"aw==","delete":false}]}`, nil, invalid, "writes[0] has no value"},
 		{"POST", path + "/write-batch", `{"writes":[{"key":"aw==","value":null,"delete":false}]}`, nil, invalid, "writes[0].value is null"},
 		{"POST", path + "/write-batch", `{"writes":[{"key":"aw==","value":"","if_match":null}]}`, nil, invalid, "writes[0].if_match is null"},
 		{"POST", path + "/write-batch", `{"writes":[{"key":"aw==","value":"","if_absent":null}]}`, nil, invalid, "writes[0].if_absent is null"},

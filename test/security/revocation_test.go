@@ -172,3 +172,14 @@ func TestRevocationSurvivesRestartBesideOutdatedCatalogReplica(t *testing.T) {
 	f.waitForCode(restarted, valid, "ok")
 	require.Equal(t, unauthenticated, f.probeToken(restarted, revoked))
 }
+
+func TestRevokeTokenReturnsTheRevokedToken(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	credentials, id := f.createToken(client.RoleMonitor, "")
+	require.Equal(t, "ok", f.probeToken(f.Nodes[0], credentials))
+	token, err := f.admin.RevokeToken(f.ctx, id)
+	require.NoError(t, err)
+	require.Equal(t, id, token.ID)
+	require.Equal(t, unauthenticated, f.probeToken(f.Nodes[0], credentials))
+}
