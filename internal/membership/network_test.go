@@ -38,6 +38,8 @@ type testNetwork struct {
 	// isCut holds the pairs of a caller's and a receiver's address whose exchanges fail.
 	isCut map[[2]string]bool
 	log   bytes.Buffer
+	// onExit, if not nil, receives the error that ends a node, which otherwise fails the test.
+	onExit func(error)
 }
 
 type testNode struct {
@@ -151,7 +153,11 @@ func (n *testNetwork) start(disk *vfs.MemFS, address string, seeds ...string) *t
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	checkStopped := func(err error) {
-		if err != nil && !errors.Is(err, context.Canceled) {
+		switch {
+		case err == nil || errors.Is(err, context.Canceled):
+		case n.onExit != nil:
+			n.onExit(err)
+		default:
 			n.t.Errorf("node at %s: %v", address, err)
 		}
 	}
