@@ -60,6 +60,8 @@ func (r Request) Send(ctx context.Context, node *localcluster.Node) Response {
 	}
 	if r.IdempotencyKey != "" {
 		httpRequest.Header.Set("Idempotency-Key", r.IdempotencyKey)
+		// net/http repeats such a request after a connection failure if it can rewind the body. The repeat's refusal would hide an applied write.
+		httpRequest.Body, httpRequest.GetBody = io.NopCloser(strings.NewReader(r.Body)), nil
 	}
 	httpResponse, err := httpClient.Do(httpRequest)
 	if err != nil {
