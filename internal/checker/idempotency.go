@@ -15,9 +15,14 @@ func (k *key) mergeAttempts(found *results) {
 		if w.IdempotencyID == 0 {
 			return false
 		}
+		// Another item may explain the refusal of a batch.
+		if w.Outcome() == wire.Code_CODE_INVALID_ARGUMENT && w.Condition != wire.Condition_CONDITION_NONE && w.BatchID == 0 {
+			w.refusedRepeats = []*history.Record{w.Record}
+		}
 		for _, first := range writesByID[w.IdempotencyID] {
 			if first.Kind == w.Kind && first.Digest == w.Digest {
 				first.Record = mergeAttempt(first.Record, w.Record, found)
+				first.refusedRepeats = append(first.refusedRepeats, w.refusedRepeats...)
 				return true
 			}
 		}
@@ -46,6 +51,17 @@ func excludeReuses(decided *write, writes []*write, found *results) {
 			refused := *other.Record
 			refused.Code, refused.Returned = wire.Code_CODE_INVALID_ARGUMENT, max(other.Returned, other.Invoked)
 			other.Record = &refused
+		}
+	}
+}
+
+// checkRefusedRepeats reports a refused repeat of a success, if its condition certainly held just below that write (T11).
+func (k *key) checkRefusedRepeats(found *results) {
+	for _, w := range k.versions {
+		for _, repeat := range w.refusedRepeats {
+			if found.check(Durability, k.canConditionFail(&write{Record: repeat}, k.findVisible(w.appliedAt-1))) {
+				found.violate(Durability, "a repeat was refused although its condition held when the write was applied", w.Record, repeat)
+			}
 		}
 	}
 }
@@ -82,7 +98,7 @@ func mergeAttempt(a, b *history.Record, found *results) *history.Record {
 			found.violate(Durability, "an idempotency key was accepted for two different conditions", a, b)
 		}
 	case !hasSameCondition && b.Condition != wire.Condition_CONDITION_NONE && b.Outcome() == wire.Code_CODE_INVALID_ARGUMENT:
-		// The condition of b may not have held before a was applied.
+		// checkRefusedRepeats decides whether the condition of b held before a was applied.
 	case found.check(Durability, a.Code == b.Code && a.Timestamp == b.Timestamp):
 		found.violate(Durability, "two calls with one idempotency key got different results", a, b)
 	}

@@ -25,6 +25,8 @@ type write struct {
 	lastReadAt hlc.Timestamp
 	// isInferred marks a tombstone that only a history page shows. Record is then one of the deletes that could have written it.
 	isInferred bool
+	// refusedRepeats holds the conditional calls of this write that got invalid_argument.
+	refusedRepeats []*history.Record
 }
 
 // absence demands a delete with an unknown outcome above a put and at or below timestamp.

@@ -89,6 +89,20 @@ func TestWriteRules(t *testing.T) {
 			refused.Code, refused.Timestamp = wire.Code_CODE_INVALID_ARGUMENT, 0
 			return func() { refused.Digest = first.Digest }
 		}},
+		{"repeat is refused although its version matched", []Promise{Durability}, func(b *builder) func() {
+			overwritten, previous, first, refused := b.put("a"), b.put("a"), b.put("a"), b.put("a")
+			first.IdempotencyID, refused.IdempotencyID, refused.Digest = 1, 1, first.Digest
+			refused.Condition, refused.Expected = wire.Condition_CONDITION_MATCH, overwritten.Timestamp
+			fail(refused, wire.Code_CODE_INVALID_ARGUMENT)
+			return func() { refused.Expected = previous.Timestamp }
+		}},
+		{"repeat is refused although the key was absent", []Promise{Durability}, func(b *builder) func() {
+			previous, first, refused := b.put("a"), b.put("a"), b.put("a")
+			first.IdempotencyID, refused.IdempotencyID, refused.Digest = 1, 1, first.Digest
+			refused.Condition = wire.Condition_CONDITION_ABSENT
+			fail(refused, wire.Code_CODE_INVALID_ARGUMENT)
+			return func() { fail(previous, wire.Code_CODE_UNAVAILABLE) }
+		}},
 		{"timestamp goes backwards on a shard", []Promise{TimestampOrder}, func(b *builder) func() {
 			first, second := b.put("a"), b.put("b")
 			other := b.put("c")

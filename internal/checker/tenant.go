@@ -118,6 +118,7 @@ func (t *tenant) checkKey(k *key) {
 	k.buildCompletions()
 	t.matchUnknownDeletes(k)
 	t.checkFailedConditions(k)
+	k.checkRefusedRepeats(&t.results)
 	t.checkReadBack(k)
 
 	first := len(t.appliedWrites)
