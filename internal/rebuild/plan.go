@@ -67,15 +67,16 @@ type survey struct {
 	replicas    []*wire.ReplicaProgress
 	held        wire.HeldDescriptors
 	// excluded holds each ExcludedReplicas.EndReplicaId.
-	excluded   map[nodeShard]uint64
-	floor      uint64
-	shownPlans []*wire.ShownPlan
+	excluded map[nodeShard]uint64
+	floor    uint64
+	// shownPlans is keyed by node ID.
+	shownPlans map[uint64]*wire.ShownPlan
 }
 
 type nodeShard struct{ node, shard uint64 }
 
 func newSurvey(inactiveIDs []uint64) *survey {
-	return &survey{inactiveIDs: inactiveIDs, held: wire.HeldDescriptors{}, excluded: map[nodeShard]uint64{}}
+	return &survey{inactiveIDs: inactiveIDs, held: wire.HeldDescriptors{}, excluded: map[nodeShard]uint64{}, shownPlans: map[uint64]*wire.ShownPlan{}}
 }
 
 func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
@@ -86,7 +87,7 @@ func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	}
 	s.replicas, s.floor = append(s.replicas, inventory.Replicas...), max(s.floor, inventory.Floor)
 	if inventory.ShownPlan != nil {
-		s.shownPlans = append(s.shownPlans, inventory.ShownPlan)
+		s.shownPlans[node] = inventory.ShownPlan
 	}
 	for _, excluded := range inventory.Excluded {
 		key := nodeShard{node, excluded.ShardId}

@@ -15,15 +15,21 @@ import (
 // shownPlanCopyCount is the number of nodes that keep the plan.
 const shownPlanCopyCount = 5
 
-// RecordShownPlan replaces the plan with which CheckShownPlan compares.
+// RecordShownPlan replaces the plan with which CheckShownPlan compares, also on each other node that has reported an earlier one.
 func (r *Rebuild) RecordShownPlan(ctx context.Context, plan *wire.RebuildResult) error {
 	shown := &wire.ShownPlan{NamedNodeIds: r.NamedIDs}
 	for _, shard := range plan.Shards {
 		shown.Spans = append(shown.Spans, &wire.ShownSpan{StartKey: shard.Shard.StartKey, EndKey: shard.Shard.EndKey, CompleteUntil: shard.Survivor.GetStamp()})
 	}
-	errs := make([]error, min(len(r.Nodes), shownPlanCopyCount))
+	var targetIDs []uint64
+	for index, node := range r.Nodes {
+		if index < shownPlanCopyCount || r.survey.shownPlans[node.Id] != nil {
+			targetIDs = append(targetIDs, node.Id)
+		}
+	}
+	errs := make([]error, len(targetIDs))
 	task.RunParallel(r.Runtime, len(errs), len(errs), func(index int) {
-		_, errs[index] = r.sendStep(ctx, r.Nodes[index].Id, &wire.RebuildStep{ShownPlan: shown})
+		_, errs[index] = r.sendStep(ctx, targetIDs[index], &wire.RebuildStep{ShownPlan: shown})
 	})
 	return cmp.Or(errs...)
 }

@@ -36,3 +36,24 @@ func TestRebuildRefusesAPlanThatHasBecomeWorse(t *testing.T) {
 		require.NotEmpty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards)
 	})
 }
+
+func TestShownPlanReplacesEveryEarlierCopy(t *testing.T) {
+	config := rebuildConfig
+	config.NodeCount = 9
+	runScenario(t, config, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second)
+		f.leader.Kill()
+		f.acknowledging.Kill()
+		// More nodes than record a new plan hold an earlier one, which announced no loss.
+		earlier := &wire.ShownPlan{NamedNodeIds: []uint64{uint64(min(f.leader.id, f.acknowledging.id)), uint64(max(f.leader.id, f.acknowledging.id))}}
+		for _, node := range c.Nodes {
+			if node != f.leader && node != f.acknowledging {
+				require.NoError(c, submitToNode(c, node, wire.Operation_OPERATION_REBUILD_STEP, &wire.RebuildStep{ShownPlan: earlier}).Err())
+			}
+		}
+		_, err := f.client.Rebuild(false, f.leader, f.acknowledging)
+		require.NoError(c, err)
+		require.NotEmpty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards)
+	})
+}
