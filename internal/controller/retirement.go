@@ -56,7 +56,8 @@ func (p *placer) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
 
 func (p *placer) willStayEmpty(entry *nodeEntry, now time.Time) bool {
 	isLive := entry.isLive(now)
-	if isLive && entry.node.Build.GetRange().Maximum >= clusterversion.Fenced {
+	// A node releases a replica only after a flush, so one with a stalled disk cannot confirm.
+	if isLive && entry.getStallDuration() < logStallTimeout && entry.node.Build.GetRange().Maximum >= clusterversion.Fenced {
 		return entry.report.VacatedVersion == entry.version
 	}
 	for sent := range p.additions {

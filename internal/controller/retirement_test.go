@@ -34,3 +34,16 @@ func TestNodeIsRetiredOnlyOnceItCanReceiveNoReplica(t *testing.T) {
 	sendReports(t, c, startTime, report)
 	require.Equal(t, []keyspace.NodeID{2}, p.listEmptyLeavingNodes(startTime))
 }
+
+func TestNodeWithAStalledDiskIsRetiredWithoutItsConfirmation(t *testing.T) {
+	plan := makePlan(t, 1, 1)
+	c := loadPlan(plan, 1)
+	p := newPlacer(c)
+	leaving := &wire.Node{Id: 2, Address: "leaving", DiskToken: "leaving", Build: &wire.Build{MinimumVersion: 2, MaximumVersion: uint32(clusterversion.Fenced)}}
+	c.mergeNode(&wire.NodeRecord{Node: leaving, Mode: wire.NodeMode_NODE_MODE_DECOMMISSIONED, Version: 5}, startTime)
+	sendReports(t, c, startTime, append(makeReports(plan), &wire.NodeReport{Node: leaving, Metrics: &wire.NodeMetrics{StallMs: logStallTimeout.Milliseconds()}})...)
+	require.Equal(t, []keyspace.NodeID{2}, p.listEmptyLeavingNodes(startTime))
+
+	p.markPending([]action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: plan.Shards[1], add: 2, remove: 1}}, startTime)
+	require.Empty(t, p.listEmptyLeavingNodes(startTime), "a request that names the node is unresolved")
+}

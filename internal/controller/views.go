@@ -29,10 +29,14 @@ func (p *placer) buildNodeViews(now time.Time) []nodeView {
 	return nodes
 }
 
+func (n *nodeEntry) getStallDuration() time.Duration {
+	return time.Duration(n.report.GetMetrics().GetStallMs()) * time.Millisecond
+}
+
 func (p *placer) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 	c := p.cluster
 	view := nodeView{id: keyspace.NodeID(n.node.Id), zone: n.node.Zone, mode: n.mode, isFilling: n.isFilling, hasMerged: now.Sub(n.mergedAt) < c.policy.MergeInterval}
-	switch stall := time.Duration(n.report.GetMetrics().GetStallMs()) * time.Millisecond; {
+	switch stall := n.getStallDuration(); {
 	// Reports need no disk. A node whose disk hangs is as useless as one that is down.
 	case n.isLive(now) && stall >= max(logStallTimeout, c.repairDelay):
 		view.state = nodeDead
