@@ -36,6 +36,17 @@ func (p *planner) hasSurplusVoter(shard *shardView) bool {
 	return voterCount > max(3, getReplicationFactor(shard.descriptor.ID(), p.usableNodeCount))
 }
 
+// isNeededForLiveMajority reports whether member is live, and at most half of the other members are.
+func (s *shardView) isNeededForLiveMajority(member *nodeLoad) bool {
+	liveCount := 0
+	for _, other := range s.members {
+		if other != member && other.state == nodeLive {
+			liveCount++
+		}
+	}
+	return member.state == nodeLive && 2*liveCount <= len(s.members)-1
+}
+
 // findSurplusVoter prefers a voter that is retired, then one that is leaving, then one that is not live, then one in the
 // zone with the most. It returns nil rather than a live voter that stays, as long as another voter is down.
 func (p *planner) findSurplusVoter(shard *shardView) *nodeLoad {
@@ -44,7 +55,7 @@ func (p *planner) findSurplusVoter(shard *shardView) *nodeLoad {
 	}
 	rank := func(node *nodeLoad) int {
 		switch {
-		case !p.keepsZoneSpread(shard.descriptor, 0, node.id):
+		case !p.keepsZoneSpread(shard.descriptor, 0, node.id), shard.isNeededForLiveMajority(node):
 			return -1
 		case node.state == nodeRetired:
 			return len(shard.members) + 2

@@ -104,3 +104,14 @@ func (m *model) listZoneSizes() []int {
 	}
 	return slices.Collect(maps.Values(sizes))
 }
+
+func TestShrinkingCatalogKeepsALiveMajority(t *testing.T) {
+	m := newModel(t, 1, 2, 2, 1)
+	m.setState(nodeSilent, 1, 2)
+	m.nodes[2].mode, m.shards[0].leader = wire.NodeMode_NODE_MODE_DECOMMISSIONED, 5
+	pass := newPlanner(m.planInput)
+	require.Equal(t, "a", pass.findSurplusVoter(&pass.shards[0]).zone, "without the leaving voter, only 2 of 4 are live")
+	m.converge(t)
+	require.Equal(t, "abc", m.formatCatalogZones())
+	require.Nil(t, m.shards[0].descriptor.FindByNode(3))
+}
