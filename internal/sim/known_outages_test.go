@@ -122,3 +122,15 @@ func TestFollowerOfAnIdleShardAnswersAtASnapshot(t *testing.T) {
 		mustRelease(f.client, snapshot)
 	})
 }
+
+// The controller sends such a request until a report shows the stall.
+func TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		f.lagging.StallDisk(time.Hour)
+		c.Sleep(2500 * time.Millisecond)
+		c.Logf("the removal returns %v", f.client.ChangeReplicas(f.original, 0, f.acknowledging.id))
+		c.Sleep(time.Second)
+		require.True(knownissue.ExpectFailure(t), isWritableWithin(f.client, f.tenant, "right", 20*time.Second), "the shard waits for the stalled voter")
+	})
+}
