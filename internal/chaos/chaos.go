@@ -86,7 +86,7 @@ func runInDirectory(ctx context.Context, config *Config, result *Result) error {
 	}
 	result.Report = checker.Check(history.Load(filepath.Join(c.directory, parcelHistoryName), filepath.Join(c.directory, probeHistoryName)), options)
 	result.addCheck("history", result.Report.Err())
-	result.addCheck("coverage", result.checkCoverage())
+	result.addCheck("coverage", result.checkCoverage(config.Faults))
 	c.recorder.logf("done", "%d operations checked", result.Report.OperationCount)
 	return nil
 }

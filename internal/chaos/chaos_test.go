@@ -113,11 +113,15 @@ func TestScheduleDependsOnlyOnSeed(t *testing.T) {
 
 func TestRunWithoutEvidenceFails(t *testing.T) {
 	result := &Result{Summary: &workload.Summary{SuccessRate: 0.1}, Faults: map[string]FaultCount{}}
-	require.ErrorContains(t, result.checkCoverage(), "below the minimum of 20%")
+	require.ErrorContains(t, result.checkCoverage(nil), "below the minimum of 20%")
 	result.Summary.SuccessRate = 0.5
-	require.NoError(t, result.checkCoverage())
+	require.ErrorContains(t, result.checkCoverage(nil), "no fault took effect")
+	result.Faults["kill"] = FaultCount{AttemptCount: 1, EffectCount: 1}
+	require.NoError(t, result.checkCoverage(nil))
+	require.NoError(t, result.checkCoverage([]string{"kill"}))
+	require.ErrorContains(t, result.checkCoverage([]string{"kill", "pause"}), "fault pause had no effect in 0 attempts")
 	result.Faults["merge"] = FaultCount{AttemptCount: maxIneffectiveAttempts + 1}
-	require.ErrorContains(t, result.checkCoverage(), "fault merge had no effect")
+	require.ErrorContains(t, result.checkCoverage(nil), "fault merge had no effect")
 }
 
 func TestInvalidConfigIsRefused(t *testing.T) {

@@ -55,7 +55,8 @@ func (r *Result) addCheck(name string, err error) {
 }
 
 // checkCoverage fails a run that proves nothing, because few operations succeeded or a fault never took effect.
-func (r *Result) checkCoverage() error {
+// requiredFaults are those of --faults. Without any, a short run covers only some kinds.
+func (r *Result) checkCoverage(requiredFaults []string) error {
 	if r.Summary == nil {
 		return errors.New("the workload did not start")
 	}
@@ -63,10 +64,16 @@ func (r *Result) checkCoverage() error {
 		return fmt.Errorf("%.1f%% of %d operations succeeded, below the minimum of %g%%",
 			100*r.Summary.SuccessRate, r.Summary.OperationCount, 100*minSuccessRate)
 	}
+	effectCount := 0
 	for _, name := range ListFaults() {
-		if count := r.Faults[name]; count.EffectCount == 0 && count.AttemptCount > maxIneffectiveAttempts {
+		count := r.Faults[name]
+		if count.EffectCount == 0 && (count.AttemptCount > maxIneffectiveAttempts || slices.Contains(requiredFaults, name)) {
 			return fmt.Errorf("fault %s had no effect in %d attempts", name, count.AttemptCount)
 		}
+		effectCount += count.EffectCount
+	}
+	if effectCount == 0 {
+		return errors.New("no fault took effect; raise --duration")
 	}
 	return nil
 }
