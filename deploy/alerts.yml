@@ -59,11 +59,11 @@ groups:
           summary: "{{ $labels.instance }} has not synced its log for 2 minutes: its disk is stalled, or it accepts no peer's heartbeats."
           runbook: docs/runbook.md#a-stalled-disk
       - alert: DriftproofSlowWrites
-        expr: histogram_quantile(0.99, rate(driftproof_write_duration_seconds_bucket[5m])) > 0.25
+        expr: histogram_quantile(0.99, rate(driftproof_write_duration_seconds_bucket[5m])) > 0.262144
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 of writes on {{ $labels.instance }} is above 250 ms."
+          summary: "The p99 of writes on {{ $labels.instance }} is above 262 ms."
           runbook: docs/runbook.md#a-stalled-disk
       - alert: DriftproofDiskFull
         expr: driftproof_disk_full == 1

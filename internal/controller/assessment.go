@@ -12,7 +12,8 @@ import (
 
 const (
 	// maxHealthyP99 and maxRefusedShare equal the thresholds in deploy/alerts.yml.
-	maxHealthyP99   = 250 * time.Millisecond
+	// maxHealthyP99 is the bound of a latency bucket, so interpolation cannot move an estimate across it.
+	maxHealthyP99   = 262144 * time.Microsecond
 	maxRefusedShare = 0.05
 	// minViolationCount exceeds the number of samples that one report can cover.
 	minViolationCount = int(maxReportInterval/sampleInterval) + 2
@@ -64,10 +65,10 @@ func (a *thresholdAlerts) listWarnings() []string {
 }
 
 func describeLatency(operations string, p99Milliseconds float32) string {
-	if p99Milliseconds <= float32(maxHealthyP99.Milliseconds()) {
+	if p99Milliseconds <= float32(maxHealthyP99.Seconds()*1000) {
 		return ""
 	}
-	return fmt.Sprintf("the p99 latency of %s is above %v", operations, maxHealthyP99)
+	return fmt.Sprintf("the p99 latency of %s is above %dms", operations, maxHealthyP99.Milliseconds())
 }
 
 // clockRange holds the reports with the extreme clock offsets, and the lowest --max-clock-skew.

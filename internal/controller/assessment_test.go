@@ -33,10 +33,10 @@ func TestHealthFollowsRefusalsLatencyAndClocks(t *testing.T) {
 	slowRates := []float32{0: 98, 15: 2}
 	for expected, change := range map[string]func(index int, report *wire.NodeReport){
 		"": func(index int, report *wire.NodeReport) {
-			report.ClockOffsetMs, report.Metrics.OverloadedRate, report.Metrics.WriteRates = int64(index-1)*550, 4, []float32{11: 100}
+			report.ClockOffsetMs, report.Metrics.OverloadedRate, report.Metrics.WriteRates = int64(index-1)*550, 4, []float32{12: 100}
 		},
 		"over 5% of the requests are refused": func(_ int, report *wire.NodeReport) { report.Metrics.OverloadedRate = 50 },
-		"p99 latency of gets is above 250ms":  func(_ int, report *wire.NodeReport) { report.Metrics.ReadRates = slowRates },
+		"p99 latency of gets is above 262ms":  func(_ int, report *wire.NodeReport) { report.Metrics.ReadRates = slowRates },
 		"p99 latency of puts and deletes":     func(_ int, report *wire.NodeReport) { report.Metrics.WriteRates = slowRates },
 		"clock of node 3 is ahead of that of node 1 by": func(index int, report *wire.NodeReport) {
 			report.ClockOffsetMs, report.Metrics.HasSkewedPeer = int64(index-1)*450, true
