@@ -5,10 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// This test is expected to fail, and is skipped when it does. journal/bug-multi-key-linearizability.md has the cause.
+// journal/bug-multi-key-linearizability.md has the cause.
 func TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites(t *testing.T) {
 	cluster := newFakeCluster()
 	session := cluster.newSession()
@@ -26,6 +27,6 @@ func TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites(t *testing.T) {
 	}
 	results, err := cluster.newSession().PinTenant(info).MultiGet(t.Context(), [][]byte{[]byte("a"), []byte("b")}, ReadOptions{})
 	require.NoError(t, err)
-	require.True(t, results[1].Found && !results[0].Found, "the known issue is fixed; invert this check, and remove it from README.md")
-	t.Skip("expected failure: the multi-get shows b, and omits a, which was acknowledged before b began")
+	require.True(t, results[1].Found)
+	require.True(knownissue.ExpectFailure(t), results[0].Found, "the multi-get shows b, and omits a, which was acknowledged before b began")
 }

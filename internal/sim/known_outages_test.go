@@ -134,3 +134,18 @@ func TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk(t *testing.T) {
 		require.True(knownissue.ExpectFailure(t), isWritableWithin(f.client, f.tenant, "right", 20*time.Second), "the shard waits for the stalled voter")
 	})
 }
+
+func TestNodeWithABlockedWorkerHoldsNoFollowerRead(t *testing.T) {
+	runScenario(t, Config{WorkerCount: 1}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		read := Read{At: f.client.MustPut(f.tenant, "right").Timestamp, AllowFollower: true}
+		require.True(c, f.client.CreateSnapshot(f.tenant, 30*time.Second, read.At).IsServed())
+		f.lagging.StallWorker(20 * time.Second)
+		f.client.MustPut(f.tenant, "right")
+		c.Sleep(5 * time.Second)
+		start := c.now
+		require.False(c, f.client.GetFromNode(f.lagging, f.tenant, "right", read).IsServed())
+		require.Less(t, c.now-start, time.Second, "time until the caller can try another replica")
+		c.Sleep(30 * time.Second)
+	})
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -157,18 +158,33 @@ func TestTombstonesOfMergedShardsAreRemoved(t *testing.T) {
 	})
 }
 
+// abortTenantRestore writes "key" to a reserved tenant ID, and ends the reservation.
+func abortTenantRestore(client *Client) kv.TenantInfo {
+	c := client.cluster
+	reserved, err := client.session.ChangeTenantReservation(context.Background(), &wire.TenantReservationRequest{TtlMs: 60_000})
+	require.NoError(c, err)
+	require.NoError(c, client.Do(&wire.Request{
+		Operation: wire.Operation_OPERATION_PUT, TenantId: uint64(reserved.ID), Key: []byte("key"), Value: makeValue(1, 0), RequestId: []byte("0123456789abcdef"),
+	}).Err())
+	waitForStoredVersions(c, reserved, "key", 1)
+	_, err = client.session.ChangeTenantReservation(context.Background(), &wire.TenantReservationRequest{TenantId: uint64(reserved.ID)})
+	require.NoError(c, err)
+	return reserved
+}
+
+func TestAbortedTenantRestoreIsPurgedBeforeTheRetentionEnds(t *testing.T) {
+	const retention = 40 * time.Second
+	runScenario(t, Config{Retention: retention}, func(c *Cluster) {
+		reserved := abortTenantRestore(c.NewClient())
+		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(c.Nodes[0], reserved, "key", retention/2), "a key that no read can see is still stored")
+	})
+}
+
 func TestAbortedTenantRestoreIsPurgedBesideAnOlderExactSnapshot(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client := c.NewClient()
 		snapshot := mustHoldExactly(client, kv.TenantInfo{}, 0)
-		reserved, err := client.session.ChangeTenantReservation(t.Context(), &wire.TenantReservationRequest{TtlMs: 60_000})
-		require.NoError(c, err)
-		require.NoError(c, client.Do(&wire.Request{
-			Operation: wire.Operation_OPERATION_PUT, TenantId: uint64(reserved.ID), Key: []byte("key"), Value: makeValue(1, 0), RequestId: []byte("0123456789abcdef"),
-		}).Err())
-		waitForStoredVersions(c, reserved, "key", 1)
-		_, err = client.session.ChangeTenantReservation(t.Context(), &wire.TenantReservationRequest{TenantId: uint64(reserved.ID)})
-		require.NoError(c, err)
+		reserved := abortTenantRestore(client)
 		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(c.Nodes[0], reserved, "key", time.Minute), "a key that no read can see is still stored")
 		mustRelease(client, snapshot)
 	})
