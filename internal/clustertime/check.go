@@ -76,6 +76,9 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 
 // concludeFromCluster keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
 func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
+	if t.acceptedOffset == 0 && p.sumAnswers(p.contradictsWall).count > 0 {
+		c.sample.contestedOffset = p.offset
+	}
 	agreeing, disagreeing := p.compareWalls()
 	if disagreeing.count >= agreeing.count && (p.isFinal() || p.isRefuted(agreeing, disagreeing)) {
 		c.stableSince = now.Monotonic

@@ -220,3 +220,20 @@ func TestRefutedNodesKeepTheClusterTimeInAPartition(t *testing.T) {
 	c.runChecked(t, holdoverDuration+checkInterval)
 	require.Empty(t, c.listUnverified())
 }
+
+func TestStartedNodesRememberThatTheirClockWasContested(t *testing.T) {
+	for _, zoneSizes := range [][]int{{1, 1}, {1, 1, 1}} {
+		c := newZonedCluster(zoneSizes...)
+		setWallOffsets(c.nodes[1:], time.Hour)
+		for _, node := range c.nodes[1:] {
+			node.restart()
+			node.SetSoleVoter(len(c.nodes) == 2)
+		}
+		c.runChecked(t, checkInterval)
+		c.nodes[0].partition = 1
+		c.runChecked(t, holdoverDuration/2)
+		setWallOffsets(c.nodes, 0)
+		c.runChecked(t, checkInterval)
+		require.Empty(t, c.listUnverified())
+	}
+}

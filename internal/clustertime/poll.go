@@ -98,6 +98,9 @@ func (p *poll) isWallEstablished() bool {
 // isWallUncontested reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
 func (p *poll) isWallUncontested() bool {
 	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
+	if following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew {
+		return false // The silence of the contradicting node does not make this clock right.
+	}
 	if contradicting == 0 {
 		return p.isFinal() || (following > 0 && p.waitDuration >= joinTimeout)
 	}

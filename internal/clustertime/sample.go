@@ -44,6 +44,8 @@ type sample struct {
 	seed uint64
 	// isSoleVoter is set if this node alone is the majority of a shard. Otherwise one node of two needs the other anyway.
 	isSoleVoter bool
+	// contestedOffset is the last offset of the local wall clock that a peer's time contradicted while this node had none, or 0.
+	contestedOffset time.Duration
 	// nodes starts with this node. Unless isPartial, it is the whole cluster, which isWidened requires for the rest of the check.
 	nodes                []sampledNode
 	isPartial, isWidened bool
