@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -202,5 +203,17 @@ func TestDeposedControllerGivesNoStatusOrShardList(t *testing.T) {
 			})
 		}
 		c.WaitUntil("both requests are answered", func() bool { return answerCount == 2 })
+	})
+}
+
+func TestStatusCountsFollowersThatCannotReachEachOther(t *testing.T) {
+	runScenario(t, Config{ShardCount: 1}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		descriptor, leader := c.Locate(tenant.ID, "key")
+		followers := c.listFollowers(descriptor, leader)
+		c.setConnected(followers[0], followers[1], false)
+		c.Sleep(time.Second)
+		status := client.mustGetStatus()
+		require.EqualValues(knownissue.ExpectFailure(t), 2, status.UnavailableShardCount+status.UnderReplicatedShardCount, "neither shard survives the stop of %s", leader)
 	})
 }
