@@ -233,6 +233,7 @@ func TestStartedNodesRememberThatTheirClockWasContested(t *testing.T) {
 		c.nodes[0].partition = 1
 		c.runChecked(t, holdoverDuration/2)
 		setWallOffsets(c.nodes, 0)
+		c.nodes[0].partition = 0
 		c.runChecked(t, checkInterval)
 		require.Empty(t, c.listUnverified())
 	}

@@ -181,7 +181,9 @@ func (e *election) tick() {
 		e.campaignAt, e.attemptCount = 0, 0
 		return
 	}
-	e.campaignAt = m.now() + backoff + m.host.RandomDuration(backoff) + 3*conditions.Peers.RoundTrip
+	// The random part must exceed the time of a message, or two candidates split their votes repeatedly.
+	networkDelay := 3 * conditions.Peers.RoundTrip
+	e.campaignAt = m.now() + backoff + m.host.RandomDuration(max(backoff, networkDelay)) + networkDelay
 	e.attemptCount++
 }
 
