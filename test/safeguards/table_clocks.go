@@ -66,7 +66,10 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-contradiction", guard: test{"internal/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
-		edits: []edit{{clockPollFile, "return p.isFinal() && following > contradicting", "return true"}},
+		edits: []edit{
+			{clockPollFile, "return p.isFinal() && following > contradicting", "return true"},
+			{clockPollFile, "following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew", "false"},
+		},
 	},
 	{
 		name: "time-grant-limit", guard: test{"internal/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
