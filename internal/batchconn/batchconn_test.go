@@ -272,6 +272,14 @@ func TestLargeRequestExtendsTheSilenceLimit(t *testing.T) {
 	require.ErrorIs(t, (<-pending.result).err, router.ErrNotSent, "the request never left the queue")
 }
 
+func TestServerWithoutKeepalivesGetsTheWholeUploadTime(t *testing.T) {
+	target := newConnection("node", Config{})
+	target.calls[1] = &call{size: 4 << 20}
+	require.Equal(t, maxUploadTicks, target.countUploadTicks())
+	target.setStream(&framing.Stream{})
+	require.Equal(t, 4*maxUploadTicks, target.countUploadTicks())
+}
+
 func TestCloseFailsOutstandingAndLaterCalls(t *testing.T) {
 	held := make(chan heldRequest, 1)
 	pool, address := startPool(t, newDefaultHandler(holdRequests(held)))

@@ -37,7 +37,7 @@ type connection struct {
 	config  Config
 	// watchdogSignal has capacity 1.
 	watchdogSignal chan struct{}
-	// hasReceived is set by any bytes from the node, and cleared by each watchdog tick.
+	// hasReceived is set by a completed dial or any bytes from the node, and cleared by each watchdog tick.
 	hasReceived atomic.Bool
 	// isInDemand is set by a call that failed fast, and cleared by run.
 	isInDemand atomic.Bool

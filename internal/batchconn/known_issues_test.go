@@ -94,7 +94,9 @@ func TestLargePutCompletesOverASlowUplink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := (&simulatedLink{uplinkBytesPerSecond: 512 << 10}).startPool(t, newDefaultHandler(echoValues))
 		require.NoError(t, callWithRetry(t, pool, nil))
-		require.NoError(knownissue.ExpectFailure(t), callWithRetry(t, pool, make([]byte, 4<<20)))
+		for _, valueBytes := range []int{maxBatchBytes / 2, 4 << 20} {
+			require.NoError(t, callWithRetry(t, pool, make([]byte, valueBytes)))
+		}
 	})
 }
 
@@ -104,7 +106,8 @@ func TestStreamOpensWithARoundTripBelowTwoSeconds(t *testing.T) {
 			return callWithRetry(t, (&simulatedLink{roundTrip: roundTrip}).startPool(t, newDefaultHandler(echoValues)), nil)
 		}
 		require.NoError(t, connect(800*time.Millisecond))
-		require.NoError(knownissue.ExpectFailure(t), connect(1500*time.Millisecond))
+		require.NoError(t, connect(1500*time.Millisecond))
+		require.NoError(t, connect(1900*time.Millisecond))
 	})
 }
 
@@ -120,6 +123,19 @@ func TestLargePutDoesNotDelayTheFailoverOfOtherCalls(t *testing.T) {
 		_, err := pool.Call(t.Context(), linkAddress, newPut(nil))
 		require.Error(t, err)
 		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestLargePutLeavesASilentNodeWithinTwoSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, value := &simulatedLink{}, make([]byte, 4<<20)
+		pool := link.startPool(t, newDefaultHandler(echoValues))
+		require.NoError(t, callWithRetry(t, pool, value))
+		link.isCut.Store(true)
+		start := time.Now()
+		_, err := pool.Call(t.Context(), linkAddress, newPut(value))
+		require.ErrorContains(t, err, "no response for")
+		require.Less(t, time.Since(start), 2*time.Second)
 	})
 }
 

@@ -47,8 +47,10 @@ func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLi
 		state := &serverStream{writer: stream, budget: budget, limits: limits, receiverSignal: make(chan struct{}, 1)}
 		defer state.releaseMemory()
 		stream.StartWriter(state.takeResponses)
+		stream.ObserveReads(state.reportProgress)
 		go state.closeWhenIdle(stream)
 		for state.awaitCapacity(stream.Context()) {
+			state.progressAt = time.Time{}
 			frame, heldBytes, err := state.receiveFrame(stream)
 			if err != nil {
 				return err
@@ -98,13 +100,15 @@ type serverStream struct {
 	limits streamLimits
 	// receiverSignal has capacity 1.
 	receiverSignal chan struct{}
+	// progressAt is the time of the arriving frame's first bytes or last keepalive, or zero. It belongs to the receiver.
+	progressAt time.Time
 
 	mutex                    sync.Mutex
 	activeCount, activeBytes int
 	queue                    []queuedResponse
 	// unsentBytes is the cost of queue.
 	unsentBytes int
-	// hasReceived is set by each batch, and cleared by closeWhenIdle.
+	// hasReceived is set by each batch and by reportProgress, and cleared by closeWhenIdle.
 	hasReceived bool
 	deferred    []deferredRead
 	// holderCount is the number of responses in queue that hold memory. writing is the memory of those in the socket's backlog.
@@ -148,6 +152,24 @@ func (s *serverStream) closeWhenIdle(stream *framing.Stream) {
 		s.mutex.Lock()
 		isActive, s.hasReceived = s.hasReceived || s.activeCount > 0, false
 		s.mutex.Unlock()
+	}
+}
+
+// reportProgress follows each read of the socket. It sends keepalives while a frame arrives slowly, because the client's ping is behind that frame.
+func (s *serverStream) reportProgress() {
+	now := time.Now()
+	if s.progressAt.IsZero() {
+		s.progressAt = now
+	}
+	if now.Sub(s.progressAt) < keepaliveInterval {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progressAt, s.hasReceived = now, true
+	if len(s.queue) == 0 {
+		s.enqueueResponse(&wire.Response{}, nil, 0)
+		s.writer.ScheduleWrite()
 	}
 }
 

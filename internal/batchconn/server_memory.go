@@ -13,7 +13,7 @@ import (
 const (
 	// maxFrameWait bounds the wait for a large request's memory, which delays the requests behind it too.
 	maxFrameWait = wire.DefaultTimeout / 2
-	// keepaliveInterval is how often a stream that is not being read shows the client's watchdog that the node is alive.
+	// keepaliveInterval is how often a stream whose next request is incomplete shows the client's watchdog that the node is alive.
 	keepaliveInterval = pingTicks * tickInterval
 	// One stream may hold the budget's small bytes divided by streamShareDivisor.
 	streamShareDivisor = 4

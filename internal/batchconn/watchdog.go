@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/framing"
 )
 
 // The watchdog measures time in its own ticks. A ticker drops the ticks that it could not
@@ -21,9 +23,10 @@ const (
 	silenceMemoryTicks = int(time.Minute / tickInterval)
 	// redialTicks of silence close the stream.
 	redialTicks = 80
-	// uploadBytesPerTick is the slowest assumed upload (1 MiB/s). The node cannot answer
-	// a ping until a large request that is ahead of it has arrived.
-	uploadBytesPerTick = (1 << 20) / int(time.Second/tickInterval)
+	// A large request extends the limit by a tick for each uploadBytesPerTick (1 MiB/s), because a ping waits behind it. If the node
+	// sends keepalives while the request arrives, maxUploadTicks suffice, for a retransmission and for decoding.
+	maxUploadTicks     = int(time.Second / tickInterval)
+	uploadBytesPerTick = (1 << 20) / maxUploadTicks
 	// expiryGrace is how long after its timeout a call still waits for the node's refusal.
 	expiryGrace = 50 * time.Millisecond
 	// expiryScanTicks is the interval of the scan for expired calls.
@@ -108,7 +111,7 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	// One late response may come from a pause of the node, so a slow round trip is measured again at once.
 	case silentTicks == pingTicks, extraTicks > 0 && c.timedPingID == 0:
 		c.appendPing()
-	case silentTicks >= limit+extraTicks && silentTicks >= limit+extraTicks+c.findLargestRequest()/uploadBytesPerTick:
+	case silentTicks >= limit+extraTicks && silentTicks >= limit+extraTicks+c.countUploadTicks():
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
 	}
@@ -122,10 +125,13 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	return isIdle, nil
 }
 
-// findLargestRequest returns the size of the largest outstanding request. It requires c.mutex.
-func (c *connection) findLargestRequest() (size int) {
+// countUploadTicks returns how far the largest outstanding request extends the silence limit. It requires c.mutex.
+func (c *connection) countUploadTicks() (tickCount int) {
 	for _, pending := range c.calls {
-		size = max(size, pending.size)
+		tickCount = max(tickCount, pending.size/uploadBytesPerTick)
 	}
-	return size
+	if c.stream != nil && c.stream.GetServerRevision() < framing.ProgressRevision {
+		return tickCount
+	}
+	return min(tickCount, maxUploadTicks)
 }

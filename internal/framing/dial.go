@@ -32,7 +32,7 @@ type Dialer struct {
 	Headers metadata.MD
 	// Wrap, unless it is nil, replaces the socket of an accepted stream or refuses it. ctx ends with the stream.
 	Wrap func(ctx context.Context, address string, socket Socket) (Socket, error)
-	// OnReceive, unless it is nil, is called whenever bytes arrive.
+	// OnReceive, unless it is nil, is called when the dial completes and whenever bytes arrive.
 	OnReceive func()
 }
 
@@ -48,6 +48,9 @@ func (d Dialer) Open(ctx context.Context, address, service string) (*Stream, err
 	connection, err := connect(ctx, address)
 	if err != nil {
 		return nil, err
+	}
+	if d.OnReceive != nil {
+		d.OnReceive()
 	}
 	secured, socket, err := d.runHandshake(ctx, address, connection)
 	if err != nil {
@@ -86,8 +89,12 @@ func (d Dialer) exchangeHello(stream *Stream, address, service string) error {
 		return err
 	}
 	_, _ = stream.connection.Write(AppendFrame([]byte(preface), encoded)) // The read fails too, and has the server's reason.
-	if _, err := stream.readFrame(nil, maxHelloBytes); err != nil {
+	acceptance, err := stream.readFrame(nil, maxHelloBytes)
+	if err != nil {
 		return fmt.Errorf("the stream was not accepted: %w", err)
+	}
+	if len(acceptance) > 0 {
+		stream.serverRevision = acceptance[0]
 	}
 	if d.Wrap != nil {
 		if stream.socket.Socket, err = d.Wrap(stream.ctx, address, stream.socket.Socket); err != nil {

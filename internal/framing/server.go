@@ -115,7 +115,7 @@ func (s *Server) serveStream(stream *Stream, encodedHello []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := stream.connection.Write(AppendHeader(nil, 0)); err != nil {
+	if _, err := stream.connection.Write(AppendFrame(nil, []byte{ProgressRevision})); err != nil {
 		return err
 	}
 	stream.socket.Socket, stream.socket.isBuffering = wrapped, true

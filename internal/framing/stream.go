@@ -5,7 +5,7 @@
 // produced a message. Flow control is TCP's. journal/peer-transport.md has the measurements.
 //
 // After the TLS handshake, if any, the dialer sends the preface and a frame that holds a hello. The
-// server accepts it with an empty frame. A frame is a 32-bit big-endian length and that many bytes.
+// server accepts it with a frame that holds its revision, or nothing for 0. A frame is a 32-bit big-endian length and that many bytes.
 // With errorFlag in its length, it holds a gRPC status code and a message, and ends the stream.
 package framing
 
@@ -29,6 +29,8 @@ const (
 	// HeaderBytes is the size of a frame's length prefix.
 	HeaderBytes = 4
 	errorFlag   = 1 << 31
+	// ProgressRevision is the first revision of a server that sends keepalives while a client's frame arrives.
+	ProgressRevision = 1
 
 	// A frame larger than readBufferBytes is read into its own memory directly.
 	readBufferBytes = 16 << 10
@@ -48,6 +50,8 @@ type Stream struct {
 	writer     writer
 	// takenSegments belongs to TakeSegmentCounts.
 	takenSegments segmentTotals
+	// serverRevision is set by Dialer.Open.
+	serverRevision byte
 }
 
 func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket) *Stream {
@@ -61,6 +65,20 @@ func newStream(ctx context.Context, connection net.Conn, socket *bufferedSocket)
 
 // Context is done once the stream has been closed or a write has failed.
 func (s *Stream) Context() context.Context { return s.ctx }
+
+// GetServerRevision returns the revision that the server accepted a dialed stream with.
+func (s *Stream) GetServerRevision() byte { return s.serverRevision }
+
+// ObserveReads makes the reading goroutine call onReceive whenever bytes arrive. It must precede the first read of a frame.
+func (s *Stream) ObserveReads(onReceive func()) {
+	previous := s.socket.onReceive
+	s.socket.onReceive = func() {
+		if previous != nil {
+			previous()
+		}
+		onReceive()
+	}
+}
 
 // SetUserTimeout makes Linux end the stream when its data stays unacknowledged for timeout (TCP_USER_TIMEOUT).
 func (s *Stream) SetUserTimeout(timeout time.Duration) error { return s.socket.setUserTimeout(timeout) }
