@@ -32,6 +32,8 @@ const (
 	lookupTimeout = 2 * time.Second
 	// appliedPageTimeout is how long a read without a majority waits for unreachable replicas.
 	appliedPageTimeout = 500 * time.Millisecond
+	// isolationTimeout is how long a node accepts tokens without a response from the catalog or any neighbor.
+	isolationTimeout = 5 * time.Second
 )
 
 // Config holds an Authenticator's dependencies.
@@ -95,7 +97,9 @@ func (a *Authenticator) Run(ctx context.Context) error {
 		wasReady := a.config.CheckReady() == nil
 		if current.err = a.readLog(ctx); current.err == nil {
 			a.refreshedAt.Store(&startedAt)
+			a.revocation.hasLeaderLog.Store(true)
 			a.table.isLoaded.Store(true)
+			a.replicator.failedPullCount = 0
 		} else if wasCurrent && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers",
 				"error", current.err)
@@ -103,6 +107,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 		if wasReady && current.err != nil {
 			a.readLogCopies(ctx)
 		}
+		a.updateIsolation()
 		close(current.finished)
 		if err := a.revocation.save(ctx, refreshSaveTimeout); err != nil {
 			return err
@@ -120,8 +125,16 @@ func (a *Authenticator) Run(ctx context.Context) error {
 func (a *Authenticator) readLogCopies(ctx context.Context) {
 	hasReplicaLog := !a.HasTokens() && a.config.ScanApplied != nil && a.readAppliedLog(ctx)
 	hasPeerLog := a.replicator.pullFromNeighbors(ctx)
-	if (hasReplicaLog || hasPeerLog) && a.table.countEntries() >= a.revocation.sequence.Load() {
+	if (hasReplicaLog || hasPeerLog) && a.revocation.canEnforceRevocations() {
 		a.table.isLoaded.Store(true)
+	}
+}
+
+// updateIsolation suspends the tokens of a node that has lost the catalog and every neighbor. Such a node is in no shard's majority.
+func (a *Authenticator) updateIsolation() {
+	isIsolated := a.replicator.hasLostAllNeighbors() && time.Since(a.GetRefreshTime()) >= isolationTimeout
+	if wasIsolated := a.table.isIsolated.Swap(isIsolated); isIsolated && !wasIsolated {
+		a.config.Logger.Warn("refusing all tokens until another node answers, because no revocation can reach this node")
 	}
 }
 
@@ -205,7 +218,7 @@ func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
 	}
 }
 
-// HasTokens reports whether the node has read the tokens since its start, with every revocation that it knew before.
+// HasTokens reports whether the node has read the tokens since its start, and can enforce every revocation that it knew before.
 func (a *Authenticator) HasTokens() bool { return a.table.isLoaded.Load() }
 
 // GetRefreshTime returns when the tokens were last known to be current, or the zero time.
@@ -238,12 +251,16 @@ func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionS
 	return principal, principal.CheckRevocation()
 }
 
-// findLoaded returns nil until the table is loaded, because it may hold a token and lack its revocation.
+// findLoaded returns nil if the table may hold the token and lack a revocation that the node has confirmed.
 func (a *Authenticator) findLoaded(hash tokenHash) *Principal {
 	if !a.HasTokens() {
 		return nil
 	}
-	return a.table.findByHash(hash)
+	principal := a.table.findByHash(hash)
+	if principal != nil && a.revocation.isRevokedInStorage(principal.token.Id) && !principal.isRevoked() {
+		return nil
+	}
+	return principal
 }
 
 func (a *Authenticator) awaitRefresh(ctx context.Context) error {

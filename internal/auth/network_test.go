@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/big"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,7 @@ type memoryNode struct {
 
 	isCatalogUnreachable, isFileCorrupt atomic.Bool
 	savedSequence                       atomic.Uint64
+	savedIDs                            atomic.Pointer[big.Int]
 	callCount, saveDelay                atomic.Int64
 }
 
@@ -99,15 +101,16 @@ func (n *memoryNode) ListMembers(context.Context) ([]*wire.Node, error) {
 	return n.network.directory.Nodes, nil
 }
 
-func (n *memoryNode) LoadSequence() (uint64, error) {
+func (n *memoryNode) LoadRevocations() (uint64, *big.Int, error) {
 	if n.isFileCorrupt.Load() {
-		return 0, errors.New("the file is corrupt")
+		return 0, nil, errors.New("the file is corrupt")
 	}
-	return n.savedSequence.Load(), nil
+	return n.savedSequence.Load(), n.savedIDs.Load(), nil
 }
 
-func (n *memoryNode) SaveSequence(sequence uint64) error {
+func (n *memoryNode) SaveRevocations(sequence uint64, revokedIDs *big.Int) error {
 	time.Sleep(time.Duration(n.saveDelay.Load()))
+	n.savedIDs.Store(revokedIDs)
 	n.savedSequence.Store(sequence)
 	n.isFileCorrupt.Store(false)
 	return nil

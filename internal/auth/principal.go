@@ -43,6 +43,8 @@ type Principal struct {
 	token *wire.Token
 	// revocationSequence is the sequence number of the entry that revoked the token, or 0. It never returns to 0.
 	revocationSequence atomic.Uint64
+	// isNodeIsolated is table.isIsolated, or nil for a node.
+	isNodeIsolated *atomic.Bool
 }
 
 var nodePrincipal = &Principal{}
@@ -84,10 +86,14 @@ func (p *Principal) IsNode() bool { return p == nodePrincipal }
 
 func (p *Principal) isRevoked() bool { return p.revocationSequence.Load() != 0 }
 
-// CheckRevocation fails once the principal's token is revoked.
+// CheckRevocation fails once the principal's token is revoked, and while no revocation can reach this node.
 func (p *Principal) CheckRevocation() error {
 	if p.isRevoked() {
 		return wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "token %d has been revoked", p.token.Id)
+	}
+	if p.isNodeIsolated != nil && p.isNodeIsolated.Load() {
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE,
+			"this node reaches no other node, so it cannot check whether token %d is revoked; use another node, or a node certificate (--cert-dir)", p.token.Id)
 	}
 	return nil
 }

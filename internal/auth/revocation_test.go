@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -186,6 +187,60 @@ func TestRestartedNodeWaitsForItsLastRevocation(t *testing.T) {
 	}
 }
 
+func TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens(t *testing.T) {
+	for _, hasSavedIDs := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startRevocationFixture(t, 3)
+			restarted, outdated := f.nodes[1], f.nodes[2]
+			restarted.isCatalogUnreachable.Store(true)
+			outdated.isCatalogUnreachable.Store(true)
+			f.blockLinks(func(from, _ uint64) bool { return from == outdated.id })
+			require.Equal(t, []uint64{outdated.id}, f.revokeToken())
+			expected := wire.Code_CODE_OK
+			if !hasSavedIDs { // An earlier build has written the directory.
+				restarted.savedIDs.Store(nil)
+				expected = wire.Code_CODE_UNAVAILABLE
+			}
+			for range 2 { // The outdated log must not replace the saved revocations.
+				restarted.restart(t)
+				f.blockLinks(func(from, _ uint64) bool { return from == 1 })
+				time.Sleep(time.Minute)
+				f.requireCode(restarted, f.revokedSecret, wire.Code_CODE_UNAVAILABLE)
+				f.requireCode(restarted, f.validSecret, expected)
+			}
+			f.isBlocked.Store(nil)
+			time.Sleep(time.Minute)
+			require.EqualValues(t, 1, restarted.savedIDs.Load().Bit(1))
+		})
+	}
+}
+
+func TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers(t *testing.T) {
+	for _, nodeCount := range []int{3, 30} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startRevocationFixture(t, nodeCount)
+			isolated := f.nodes[2]
+			streamPrincipal, err := isolated.authenticator.Load().Authenticate(t.Context(), nil, []string{"Bearer " + f.revokedSecret})
+			require.NoError(t, err)
+			isolated.isCatalogUnreachable.Store(true)
+			f.blockLinks(func(from, _ uint64) bool { return from == isolated.id })
+			time.Sleep(10 * time.Second)
+			f.requireCode(isolated, f.revokedSecret, wire.Code_CODE_UNAVAILABLE)
+			require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(streamPrincipal.CheckRevocation()))
+			require.Equal(t, []uint64{isolated.id}, f.revokeToken())
+
+			f.catalog.setDown(true)
+			f.blockLinks(func(from, to uint64) bool { return from == isolated.id && to != 2 })
+			time.Sleep(10 * time.Second)
+			for range 60 {
+				f.requireCode(isolated, f.revokedSecret, wire.Code_CODE_UNAUTHENTICATED)
+				f.requireCode(isolated, f.validSecret, wire.Code_CODE_OK)
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
 // The first page of memoryCatalog has both tokens, and the second has the revocation.
 func TestStartingNodeAcceptsNoTokenBeforeTheLastPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -200,7 +255,9 @@ func TestStartingNodeAcceptsNoTokenBeforeTheLastPage(t *testing.T) {
 
 type failingStorage struct{ Storage }
 
-func (failingStorage) SaveSequence(uint64) error { return errors.New("input/output error") }
+func (failingStorage) SaveRevocations(uint64, *big.Int) error {
+	return errors.New("input/output error")
+}
 
 func TestDiskErrorEndsRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -1,13 +1,15 @@
 package auth
 
-// A node keeps one number on disk: the sequence number of the last revocation that it has applied. After a restart
-// it accepts no token until it has the log up to that entry, so an outdated copy cannot undo a revocation.
+// A node keeps its revocations on disk: the sequence number of the last one that it has applied, and the IDs of the revoked
+// tokens. After a restart it refuses those tokens, so an outdated copy of the log cannot undo a revocation.
+// Without the IDs, it accepts no token until it has the log up to that entry.
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
 	"math"
+	"math/big"
 	"sync/atomic"
 	"time"
 
@@ -17,48 +19,64 @@ import (
 // refreshSaveTimeout keeps a stalled disk from delaying the next read of the log.
 const refreshSaveTimeout = minRefreshInterval
 
-// Storage holds that number: the methods of datadir.RevocationFile.
+// Storage holds the revocations: the methods of datadir.RevocationFile. revokedIDs is a bit set, and nil if only sequence is stored.
 type Storage interface {
-	LoadSequence() (uint64, error)
-	SaveSequence(sequence uint64) error
+	LoadRevocations() (sequence uint64, revokedIDs *big.Int, err error)
+	SaveRevocations(sequence uint64, revokedIDs *big.Int) error
 }
 
-// savedRevocation keeps that number in Storage.
+// savedRevocation keeps the table's revocations in Storage.
 type savedRevocation struct {
 	table   *table
 	storage Storage
 	// sequence is the number in storage, or math.MaxUint64 if that was unreadable.
 	sequence atomic.Uint64
-	saves    singleflight.Group
+	// revokedIDs is the immutable bit set in storage, or nil.
+	revokedIDs atomic.Pointer[big.Int]
+	// hasLeaderLog is set permanently once the table holds the whole log of the catalog's leader, which overrides storage.
+	hasLeaderLog atomic.Bool
+	saves        singleflight.Group
 }
 
 func (r *savedRevocation) load(logger *slog.Logger) {
-	sequence, err := r.storage.LoadSequence()
+	sequence, revokedIDs, err := r.storage.LoadRevocations()
 	if err != nil {
 		logger.Warn("cannot read the last revocation; accepting no token until the catalog's leader answers", "error", err)
-		sequence = math.MaxUint64
+		sequence, revokedIDs = math.MaxUint64, nil
 	}
 	r.sequence.Store(sequence)
+	r.revokedIDs.Store(revokedIDs)
 }
 
-// findUnsavedSequence lowers the saved number only for a loaded table, which then holds the log of the catalog's leader.
-func (r *savedRevocation) findUnsavedSequence() (sequence uint64, isUnsaved bool) {
-	isLoaded, saved := r.table.isLoaded.Load(), r.sequence.Load()
-	sequence = r.table.lastRevocation.Load()
-	return sequence, sequence > saved || (isLoaded && sequence < saved)
+// canEnforceRevocations reports whether the table and revokedIDs together identify every token that the node has refused as revoked.
+func (r *savedRevocation) canEnforceRevocations() bool {
+	return r.revokedIDs.Load() != nil || r.table.countEntries() >= r.sequence.Load()
 }
 
-// save stores the table's last revocation, and returns only errors of the disk. After timeout, or once ctx
+// isRevokedInStorage reports whether storage has revoked the token with id, which the table may not show yet.
+func (r *savedRevocation) isRevokedInStorage(id uint64) bool {
+	revokedIDs := r.revokedIDs.Load()
+	return !r.hasLeaderLog.Load() && revokedIDs != nil && revokedIDs.Bit(int(id)) == 1
+}
+
+// isUnsaved reports whether storage must change. Only the log of the catalog's leader lowers the saved number.
+func (r *savedRevocation) isUnsaved() bool {
+	hasLeaderLog, saved := r.hasLeaderLog.Load(), r.sequence.Load()
+	sequence := r.table.lastRevocation.Load()
+	if sequence == saved {
+		return saved != 0 && r.revokedIDs.Load() == nil
+	}
+	return sequence > saved || hasLeaderLog
+}
+
+// save stores the table's revocations, and returns only errors of the disk. After timeout, or once ctx
 // is done, the write continues in the background.
 func (r *savedRevocation) save(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for {
-		if _, isUnsaved := r.findUnsavedSequence(); !isUnsaved {
-			return nil
-		}
+	for r.isUnsaved() {
 		select {
-		case result := <-r.saves.DoChan("", func() (any, error) { return nil, r.writeSequence() }):
+		case result := <-r.saves.DoChan("", func() (any, error) { return nil, r.writeRevocations() }):
 			if result.Err != nil {
 				return result.Err
 			}
@@ -66,14 +84,17 @@ func (r *savedRevocation) save(ctx context.Context, timeout time.Duration) error
 			return nil
 		}
 	}
+	return nil
 }
 
-// writeSequence is not called concurrently.
-func (r *savedRevocation) writeSequence() error {
-	if sequence, isUnsaved := r.findUnsavedSequence(); isUnsaved {
-		if err := r.storage.SaveSequence(sequence); err != nil {
+// writeRevocations is not called concurrently.
+func (r *savedRevocation) writeRevocations() error {
+	if r.isUnsaved() {
+		sequence, revokedIDs := r.table.copyRevocations()
+		if err := r.storage.SaveRevocations(sequence, revokedIDs); err != nil {
 			return fmt.Errorf("save the last revocation of a token: %w", err)
 		}
+		r.revokedIDs.Store(revokedIDs)
 		r.sequence.Store(sequence)
 	}
 	return nil

@@ -43,8 +43,13 @@ type replicator struct {
 	table      *table
 	peers      Peers
 	revocation *savedRevocation
-	// pullCount selects the next neighbors. It belongs to pullFromNeighbors.
+
+	// The remaining fields belong to Authenticator.Run. pullCount selects the next neighbors.
 	pullCount int
+	// failedPullCount is the number of pulls since the last response from a neighbor or the catalog.
+	failedPullCount, neighborCount int
+	// respondedAt is when a neighbor last answered a pull.
+	respondedAt time.Time
 }
 
 // listNeighbors returns the nodes that share a shard with self, and randomNeighborCount others.
@@ -76,29 +81,41 @@ func listNeighbors(directory *wire.Directory, self uint64) []*wire.Node {
 // pullFromNeighbors asks the next neighbors, and reports whether it has read a loaded table to its end.
 func (r *replicator) pullFromNeighbors(ctx context.Context) bool {
 	neighbors := listNeighbors(r.peers.GetDirectory(), r.peers.GetNodeID())
-	var hasLoadedLog atomic.Bool
+	var hasResponse, hasLoadedLog atomic.Bool
 	var pulls sync.WaitGroup
 	for range min(len(neighbors), pullsPerRefresh) {
 		neighbor := neighbors[r.pullCount%len(neighbors)]
 		r.pullCount++
+		r.failedPullCount++
 		pulls.Go(func() {
-			if r.pullLog(ctx, neighbor) {
-				hasLoadedLog.Store(true)
+			if isLoaded, err := r.pullLog(ctx, neighbor); err == nil {
+				hasResponse.Store(true)
+				hasLoadedLog.CompareAndSwap(false, isLoaded)
 			}
 		})
 	}
 	pulls.Wait()
+	r.neighborCount = len(neighbors)
+	if hasResponse.Load() {
+		r.failedPullCount, r.respondedAt = 0, time.Now()
+	}
 	return hasLoadedLog.Load()
 }
 
-func (r *replicator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded bool) {
+// hasLostAllNeighbors reports whether every neighbor has been asked in vain, and none has answered for isolationTimeout.
+// It is false in a cluster of one or two, where a shard may serve on this node alone.
+func (r *replicator) hasLostAllNeighbors() bool {
+	return r.neighborCount >= 2 && r.failedPullCount >= r.neighborCount && time.Since(r.respondedAt) >= isolationTimeout
+}
+
+func (r *replicator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded bool, err error) {
 	for {
 		response, err := r.sendSync(ctx, neighbor, &wire.TokenSyncRequest{}, lookupTimeout)
 		if err != nil {
-			return false
+			return false, err
 		}
 		if r.table.countEntries() >= response.EntryCount {
-			return response.IsLoaded
+			return response.IsLoaded, nil
 		}
 	}
 }

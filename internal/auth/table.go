@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,8 +54,12 @@ type table struct {
 	// entries is kept for peers. The entry at index i has the sequence number i+1.
 	entries []logEntry
 	// isLoaded is set permanently once the table holds the whole log of the catalog's leader, or that of another
-	// replica or a peer if it includes the saved revocation. Until then no token is accepted.
+	// replica or a peer if the saved revocations can be enforced with it. Until then no token is accepted.
 	isLoaded atomic.Bool
+	// isIsolated suspends every token while no revocation can reach the node.
+	isIsolated atomic.Bool
+	// revokedIDs has a bit for each revoked token.
+	revokedIDs big.Int
 	// lastRevocation is the sequence number of the last entry that revokes a token, or 0.
 	lastRevocation atomic.Uint64
 	// idsByHash keeps revoked tokens, so that a delayed creation cannot restore one.
@@ -89,7 +94,7 @@ func (t *table) findByID(id uint64) *Principal {
 	}
 	entry := &t.entries[id-1]
 	if entry.principal == nil {
-		entry.principal = &Principal{token: token}
+		entry.principal = &Principal{token: token, isNodeIsolated: &t.isIsolated}
 		entry.principal.revocationSequence.Store(entry.revocationSequence)
 	}
 	return entry.principal
@@ -113,6 +118,13 @@ func (t *table) countEntries() uint64 {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return uint64(len(t.entries))
+}
+
+// copyRevocations returns lastRevocation, and the tokens that were revoked up to that entry.
+func (t *table) copyRevocations() (sequence uint64, revokedIDs *big.Int) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.lastRevocation.Load(), new(big.Int).Set(&t.revokedIDs)
 }
 
 func (t *table) countActive(owner tokenOwner) int {
@@ -184,6 +196,7 @@ func (t *table) applyItem(item *wire.Item) error {
 			stored.principal.revocationSequence.Store(sequence)
 		}
 		t.lastRevocation.Store(sequence)
+		t.revokedIDs.SetBit(&t.revokedIDs, int(revoked.Id), 1)
 		t.activeCounts[getOwner(revoked)]--
 	default:
 		return fmt.Errorf("entry %d of the token log neither creates nor revokes a token", sequence)

@@ -19,6 +19,14 @@ var securitySafeguards = []safeguard{
 	},
 	{
 		name: "revocation-after-restart", guard: test{"internal/auth", "TestRestartedNodeWaitsForItsLastRevocation"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", " && a.table.countEntries() >= a.revocation.sequence.Load()", ""}},
+		edits: []edit{{"internal/auth/authenticator.go", " && a.revocation.canEnforceRevocations()", ""}},
+	},
+	{
+		name: "revoked-ids-after-restart", guard: test{"internal/auth", "TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/auth/authenticator.go", "a.revocation.isRevokedInStorage(principal.token.Id)", "false"}},
+	},
+	{
+		name: "tokens-on-isolated-node", guard: test{"internal/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/auth/authenticator.go", "a.replicator.hasLostAllNeighbors()", "false"}},
 	},
 }

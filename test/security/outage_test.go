@@ -1,7 +1,6 @@
 package security_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -13,19 +12,16 @@ import (
 
 func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{})
+	f := startFixture(t, localcluster.Config{NodeCount: 4})
 	revoked, revokedID := f.createToken(client.RoleMonitor, "")
 	_, err := f.admin.RevokeTokenAndConfirm(f.ctx, revokedID)
 	require.NoError(t, err)
 	valid, _ := f.createToken(client.RoleMonitor, "")
 	_, err = f.admin.CheckReplicas(f.ctx, testTimeout) // It waits until every replica, and so any later leader, has applied the tokens.
 	require.NoError(t, err)
-	shards, err := f.admin.ListShards(f.ctx)
-	require.NoError(t, err)
-	status, err := f.admin.Status(f.ctx)
-	require.NoError(t, err)
-	index := slices.IndexFunc(status.Nodes, func(node client.NodeStatus) bool { return node.ID == shards[0].LeaderNodeID })
-	survivor := f.FindNode(status.Nodes[index].Address)
+	catalogNodes, otherNodes := f.splitByCatalog()
+	// The peer has no replica of the catalog, and its restart empties its copy. It only keeps the survivor from being isolated.
+	survivor, peer := catalogNodes[len(catalogNodes)-1], otherNodes[0]
 	for _, node := range f.Nodes {
 		if node != survivor {
 			node.Kill()
@@ -33,6 +29,7 @@ func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
 	}
 	require.NoError(t, survivor.Stop())
 	require.NoError(t, survivor.Restart())
+	require.NoError(t, peer.Restart())
 
 	require.Eventually(t, func() bool {
 		response, err := f.anonymous.SendHTTP(f.ctx, "GET", survivor.HTTPAddress, "/healthz", nil)

@@ -134,7 +134,7 @@ func TestRevocationReachesNodeThatIsCutOffFromTheCatalog(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.ErrorContains(t, err, isolated.Address)
 	replacement, _ := f.createToken(client.RoleMonitor, "")
-	require.Equal(t, "ok", f.probeToken(isolated, credentials), "no message can reach the node")
+	require.NotEqual(t, unauthenticated, f.probeToken(isolated, credentials), "no message can reach the node")
 
 	f.blockPeers(isolated, catalogNodes...)
 	f.waitForCode(isolated, credentials, unauthenticated)
@@ -171,6 +171,44 @@ func TestRevocationSurvivesRestartBesideOutdatedCatalogReplica(t *testing.T) {
 	require.NoError(t, majority[1].Restart())
 	f.waitForCode(restarted, valid, "ok")
 	require.Equal(t, unauthenticated, f.probeToken(restarted, revoked))
+}
+
+func TestIsolatedNodeStopsAcceptingARevokedToken(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 4})
+	_, otherNodes := f.splitByCatalog()
+	isolated := otherNodes[0]
+	revoked, id := f.createToken(client.RoleMonitor, "")
+	f.waitForCode(isolated, revoked, "ok")
+	f.blockPeers(isolated, f.Nodes...)
+	f.revokeUntilConfirmed(id, isolated)
+	f.waitForCode(isolated, revoked, "unavailable")
+	require.Equal(t, "ok", f.probeToken(isolated, f.GetNodeCredentials()))
+}
+
+func TestNodeRestartedBesideAnOutdatedTokenLogAcceptsValidTokens(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 4})
+	catalogNodes, otherNodes := f.splitByCatalog()
+	outdated, restarted := catalogNodes[0], otherNodes[0]
+	valid, _ := f.createToken(client.RoleMonitor, "")
+	revoked, id := f.createToken(client.RoleMonitor, "")
+	f.waitForCode(outdated, revoked, "ok")
+	f.createTenant("commit") // Its entries tell the follower that the tokens are committed.
+	f.blockPeers(outdated, f.Nodes...)
+	f.revokeUntilConfirmed(id, outdated)
+
+	for _, node := range slices.Concat(catalogNodes[1:], otherNodes) {
+		node.Kill()
+	}
+	f.blockPeers(outdated)
+	require.NoError(t, restarted.Restart())
+	require.Eventually(t, func() bool {
+		_, err := restarted.ReadMetric(f.ctx, "driftproof_ready")
+		return err == nil
+	}, testTimeout, pollInterval)
+	f.waitForCode(restarted, valid, "ok")
+	require.NotEqual(t, "ok", f.probeToken(restarted, revoked))
 }
 
 func TestRevokeTokenReturnsTheRevokedToken(t *testing.T) {

@@ -1,38 +1,56 @@
 package datadir
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math/big"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const revocationName = "last-revocation"
+const (
+	revocationName = "last-revocation"
+	// revokedIDsName is a separate file, because builds of cluster version 2 read and write only revocationName.
+	revokedIDsName = "revoked-tokens"
+)
 
-// RevocationFile holds the sequence number of the last token revocation that the node has applied. It outlives a change of node ID.
+// RevocationFile holds the token revocations that the node has applied: the sequence number of the last, and a bit set of the
+// revoked IDs. It outlives a change of node ID.
 type RevocationFile struct {
-	fileSystem vfs.FS
-	path       string
+	fileSystem            vfs.FS
+	sequencePath, idsPath string
 }
 
 // RevocationFile returns the file, which one task at a time may use beside any other use of d.
 func (d *Directory) RevocationFile() RevocationFile {
-	return RevocationFile{fileSystem: d.fileSystem, path: d.getPath(revocationName)}
+	return RevocationFile{fileSystem: d.fileSystem, sequencePath: d.getPath(revocationName), idsPath: d.getPath(revokedIDsName)}
 }
 
-// SaveSequence durably replaces the sequence number.
-func (f RevocationFile) SaveSequence(sequence uint64) error {
-	return writeRecord(f.fileSystem, f.path, strconv.AppendUint(nil, sequence, 10))
-}
-
-// LoadSequence returns the sequence number, or 0 if none has been saved.
-func (f RevocationFile) LoadSequence() (uint64, error) {
-	payload, err := readRecord(f.fileSystem, f.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
+// SaveRevocations durably replaces the revocations.
+func (f RevocationFile) SaveRevocations(sequence uint64, revokedIDs *big.Int) error {
+	if err := writeRecord(f.fileSystem, f.idsPath, append(binary.BigEndian.AppendUint64(nil, sequence), revokedIDs.Bytes()...)); err != nil {
+		return err
 	}
-	return strconv.ParseUint(string(payload), 10, 64)
+	return writeRecord(f.fileSystem, f.sequencePath, strconv.AppendUint(nil, sequence, 10))
+}
+
+// LoadRevocations returns sequence 0 if none has been saved. revokedIDs is nil unless it is readable and was saved with sequence.
+func (f RevocationFile) LoadRevocations() (sequence uint64, revokedIDs *big.Int, err error) {
+	payload, err := readRecord(f.fileSystem, f.sequencePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	if sequence, err = strconv.ParseUint(string(payload), 10, 64); err != nil {
+		return 0, nil, err
+	}
+	payload, _ = readRecord(f.fileSystem, f.idsPath) // It is nil after an error, and sequence alone is safe.
+	if bits, hasSequence := bytes.CutPrefix(payload, binary.BigEndian.AppendUint64(nil, sequence)); hasSequence {
+		revokedIDs = new(big.Int).SetBytes(bits)
+	}
+	return sequence, revokedIDs, nil
 }
