@@ -21,7 +21,7 @@ The rows that cite only a rule were taken from that [rule](../docs/protocol-rule
 | --- | --- |
 | `DeleteQuarantined` | `isNodeEmpty`: no descriptor lists the ID, the directory has no gap, and every shard serves. The ID must also be silent |
 | `CreateStorage`, for staging directories | The identity records no storage, so they have never served |
-| `moveDirectory`, if the target exists | It takes both for the same directory after a crash, and does not compare them. `Quarantine` first moves an earlier target away |
+| `moveDirectory`, if the target exists | It [deletes nothing](bug-move-deleted-its-source.md) |
 | The engine's staging directory, and an aborted value file | Nothing refers to them |
 | A Raft log's group, and its segments | A durable tombstone, or S5 |
 | Segments outside the log's manifest | That manifest is saved again first |

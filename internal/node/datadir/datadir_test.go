@@ -299,3 +299,40 @@ func TestSecondQuarantineOfOneIDDeletesNothing(t *testing.T) {
 	requireContent(t, memory, "engine.quarantine-7", "restored")
 	requireContent(t, memory, "engine.quarantine-7/"+earlierQuarantineName, "old")
 }
+
+// createStorageDirectory adds a directory of owner, as a restore into a used data directory does.
+func createStorageDirectory(t *testing.T, fileSystem vfs.FS, name, owner, content string) {
+	t.Helper()
+	require.NoError(t, fileSystem.MkdirAll(testPath+"/"+name, 0o700))
+	require.NoError(t, writeRecord(fileSystem, testPath+"/"+name+"/"+ownerName, []byte(owner)))
+	require.NoError(t, writeRecord(fileSystem, testPath+"/"+name+"/table", []byte(content)))
+}
+
+func TestPendingQuarantineKeepsStorageBesideAnExistingTarget(t *testing.T) {
+	memory := vfs.NewMem()
+	directory := createMember(t, memory)
+	formerToken := directory.Identity().DiskToken
+	require.NoError(t, directory.Quarantine())
+	require.NoError(t, directory.update(func(identity *wire.Identity) { identity.IsQuarantinePending = true }))
+	require.NoError(t, directory.Close())
+
+	createStorageDirectory(t, memory, engineName, "other", "another node")
+	_, err := Open(memory, testPath, task.System{}, 0)
+	require.ErrorContains(t, err, "have different owners")
+	requireContent(t, memory, engineName, "another node")
+
+	createStorageDirectory(t, memory, engineName, formerToken, "newer")
+	openDirectory(t, memory)
+	requireContent(t, memory, "engine.quarantine-7", "old")
+	requireContent(t, memory, "engine.quarantine-7/"+duplicateName, "newer")
+}
+
+func TestStagingDirectoryIsKeptBesideAnEmptyTarget(t *testing.T) {
+	memory := vfs.NewMem()
+	require.NoError(t, createMember(t, memory).Close())
+	require.NoError(t, memory.Rename(testPath+"/"+engineName, testPath+"/"+engineName+stagingSuffix))
+	require.NoError(t, memory.MkdirAll(testPath+"/"+engineName, 0o700))
+	_, err := Open(memory, testPath, task.System{}, 0)
+	require.Error(t, err)
+	requireContent(t, memory, engineName+stagingSuffix, "old")
+}

@@ -2,12 +2,14 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,24 +72,39 @@ func readRecord(fileSystem vfs.FS, path string) ([]byte, error) {
 	return body[headerBytes:], nil
 }
 
-// moveDirectory durably renames source to target. It can be repeated after a crash.
+// moveDirectory durably renames the storage directory source to target. It can be repeated after a crash, and deletes nothing.
+// A crash can leave both names, but so can a restore into a used data directory, with different contents.
+// An existing target therefore must have the owner of source, and receives it as a subdirectory.
 func moveDirectory(fileSystem vfs.FS, source, target string) error {
 	if exists, err := checkExists(fileSystem, source); !exists || err != nil {
 		return err
 	}
-	isMoved, err := checkExists(fileSystem, target)
-	if err != nil {
+	if exists, err := checkExists(fileSystem, target); err != nil {
+		return err
+	} else if exists {
+		if err := checkSameOwner(fileSystem, source, target); err != nil {
+			return fmt.Errorf("move %s to %s, which exists: %w: %s", source, target, err, RecoveryHint)
+		}
+		return moveDirectory(fileSystem, source, fileSystem.PathJoin(target, duplicateName))
+	}
+	if err := fileSystem.Rename(source, target); err != nil {
 		return err
 	}
-	if isMoved {
-		err = fileSystem.RemoveAll(source)
-	} else {
-		err = fileSystem.Rename(source, target)
+	for _, parent := range slices.Compact([]string{fileSystem.PathDir(target), fileSystem.PathDir(source)}) {
+		if err := durable.SyncDirectory(fileSystem, parent); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	return nil
+}
+
+func checkSameOwner(fileSystem vfs.FS, first, second string) error {
+	firstOwner, firstErr := readRecord(fileSystem, fileSystem.PathJoin(first, ownerName))
+	secondOwner, secondErr := readRecord(fileSystem, fileSystem.PathJoin(second, ownerName))
+	if err := cmp.Or(firstErr, secondErr); err != nil || bytes.Equal(firstOwner, secondOwner) {
 		return err
 	}
-	return durable.SyncDirectory(fileSystem, fileSystem.PathDir(target))
+	return fmt.Errorf("the directories have different owners, disk tokens %s and %s", firstOwner, secondOwner)
 }
 
 func checkExists(fileSystem vfs.FS, path string) (bool, error) {

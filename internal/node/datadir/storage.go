@@ -17,6 +17,8 @@ const (
 	stagingSuffix = ".staging"
 	// earlierQuarantineName holds the quarantine that a restored copy of the same node ID has found beside it.
 	earlierQuarantineName = "earlier-quarantine"
+	// duplicateName holds the source of a moveDirectory whose target existed.
+	duplicateName = "duplicate"
 
 	// RecoveryHint names the remedies for an incomplete data directory.
 	RecoveryHint = "restore the whole data directory, or empty it so that the node rejoins under a new ID"
