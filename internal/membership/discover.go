@@ -42,6 +42,9 @@ func (m *Member) Discover(ctx context.Context) error {
 			return fmt.Errorf("save the membership of cluster %s: %w", found.clusterID, err)
 		}
 	}
+	if err := m.recordOwnMove(); err != nil {
+		return fmt.Errorf("save the node's former address: %w", err)
+	}
 	m.discovered.Set()
 	return nil
 }

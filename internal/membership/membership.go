@@ -47,6 +47,7 @@ type Storage interface {
 	GetAbsentNodes() *wire.AbsentNodes
 	SaveAbsentNodes(*wire.AbsentNodes) error
 	SaveAddresses([]*wire.Node) error
+	SaveFormerAddress(string) error
 	LoadAddresses() ([]*wire.Node, error)
 }
 
@@ -91,10 +92,10 @@ type Member struct {
 	isStandalone atomic.Bool
 	// isConfirmedSmall is set permanently by confirmClusterSize.
 	isConfirmedSmall atomic.Bool
-	// moveQueued is notified after a change of pendingMoves or copyRefusal.
+	// moveQueued is notified after a change of pendingMoves or pendingRefusal.
 	moveQueued notifier
-	// copyRefusal ends Run. It is set once a peer has refused this run, and knows its ID at another address.
-	copyRefusal atomic.Pointer[error]
+	// pendingRefusal awaits verifyMoves. It is from a peer that has refused this run, and knows its ID at another address.
+	pendingRefusal atomic.Pointer[wire.Announcement]
 
 	mutex sync.Mutex
 	// isInitializing is set while Init runs.

@@ -67,8 +67,10 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 		if err := m.moveQueued.wait(ctx, timeout); err != nil {
 			return err
 		}
-		if refusal := m.copyRefusal.Load(); refusal != nil {
-			return *refusal
+		if refusal := m.pendingRefusal.Swap(nil); refusal != nil {
+			if err := m.checkRefusal(ctx, refusal); err != nil {
+				return err
+			}
 		}
 		hasWitnesses := m.config.Storage.Identity().NodeId == 0 || m.config.MakePeerRecord() != nil
 		maps.DeleteFunc(failedAt, func(_ move, at time.Time) bool { return runtime.Now().Sub(at) >= moveRetryInterval })
@@ -167,7 +169,7 @@ func (m *Member) admitAnnouncement(announcement *wire.Announcement) bool {
 	listed := m.findOtherAddress(announcement, self)
 	// A node that has joined a clone has an unknown ID here, and has witnessed the clone's runs.
 	if _, isKnown := m.config.Router.FindAddress(keyspace.NodeID(sender.Id)); isKnown && listed != "" && isOutdated(self, ownRecord, announcement.PeerRecord) {
-		m.copyRefusal.CompareAndSwap(nil, new(describeCopy(self, listed)))
+		m.pendingRefusal.CompareAndSwap(nil, announcement)
 		m.moveQueued.notify()
 	}
 	return listed == ""

@@ -40,6 +40,8 @@ type Identity struct {
 	QuarantinedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=quarantined_node_ids,json=quarantinedNodeIds,proto3" json:"quarantined_node_ids,omitempty"`
 	// The data of the last of quarantined_node_ids may not have been renamed yet.
 	IsQuarantinePending bool `protobuf:"varint,8,opt,name=is_quarantine_pending,json=isQuarantinePending,proto3" json:"is_quarantine_pending,omitempty"`
+	// The last addresses that this data directory has moved away from, oldest first (S10).
+	FormerAddresses []string `protobuf:"bytes,11,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	// Stored no later than node_id, except by a build of cluster version 1.
 	ClusterVersion *ClusterVersion `protobuf:"bytes,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -130,6 +132,13 @@ func (x *Identity) GetIsQuarantinePending() bool {
 		return x.IsQuarantinePending
 	}
 	return false
+}
+
+func (x *Identity) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
+	}
+	return nil
 }
 
 func (x *Identity) GetClusterVersion() *ClusterVersion {
@@ -427,7 +436,7 @@ var File_internal_wire_membership_proto protoreflect.FileDescriptor
 
 const file_internal_wire_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xa1\x03\n" +
+	"\x1einternal/wire/membership.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/control.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/request.proto\x1a\x19internal/wire/store.proto\x1a\x1binternal/wire/version.proto\"\xcc\x03\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"disk_token\x18\x01 \x01(\tR\tdiskToken\x12\x1f\n" +
@@ -440,7 +449,8 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\vhas_storage\x18\x06 \x01(\bR\n" +
 	"hasStorage\x120\n" +
 	"\x14quarantined_node_ids\x18\a \x03(\x04R\x12quarantinedNodeIds\x122\n" +
-	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12O\n" +
+	"\x15is_quarantine_pending\x18\b \x01(\bR\x13isQuarantinePending\x12)\n" +
+	"\x10former_addresses\x18\v \x03(\tR\x0fformerAddresses\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersionJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\xb0\x04\n" +

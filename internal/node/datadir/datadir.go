@@ -19,6 +19,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ const (
 	lockName      = "LOCK"
 	identityName  = "identity"
 	addressesName = "addresses"
+
+	maxFormerAddresses = 8
 )
 
 // Directory is an open, locked data directory. One task at a time may change its identity;
@@ -142,6 +145,14 @@ func (d *Directory) SaveMembership(clusterID string, nodeID uint64, plan *wire.B
 func (d *Directory) SaveAddresses(nodes []*wire.Node) error {
 	payload := wire.Marshal(&wire.Directory{ClusterId: d.Identity().ClusterId, Nodes: nodes})
 	return writeRecord(d.fileSystem, d.getPath(addressesName), payload)
+}
+
+// SaveFormerAddress durably records that the node has moved away from address.
+func (d *Directory) SaveFormerAddress(address string) error {
+	return d.update(func(identity *wire.Identity) {
+		addresses := append(slices.DeleteFunc(identity.FormerAddresses, func(former string) bool { return former == address }), address)
+		identity.FormerAddresses = addresses[max(0, len(addresses)-maxFormerAddresses):]
+	})
 }
 
 // LoadAddresses returns the saved address book, or nothing if there is none for this cluster.
