@@ -48,6 +48,11 @@ func (e *evidence) canGrant(node keyspace.NodeID) bool {
 	return e == nil || e.answers[node].GetCanGrant() || e.answers[node].GetIsUnsupported()
 }
 
+// hasSilentVoter reports whether node receives no frames from another voter of the shard. Those two cannot elect a leader together.
+func (e *evidence) hasSilentVoter(node keyspace.NodeID, descriptor *wire.Descriptor) bool {
+	return slices.ContainsFunc(e.getAnswer(node).GetSilentNodeIds(), func(id uint64) bool { return descriptor.FindByNode(keyspace.NodeID(id)).IsVoter() })
+}
+
 // reliesOnReports reports whether the shard's last known leader cannot give its view.
 func (e *evidence) reliesOnReports(shard *shardEntry) bool {
 	return e == nil || e.answers[keyspace.NodeID(shard.route.LeaderNodeId)].GetIsUnsupported()

@@ -67,13 +67,13 @@ func (c *cluster) buildStatus(found *evidence, now time.Time) *wire.ClusterStatu
 	return status
 }
 
-// isUnderReplicated reports whether a voter does not count, or the shard will keep too few. A dead replica counts
-// against the shard until it is removed: before that, another may still need a majority of the old configuration.
+// isUnderReplicated reports whether a voter does not count, two cannot reach each other, or the shard will keep too few.
+// A dead replica counts against the shard until it is removed: before that, another may still need a majority of the old configuration.
 func (c *cluster) isUnderReplicated(shard *shardEntry, found *evidence, now time.Time) bool {
 	descriptor, lastingCount := cmp.Or(found.getLeaderView(shard).GetRoute().GetShard(), shard.route.Shard), 0
 	for _, replica := range descriptor.Replicas {
 		switch {
-		case replica.IsVoter() && !c.isVoterCounted(shard, replica.Node(), found, now):
+		case replica.IsVoter() && (!c.isVoterCounted(shard, replica.Node(), found, now) || found.hasSilentVoter(replica.Node(), descriptor)):
 			return true
 		case replica.Role == wire.Role_ROLE_DEPARTING && !c.nodesByID[replica.Node()].isLive(now):
 			return true

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -214,6 +213,8 @@ func TestStatusCountsFollowersThatCannotReachEachOther(t *testing.T) {
 		c.setConnected(followers[0], followers[1], false)
 		c.Sleep(time.Second)
 		status := client.mustGetStatus()
-		require.EqualValues(knownissue.ExpectFailure(t), 2, status.UnavailableShardCount+status.UnderReplicatedShardCount, "neither shard survives the stop of %s", leader)
+		require.EqualValues(c, 2, status.UnavailableShardCount+status.UnderReplicatedShardCount, "neither shard survives the stop of %s", leader)
+		c.HealNetwork()
+		client.waitUntilReplicated()
 	})
 }

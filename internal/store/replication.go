@@ -103,6 +103,10 @@ func (s *Store) collectReplication(ctx context.Context, voter keyspace.NodeID) (
 	for index, w := range s.workers {
 		collectors[index] = &replicationCollector{worker: w, voter: voter}
 	}
+	var silentNodes []keyspace.NodeID
+	if voter == 0 {
+		silentNodes = slices.Clone(s.registry.getPeerNodes())
+	}
 	for pending := slices.Clone(collectors); ; {
 		signals := make([]task.Signal, len(pending))
 		for index, collector := range pending {
@@ -114,7 +118,9 @@ func (s *Store) collectReplication(ctx context.Context, voter keyspace.NodeID) (
 			}
 		}
 		pending = slices.DeleteFunc(pending, func(collector *replicationCollector) bool { return len(collector.pending) == 0 })
-		if len(pending) == 0 || s.ReadMonotonic() >= deadline {
+		peers := s.peers.Snapshot()
+		silentNodes = slices.DeleteFunc(silentNodes, func(node keyspace.NodeID) bool { return peers.GetPeer(node).IsAlive() })
+		if len(pending)+len(silentNodes) == 0 || s.ReadMonotonic() >= deadline {
 			break
 		}
 		if err := s.config.Runtime.Sleep(ctx, tickInterval); err != nil {
@@ -123,6 +129,9 @@ func (s *Store) collectReplication(ctx context.Context, voter keyspace.NodeID) (
 	}
 	conditions := s.readConditions()
 	result := &wire.NodeReplication{CanGrant: conditions.IsClockHealthy() && !conditions.IsDiskStalled && !conditions.IsDraining}
+	for _, node := range silentNodes {
+		result.SilentNodeIds = append(result.SilentNodeIds, uint64(node))
+	}
 	for _, collector := range collectors {
 		for _, observation := range collector.observations {
 			if observation.result != nil {

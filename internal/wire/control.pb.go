@@ -1566,7 +1566,9 @@ type NodeProgress struct {
 	ReplicaCount uint64                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Complete     bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Why the mode cannot be completed at present, or empty.
-	Blocker       string `protobuf:"bytes,5,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	Blocker string `protobuf:"bytes,5,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	// The cause of a wait that ends by itself, or empty.
+	WaitCause     string `protobuf:"bytes,6,opt,name=wait_cause,json=waitCause,proto3" json:"wait_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1634,13 @@ func (x *NodeProgress) GetComplete() bool {
 func (x *NodeProgress) GetBlocker() string {
 	if x != nil {
 		return x.Blocker
+	}
+	return ""
+}
+
+func (x *NodeProgress) GetWaitCause() string {
+	if x != nil {
+		return x.WaitCause
 	}
 	return ""
 }
@@ -1834,8 +1843,10 @@ type ClusterStatus struct {
 	RecoveryWaits []*RecoveryWait `protobuf:"bytes,80,rep,name=recovery_waits,json=recoveryWaits,proto3" json:"recovery_waits,omitempty"`
 	// The status comes from OPERATION_SURVEY_STATUS, and holds only the nodes and the shards.
 	CatalogUnavailable bool `protobuf:"varint,81,opt,name=catalog_unavailable,json=catalogUnavailable,proto3" json:"catalog_unavailable,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The controller has asked the nodes after the request. One of cluster version 2 answers from earlier reports.
+	HasNewEvidence bool `protobuf:"varint,82,opt,name=has_new_evidence,json=hasNewEvidence,proto3" json:"has_new_evidence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1934,6 +1945,13 @@ func (x *ClusterStatus) GetRecoveryWaits() []*RecoveryWait {
 func (x *ClusterStatus) GetCatalogUnavailable() bool {
 	if x != nil {
 		return x.CatalogUnavailable
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetHasNewEvidence() bool {
+	if x != nil {
+		return x.HasNewEvidence
 	}
 	return false
 }
@@ -3815,13 +3833,15 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x12SetNodeModeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x129\n" +
 	"\x04mode\x18\x02 \x01(\x0e2 .driftproof.internal.v1.NodeModeH\x00R\x04mode\x88\x01\x01B\a\n" +
-	"\x05_mode\"\xc2\x01\n" +
+	"\x05_mode\"\xe1\x01\n" +
 	"\fNodeProgress\x124\n" +
 	"\x04mode\x18\x01 \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\x04R\vleaderCount\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\x04R\freplicaCount\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x18\n" +
-	"\ablocker\x18\x05 \x01(\tR\ablocker\"B\n" +
+	"\ablocker\x18\x05 \x01(\tR\ablocker\x12\x1d\n" +
+	"\n" +
+	"wait_cause\x18\x06 \x01(\tR\twaitCause\"B\n" +
 	"\x11SplitShardRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"\xf2\x03\n" +
@@ -3837,7 +3857,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x04mode\x18\b \x01(\x0e2 .driftproof.internal.v1.NodeModeR\x04mode\x12O\n" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12:\n" +
 	"\x06health\x18\t \x01(\v2\".driftproof.internal.v1.NodeHealthR\x06health\x12,\n" +
-	"\x12affected_shard_ids\x187 \x03(\x04R\x10affectedShardIds\"\xaf\x04\n" +
+	"\x12affected_shard_ids\x187 \x03(\x04R\x10affectedShardIds\"\xd9\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x128\n" +
@@ -3851,7 +3871,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0fcluster_version\x18F \x01(\v2&.driftproof.internal.v1.ClusterVersionR\x0eclusterVersion\x12=\n" +
 	"\x06health\x18\a \x01(\v2%.driftproof.internal.v1.ClusterHealthR\x06health\x12K\n" +
 	"\x0erecovery_waits\x18P \x03(\v2$.driftproof.internal.v1.RecoveryWaitR\rrecoveryWaits\x12/\n" +
-	"\x13catalog_unavailable\x18Q \x01(\bR\x12catalogUnavailable\"?\n" +
+	"\x13catalog_unavailable\x18Q \x01(\bR\x12catalogUnavailable\x12(\n" +
+	"\x10has_new_evidence\x18R \x01(\bR\x0ehasNewEvidence\"?\n" +
 	"\vJoinRequest\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\"\x91\x01\n" +
 	"\x10DirectoryVersion\x12\x14\n" +
