@@ -28,6 +28,8 @@ linters:
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
+          allow:
+            - github.com/driftproof/driftproof/internal/durable
         wire:
           list-mode: lax
           files: ["!$test", "**/internal/wire/*.go"]

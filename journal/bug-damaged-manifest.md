@@ -13,4 +13,4 @@ Pebble's `record.Reader` could not be used, because it returns one error for bot
 
 **Cost.** One more read of the manifest at a start.
 
-**Limit.** A manifest that was truncated, or whose last record has a zeroed sector, still looks like a torn write.
+**Limit.** A manifest that was truncated, or whose last record has a zeroed sector, looks like a torn write. Its [synced length](bug-truncated-manifest.md) tells them apart.

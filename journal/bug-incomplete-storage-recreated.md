@@ -13,4 +13,4 @@ With `log/` emptied but for `OWNER`, a cluster served about 4,600 of 8,000 ackno
 
 **Cost.** A start reads Pebble's manifest twice. A node of an earlier build that crashed between creating its directories and first opening its log holds no write, and must be emptied.
 
-**Not covered.** Only a scan of all keys shows which value files are needed, so a missing one still ends the node at its first read.
+Value files have [a check of their own](bug-missing-value-file.md).

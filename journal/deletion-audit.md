@@ -26,7 +26,7 @@ The rows that cite only a rule were taken from that [rule](../docs/protocol-rule
 | A Raft log's group, and its segments | A durable tombstone, or S5 |
 | Segments outside the log's manifest | That manifest is saved again first |
 | A value file | Its live values are copied, the new pointers are flushed, and no view pins it |
-| Tables that Pebble's manifest omits | The manifest's checksums. **They do not show a truncation** |
+| Tables that Pebble's manifest omits | The manifest's checksums, and its [synced length](bug-truncated-manifest.md) |
 
 ## Node IDs
 
@@ -41,8 +41,6 @@ The rows that cite only a rule were taken from that [rule](../docs/protocol-rule
 
 No fix was tried for these, for lack of time.
 
-- A manifest that is cut at a record boundary looks like an older one, and Pebble deletes the newer tables. The check needs a record outside the manifest.
-- A missing value file is noticed only when it is read. The engine keeps no list of these files.
 - The original directory of a moved one-node cluster serves alone after the cluster has grown. Without `--join` it knows no peer, and its disk is that of a node that was only stopped.
   No local check can tell the two apart after a reboot. Calls from the cluster to its former addresses would shorten the error, but not behind a partition.
 - Two nodes that get their volumes back at once can [hide replicas of one shard](lost-and-displaced-nodes.md). Nothing is deleted.

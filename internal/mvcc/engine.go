@@ -42,8 +42,13 @@ type Engine struct {
 	deleted      deletedRuns
 	runHints     runHints
 
+	// newestManifest belongs to Pebble's writer of the manifest.
+	newestManifest *manifestFile
+
 	valueFiles *valuefile.Store
-	separated  valueCounters
+	// hasValueFiles is set after valueFiles, which Pebble's background work precedes.
+	hasValueFiles atomic.Bool
+	separated     valueCounters
 	// These are the last measurement of the sealed files, and belong to CleanValues.
 	liveBytesByFile  map[valuefile.ID]int64
 	measuredKeyCount int64
@@ -87,7 +92,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	return nil, fmt.Errorf("open the storage engine in %s: %w", directory, err)
 }
 
-func (e *Engine) initialize() (err error) {
+func (e *Engine) initialize() error {
 	if err := e.checkFormat(); err != nil {
 		return err
 	}
@@ -97,13 +102,22 @@ func (e *Engine) initialize() (err error) {
 	if err := e.options.FS.MkdirAll(e.stagingDirectory, 0o755); err != nil {
 		return err
 	}
-	e.valueFiles, err = valuefile.Open(valuefile.Config{
-		FS: e.pebbleOptions.FS, Directory: e.directory, StagingDirectory: e.stagingDirectory, MaxOpenFiles: e.options.getOpenValueFileCount(),
-	})
-	if err != nil {
+	if err := e.openValueFiles(); err != nil {
+		return err
+	}
+	if err := e.valueFiles.SaveInventory(); err != nil {
 		return err
 	}
 	return e.loadGarbageIndexes(makeTagRange(tagGarbage))
+}
+
+// openValueFiles changes no file.
+func (e *Engine) openValueFiles() (err error) {
+	e.valueFiles, err = valuefile.Open(valuefile.Config{
+		FS: e.pebbleOptions.FS, Directory: e.directory, StagingDirectory: e.stagingDirectory, MaxOpenFiles: e.options.getOpenValueFileCount(),
+	})
+	e.hasValueFiles.Store(err == nil)
+	return err
 }
 
 // checkFormat refuses an unknown format, and records the current one.

@@ -43,10 +43,11 @@ func verifyManifest(fileSystem vfs.FS, directory string) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if offset := findInvalidChunk(content); offset < len(content) && !isTornWrite(content, offset) {
+	offset := findInvalidChunk(content)
+	if offset < len(content) && !isTornWrite(content, offset) {
 		return fmt.Errorf("%s is corrupt: checksum mismatch at offset %d", description.ManifestFilename, offset)
 	}
-	return nil
+	return verifyManifestLength(fileSystem, description.ManifestFilename, min(offset, len(content)))
 }
 
 // findInvalidChunk returns at least len(content) if all chunks are valid.

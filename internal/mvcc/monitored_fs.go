@@ -56,7 +56,16 @@ func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 		return nil, err
 	}
 	file, err := m.FS.Create(path, category)
-	return m.monitorFile("create", path, file, err)
+	file, err = m.monitorFile("create", path, file, err)
+	if number, isManifest := parseManifestNumber(m.FS, path); isManifest && err == nil {
+		return m.engine.trackManifest(file, number)
+	}
+	return file, err
+}
+
+func (m monitoredFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := m.FS.OpenReadWrite(path, category, options...)
+	return m.monitorFile("open", path, file, err)
 }
 
 func (m monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -107,6 +116,11 @@ type monitoredFile struct {
 
 func (f *monitoredFile) Write(data []byte) (int, error) {
 	byteCount, err := f.File.Write(data)
+	return byteCount, f.fs.reportError("write", f.path, err)
+}
+
+func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
+	byteCount, err := f.File.WriteAt(data, offset)
 	return byteCount, f.fs.reportError("write", f.path, err)
 }
 

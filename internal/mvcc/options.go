@@ -105,6 +105,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 				e.backlog.flushing.Store(e.backlog.committed.Load())
 			},
 			FlushEnd:             func(pebble.FlushInfo) { e.backlog.flushed.Store(e.backlog.flushing.Load()) },
+			ManifestCreated:      e.activateManifest,
 			BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { e.rewriteCount.Add(1) },
 			BlobFileRewriteEnd:   e.finishRewrite,
 			BackgroundError:      func(err error) { _ = e.fail(err) },

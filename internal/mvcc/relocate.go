@@ -116,7 +116,7 @@ func (c *cleaning) runRound(victims []fileUsage, relocationsByFile map[valuefile
 	}
 	e.valueFiles.Retire(ids)
 	c.retiredCount += len(ids)
-	return nil
+	return e.fail(e.valueFiles.SaveInventory())
 }
 
 // copyValues sets the destinations of relocations, and makes them durable.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,14 +12,15 @@ import (
 // Open would take a directory without Pebble's empty marker files for a new one, and delete its tables as obsolete.
 func OpenExisting(directory string, options Options) (*Engine, error) {
 	e := &Engine{options: options.withDefaults(), directory: directory, failed: make(chan struct{}), suspended: make(chan struct{})}
-	pebbleOptions := e.makePebbleOptions()
-	pebbleOptions.ReadOnly, pebbleOptions.DisableTableStats = true, true
+	e.stagingDirectory = e.options.FS.PathJoin(directory, "staging")
+	e.pebbleOptions = e.makePebbleOptions()
+	e.pebbleOptions.ReadOnly, e.pebbleOptions.DisableTableStats = true, true
 	err := verifyManifest(e.options.FS, directory)
 	if err == nil {
-		e.db, err = pebble.Open(directory, pebbleOptions)
+		e.db, err = pebble.Open(directory, e.pebbleOptions)
 	}
 	if err == nil {
-		err = errors.Join(e.verifyFiles(), e.db.Close())
+		err = errors.Join(e.verifyFiles(), e.verifyValueFiles(), e.db.Close())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("verify the storage engine in %s: %w", directory, err)
@@ -43,4 +45,25 @@ func (e *Engine) verifyFiles() error {
 		return fmt.Errorf("read the storage format version: %w", err)
 	}
 	return closer.Close()
+}
+
+// verifyValueFiles checks that no pointer's file is missing or too short. It scans the keys only if the files differ from their inventory.
+func (e *Engine) verifyValueFiles() error {
+	if err := e.openValueFiles(); err != nil {
+		return err
+	}
+	if isComplete, err := e.valueFiles.MatchesInventory(); err != nil || isComplete {
+		return err
+	}
+	iterator, err := e.db.NewIter(makeTagRange(tagVersion).makeIteratorOptions())
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		if getSeparatedBytes(iterator.Key()) > 0 {
+			pointer, readErr := readPointer(iterator)
+			err = cmp.Or(readErr, e.valueFiles.CheckBounds(pointer))
+		}
+	}
+	return errors.Join(err, iterator.Close())
 }

@@ -76,6 +76,7 @@ type Store struct {
 	size            atomic.Int64
 	// candidateBytes counts since the last NewSegment. candidatePercent is the moving average of its share of a segment.
 	candidateBytes, candidatePercent atomic.Int64
+	inventory                        inventory
 
 	mutex sync.Mutex // not held during I/O
 	// files holds all but the free ones.
