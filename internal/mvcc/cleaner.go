@@ -30,9 +30,9 @@ type cleaning struct {
 	ctx     context.Context
 	urgency float64
 	budget  cleaningBudget
-	// startedThoroughly is set if the victims were chosen for an idle node or a full disk.
-	startedThoroughly bool
-	retiredCount      int
+	// startedThoroughly is set if the victims were chosen for an idle node or a full disk, and startedFull for the latter.
+	startedThoroughly, startedFull bool
+	retiredCount                   int
 }
 
 // CleanerHost holds the dependencies of CleanValues.
@@ -76,7 +76,7 @@ func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCoun
 	}
 	files, err := c.measureFiles(sealed)
 	if err == nil {
-		c.startedThoroughly = c.isThorough()
+		c.startedThoroughly, c.startedFull = c.isThorough(), c.IsDiskFull()
 		err = c.cleanFiles(chooseVictims(files, c.computeEndRatio()))
 	}
 	return c.retiredCount, err

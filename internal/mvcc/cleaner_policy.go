@@ -12,6 +12,10 @@ const (
 	// These shares of garbage in the sealed files start and end a cycle. Each is above the share of the log's
 	// headers and keys, or every file would be copied.
 	busyStartRatio, idleStartRatio, idleEndRatio = 0.31, 0.16, 0.12
+	// On a full disk even those headers are worth a copy. A packed file has none, so that happens once.
+	fullStartRatio, fullEndRatio = fullGarbageRatio, fullGarbageRatio / 2
+	// After puts have resumed, that cycle still empties the files with minResumedRatio of garbage while headroom is urgently missing.
+	minResumedRatio = 0.08
 	// A busy node's cycle lowers that share by a step. A small step copies only the emptiest files, but each cycle scans
 	// all keys, so it must free freedBytesPerKey for each.
 	minStepRatio, maxStepRatio = 0.03, 0.1
@@ -34,6 +38,9 @@ func (c *cleaning) isThorough() bool { return c.engine.space.isIdle() || c.IsDis
 
 // computeStartRatio falls gradually as the disk fills, because each further byte of space costs more copies.
 func (c *cleaning) computeStartRatio() float64 {
+	if c.IsDiskFull() {
+		return fullStartRatio
+	}
 	if c.isThorough() {
 		return idleStartRatio
 	}
@@ -45,10 +52,22 @@ func (e *Engine) computeStepRatio() float64 {
 }
 
 func (c *cleaning) computeEndRatio() float64 {
+	if c.startedFull {
+		return fullEndRatio
+	}
 	if c.startedThoroughly {
 		return idleEndRatio
 	}
 	return max(c.computeStartRatio()-c.engine.computeStepRatio(), idleEndRatio)
+}
+
+// shouldContinue reports whether the reason for the cycle still holds for next, its cheapest remaining victim.
+func (c *cleaning) shouldContinue(next fileUsage) bool {
+	if c.startedFull {
+		return c.IsDiskFull() || next.liveBytes == 0 ||
+			(c.computeShortage() > urgentShortage && float64(next.Size-next.liveBytes) >= minResumedRatio*float64(next.Size))
+	}
+	return !c.startedThoroughly || c.isThorough()
 }
 
 // chooseKeepBytes returns the size of the free files to keep for the log. The log takes about that much before the

@@ -42,6 +42,8 @@ type Engine struct {
 	deleted      deletedRuns
 	runHints     runHints
 
+	compactionLimits atomic.Pointer[compactionLimits]
+
 	// newestManifest belongs to Pebble's writer of the manifest.
 	newestManifest *manifestFile
 
@@ -106,6 +108,9 @@ func (e *Engine) initialize() error {
 		return err
 	}
 	if err := e.valueFiles.SaveInventory(); err != nil {
+		return err
+	}
+	if err := e.updateCompactionLimits(); err != nil {
 		return err
 	}
 	return e.loadGarbageIndexes(makeTagRange(tagGarbage))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -23,6 +22,10 @@ type Options struct {
 	MemoryBytes int64
 	// MaxOpenFiles bounds the cache of open files. The default and the maximum are 10,000.
 	MaxOpenFiles int
+	// GetReserveBytes, if set, returns the free space that puts leave on the volume, and IsDiskFull whether they are refused for that.
+	// Neither may block.
+	GetReserveBytes func() uint64
+	IsDiskFull      func() bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// OnFatal receives the first I/O error or checksum mismatch, on any goroutine. It must stop the
@@ -52,6 +55,12 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.Default
+	}
+	if o.GetReserveBytes == nil {
+		o.GetReserveBytes = func() uint64 { return 0 }
+	}
+	if o.IsDiskFull == nil {
+		o.IsDiskFull = func() bool { return false }
 	}
 	if o.Pace == nil {
 		o.Pace = func(float64) {}
@@ -83,6 +92,7 @@ func (o Options) getMemtableBytes() int64 {
 // makePebbleOptions returns the settings that journal/storage-tuning.md and journal/storage-write-cost.md measure.
 func (e *Engine) makePebbleOptions() *pebble.Options {
 	memtableBytes := e.options.getMemtableBytes()
+	e.compactionLimits.Store(new(compactionLimits))
 	options := &pebble.Options{
 		FS:                          monitoredFS{&tableFS{e.options.FS, e.paceTableWrite}, e},
 		Comparer:                    comparer,
@@ -96,7 +106,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       100,
 		MaxOpenFiles:                e.options.MaxOpenFiles - e.options.getOpenValueFileCount(),
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSizeCollector},
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(runtime.GOMAXPROCS(0)/2, 1) },
+		CompactionConcurrencyRange:  e.getCompactionConcurrency,
 		Logger:                      pebbleLogger{e},
 		EventListener: &pebble.EventListener{
 			FlushBegin: func(pebble.FlushInfo) {
@@ -124,10 +134,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	// Reads of hot keys must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = e.getValueSeparationPolicy
-	// A table's value blocks stay on the Go heap until it is finished, in 32 KiB each. Large values are in blob files anyway.
-	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
-	}
+	options.Experimental.SpanPolicyFunc = e.getSpanPolicy
 	if e.options.ManualFlush {
 		// Memtables start at 256 KiB and double, and Pebble flushes them at half of this size.
 		options.MemTableSize = 512 << 20
@@ -146,8 +153,8 @@ func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{
 		Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: busyGarbageRatio,
 	}
-	if e.space.isIdle() {
-		policy.TargetGarbageRatio = idleGarbageRatio
+	if e.isThorough() {
+		policy.TargetGarbageRatio = e.getThoroughGarbageRatio()
 	}
 	return policy
 }

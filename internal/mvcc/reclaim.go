@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,9 +14,10 @@ import (
 )
 
 const (
-	// The shares of the disk space that deleted data may hold on a busy and on an idle node.
+	// The shares of the disk space that deleted data may hold on a busy node, on an idle one and on a full disk.
 	busyGarbageRatio = 0.25
 	idleGarbageRatio = 0.1
+	fullGarbageRatio = 0.002
 	// idleWriteBytes is the most that an idle node writes between two calls of ReclaimSpace.
 	idleWriteBytes = 64 << 10
 	// minReclaimBytes is the least garbage that justifies a flush or a compaction.
@@ -36,8 +38,8 @@ type spaceTracker struct {
 	unflushedBytes atomic.Uint64
 	// needsFlush is set by a range deletion that speeds up reads only once it is flushed.
 	needsFlush atomic.Bool
-	// hasRecovered is set once the garbage from before Open has been counted.
-	hasRecovered atomic.Bool
+	// hasRecovered is set once the garbage from before Open has been counted. It is counted again when the disk becomes full.
+	hasRecovered, wasDiskFull atomic.Bool
 
 	mutex sync.Mutex
 	// spans are disjoint and in key order. Their counts are upper bounds, since they ignore what
@@ -93,23 +95,35 @@ func (e *Engine) recordRemovedSpan(span keyspace.Span) error {
 // ReclaimSpace returns the disk space of swept and purged data. One task calls it every few seconds.
 //
 // On a busy node, writes drive Pebble's flushes and compactions, and ReclaimSpace acts only on
-// deletions that cover much of the disk space. On an idle node it compacts the spans with garbage.
+// deletions that cover much of the disk space. On an idle node or a full disk it compacts the spans with garbage.
 func (e *Engine) ReclaimSpace(ctx context.Context) error {
-	isIdle := e.space.writtenBytes.Swap(0) <= idleWriteBytes
-	e.space.wasIdle.Store(isIdle)
+	if err := e.reclaimSpace(ctx); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	return nil // A later call tries again.
+}
+
+func (e *Engine) reclaimSpace(ctx context.Context) error {
+	e.space.wasIdle.Store(e.space.writtenBytes.Swap(0) <= idleWriteBytes)
+	if isFull := e.options.IsDiskFull(); e.space.wasDiskFull.Swap(isFull) != isFull && isFull {
+		e.space.hasRecovered.Store(false)
+	}
+	if err := e.updateCompactionLimits(); err != nil {
+		return err
+	}
 	metrics := e.db.Metrics()
 	diskBytes := metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
-	if e.space.needsFlush.Swap(false) || isReclaimable(e.space.unflushedBytes.Load(), diskBytes+uint64(e.valueFiles.Size())) {
+	if e.space.needsFlush.Swap(false) || e.isReclaimable(e.space.unflushedBytes.Load(), diskBytes+uint64(e.valueFiles.Size())) {
 		if err := e.Flush(); err != nil {
 			return err
 		}
 	}
 	if !e.options.ManualFlush && metrics.Table.InitialStatsCollectionComplete && !e.space.hasRecovered.Swap(true) {
-		if garbageBytes := estimateGarbage(metrics, diskBytes); isReclaimable(garbageBytes, diskBytes) {
+		if garbageBytes := estimateGarbage(metrics, diskBytes); e.isReclaimable(garbageBytes, diskBytes) {
 			e.space.addGarbage(keyspace.FullSpan(), garbageBytes)
 		}
 	}
-	if isIdle {
+	if e.isThorough() {
 		return e.compactGarbage(ctx)
 	}
 	// Pebble leaves deletions in an intermediate level until that level is full.
@@ -120,8 +134,18 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 	return nil
 }
 
-func isReclaimable(garbageBytes, diskBytes uint64) bool {
-	return min(garbageBytes, diskBytes) >= minReclaimBytes && float64(garbageBytes) >= idleGarbageRatio*float64(diskBytes)
+func (e *Engine) isReclaimable(garbageBytes, diskBytes uint64) bool {
+	return min(garbageBytes, diskBytes) >= minReclaimBytes && float64(garbageBytes) >= e.getThoroughGarbageRatio()*float64(diskBytes)
+}
+
+// isThorough reports that few puts arrive, so the disk has time for compactions.
+func (e *Engine) isThorough() bool { return e.space.isIdle() || e.options.IsDiskFull() }
+
+func (e *Engine) getThoroughGarbageRatio() float64 {
+	if e.options.IsDiskFull() {
+		return fullGarbageRatio
+	}
+	return idleGarbageRatio
 }
 
 // estimateGarbage returns the disk space that the flushed deletions cover.
@@ -135,7 +159,7 @@ func estimateGarbage(metrics *pebble.Metrics, diskBytes uint64) uint64 {
 func (e *Engine) compactGarbage(ctx context.Context) error {
 	hasCompacted := false
 	for _, garbage := range e.space.listSpans() {
-		if !e.space.isIdle() {
+		if !e.isThorough() {
 			return nil
 		}
 		if garbage.byteCount < minReclaimBytes {
@@ -145,11 +169,13 @@ func (e *Engine) compactGarbage(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
+		if !e.isReclaimable(garbage.byteCount, max(size, minReclaimBytes)) {
 			continue
 		}
 		e.space.removeSpan(garbage.span)
-		if err := e.compactRanges(ctx, makeDataRanges(garbage.span)...); err != nil {
+		if err := e.compactRanges(ctx, makeDataRanges(garbage.span)...); errors.Is(err, ErrNoSpace) {
+			e.space.addGarbage(garbage.span, garbage.byteCount)
+		} else if err != nil {
 			return err
 		}
 		hasCompacted = true
@@ -160,17 +186,20 @@ func (e *Engine) compactGarbage(ctx context.Context) error {
 	return e.compactRanges(ctx, makeTagRange(tagGarbage))
 }
 
-func (e *Engine) compactRanges(ctx context.Context, ranges ...keyRange) error {
+// compactRanges returns ErrNoSpace if it has skipped some keys.
+func (e *Engine) compactRanges(ctx context.Context, ranges ...keyRange) (result error) {
 	// Unlike the flush within Compact, Flush returns when the disk has failed.
 	if err := e.Flush(); err != nil {
 		return err
 	}
 	for _, keys := range ranges {
-		if err := e.db.Compact(ctx, keys.start, keys.end, false); err != nil {
+		if isComplete, err := e.compactPartitions(ctx, keys); err != nil {
 			return err
+		} else if !isComplete {
+			result = ErrNoSpace
 		}
 	}
-	return nil
+	return result
 }
 
 func (t *spaceTracker) listSpans() []garbageSpan {

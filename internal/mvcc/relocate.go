@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A round copies at most maxRoundBytes and an eighth of the value files before it frees any, which is half of a full disk's reserve.
+	// A round copies at most maxRoundBytes, an eighth of the value files and the disk's headroom before it frees any, but at least one file.
 	maxRoundBytes, roundDivisor = 256 << 20, 8
 	// readAheadBytes makes a few large reads of a file. One for each value would fill the queue that the log's syncs use.
 	readAheadBytes = 512 << 10
@@ -45,7 +45,7 @@ func countWithinBudget(files []fileUsage, budget int64, getCost func(fileUsage) 
 func (c *cleaning) cleanFiles(victims []fileUsage) error {
 	e := c.engine
 	relocationsByFile := map[valuefile.ID][]relocation{}
-	for len(victims) > 0 && (!c.startedThoroughly || c.isThorough()) {
+	for len(victims) > 0 && c.shouldContinue(victims[0]) {
 		if len(relocationsByFile) == 0 {
 			for _, victim := range victims[:countWithinBudget(victims, e.options.getRelocationBytes(), func(f fileUsage) int64 { return f.indexBytes })] {
 				relocationsByFile[victim.ID] = nil
@@ -54,7 +54,7 @@ func (c *cleaning) cleanFiles(victims []fileUsage) error {
 				return err
 			}
 		}
-		roundBytes := min(maxRoundBytes, e.valueFiles.Size()/roundDivisor)
+		roundBytes := int64(min(maxRoundBytes, uint64(e.valueFiles.Size()/roundDivisor), c.GetDiskHeadroom()))
 		if c.IsDiskFull() {
 			roundBytes = 0
 		}

@@ -162,6 +162,7 @@ func (c *incarnation) makeEngineOptions() mvcc.Options {
 	options := c.node.config.Engine
 	options.FS, options.Logger, options.OnFatal = c.node.config.FS, c.logger, c.tasks.fail
 	options.Abort = c.node.config.Abort
+	options.IsDiskFull, options.GetReserveBytes = c.node.isDiskFull.Load, func() uint64 { return c.node.space.Load().ReserveBytes() }
 	return options
 }
 

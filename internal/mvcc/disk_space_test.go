@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 // The reserve is at most a quarter of the volume, so a full disk has at most a third of its data's size free.
@@ -40,7 +39,7 @@ func TestCleanupNeedsNoMoreSpaceThanTheReserve(t *testing.T) {
 	initialBytes := f.measureFileBytes()
 	isRecording.Store(true)
 	f.reclaimUntil(initialBytes * 9 / 10)
-	require.LessOrEqual(knownissue.ExpectFailure(t), peakBytes.Load(), initialBytes*4/3)
+	require.LessOrEqual(t, peakBytes.Load(), initialBytes*4/3)
 }
 
 func TestFullDiskReturnsATwentiethOfItsValues(t *testing.T) {
@@ -49,5 +48,5 @@ func TestFullDiskReturnsATwentiethOfItsValues(t *testing.T) {
 	f.writeSegments(100, func(index int) bool { return index%20 == 0 })
 	initialBytes := f.valueFiles.Size()
 	f.cleanRepeatedly(makeCleanerHost(0))
-	require.Less(knownissue.ExpectFailure(t), f.valueFiles.Size(), initialBytes)
+	require.Less(t, f.valueFiles.Size(), initialBytes)
 }
