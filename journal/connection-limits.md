@@ -38,6 +38,6 @@ With `TCP_DEFER_ACCEPT` it took 43, 44 and 48 s. On 32 cores the two secured sce
 
 ## Left as it is
 
-- The CPU time of TLS handshakes has no limit.
+- The CPU time of TLS handshakes had no limit. [bug-handshake-flood.md](bug-handshake-flood.md) adds one.
 - Outgoing connections and log segments have a reserve, not a limit.
 - Callers behind one address of an unsecured cluster are one owner.

@@ -18,6 +18,9 @@ const reloadInterval = 2 * time.Second
 // Reloader holds the latest valid content of a node's certificate directory. Each handshake
 // uses the latest; established connections are not affected.
 type Reloader struct {
+	// AwaitHandshake, unless it is nil, can delay or refuse an accepted connection's key exchange. Set it before any is accepted.
+	AwaitHandshake func(net.Conn) error
+
 	directory, host string
 	current         atomic.Pointer[nodeIdentity]
 }
@@ -68,9 +71,17 @@ func (r *Reloader) GetExpiry() time.Time { return r.current.Load().expiresAt }
 
 // WrapListener returns a listener that serves TLS.
 func (r *Reloader) WrapListener(listener net.Listener) net.Listener {
-	return tls.NewListener(listener, &tls.Config{
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return r.current.Load().config, nil },
-	})
+	return tls.NewListener(listener, &tls.Config{GetConfigForClient: r.admitHandshake})
+}
+
+// admitHandshake runs after the client's first message, and before the key exchange and the signature.
+func (r *Reloader) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if r.AwaitHandshake != nil {
+		if err := r.AwaitHandshake(hello.Conn); err != nil {
+			return nil, err
+		}
+	}
+	return r.current.Load().config, nil
 }
 
 // NewTransportCredentials returns gRPC credentials for both a server and its outgoing connections.
@@ -98,7 +109,7 @@ func (c reloadingCredentials) ClientHandshake(ctx context.Context, authority str
 }
 
 func (c reloadingCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(c.reloader.current.Load().config).ServerHandshake(connection)
+	return credentials.NewTLS(&tls.Config{GetConfigForClient: c.reloader.admitHandshake}).ServerHandshake(connection)
 }
 
 func (c reloadingCredentials) Clone() credentials.TransportCredentials { return c }

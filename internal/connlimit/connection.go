@@ -3,6 +3,7 @@ package connlimit
 import (
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +26,11 @@ type Connection struct {
 	usedAt atomic.Int64
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int32
+	// hasHandshakeTurn is set from AwaitHandshake until the first authenticated request.
+	hasHandshakeTurn atomic.Bool
+	// aborted is closed by Abort.
+	aborted   chan struct{}
+	abortOnce sync.Once
 }
 
 // localAddress leads back to its connection. TLS, gRPC and net/http all pass it on to a handler.
@@ -42,6 +48,16 @@ func FindConnection(address net.Addr) *Connection {
 	return local.connection
 }
 
+// AwaitHandshake delays the key exchange of TLS to the rate limit. It does nothing on a nil connection.
+func (c *Connection) AwaitHandshake() error {
+	if c == nil {
+		return nil
+	}
+	err := c.limiter.handshakes.awaitTurn(c.getHost(), c.aborted)
+	c.hasHandshakeTurn.Store(err == nil)
+	return err
+}
+
 // BeginRequest marks the connection as busy until EndRequest, and moves it up to class. owner is a comparable
 // identity of the caller, or nil for its host. After an error, which means that class is full, the request has not begun.
 // Both methods do nothing on a nil connection.
@@ -52,6 +68,9 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	c.requestCount.Add(1)
 	if c.getClass() >= class {
 		return nil
+	}
+	if c.hasHandshakeTurn.Swap(false) {
+		c.limiter.handshakes.refundTurn()
 	}
 	if owner == nil {
 		owner = c.getHost()
@@ -120,6 +139,7 @@ func (c *Connection) Close() error {
 func (c *Connection) Abort() {
 	if c != nil {
 		_ = c.TCPConn.Close() // It fails only if the server has closed it too.
+		c.abortOnce.Do(func() { close(c.aborted) })
 	}
 }
 

@@ -9,6 +9,7 @@ package connlimit
 import (
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -62,6 +63,7 @@ type Limiter struct {
 	gracePeriod time.Duration
 	// handshakePeriod replaces it from a connection's first byte until EndHandshake. handshakePeriod >= gracePeriod.
 	handshakePeriod time.Duration
+	handshakes      *handshakeLimiter
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
@@ -71,6 +73,7 @@ type Limiter struct {
 func New(limits [ClassCount]int) *Limiter {
 	l := &Limiter{origin: time.Now(), gracePeriod: maxBacklogDelay * time.Duration(min(limits[Unauthenticated], listenBacklog)) / listenBacklog}
 	l.handshakePeriod = max(l.gracePeriod, minHandshakePeriod)
+	l.handshakes = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	for class, limit := range limits {
 		l.classes[class] = classState{Stats: Stats{Limit: limit}, owners: map[any]connectionSet{}}
 	}
@@ -101,7 +104,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &Connection{TCPConn: socket, limiter: l.limiter}
+	accepted := &Connection{TCPConn: socket, limiter: l.limiter, aborted: make(chan struct{})}
 	for delay := l.limiter.admitNew(accepted); delay > 0; delay = l.limiter.admitNew(accepted) {
 		time.Sleep(min(delay, time.Millisecond)) // A handshake that completes makes room earlier.
 	}

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	// minReservedDescriptors covers the Raft log, which has two for each segment, used or spare, and the outgoing connections of a small cluster.
-	minReservedDescriptors = 128
-	minDescriptorLimit     = 2 * minReservedDescriptors
+	// logDescriptors covers two for each segment of the Raft log: the 64 that a slow follower can hold, and 16 until the next truncation.
+	logDescriptors = 2 * (64 + 16)
+	// minReservedDescriptors adds the listeners, locks and pipes, and the outgoing connections of a small cluster.
+	minReservedDescriptors = logDescriptors + 64
+	// minEngineDescriptors leaves Pebble, which gets two thirds, the 64 tables and 10 other files that it opens whatever its limit is.
+	minEngineDescriptors = 112
+	minDescriptorLimit   = 512
 	// memoryPerClientConnection keeps idle connections, of up to about 64 KiB each, within the Go heap's half of --memory.
 	memoryPerClientConnection = 256 << 10
 )
@@ -38,11 +42,13 @@ func readDescriptorLimit() (int, error) {
 }
 
 func planDescriptors(descriptorLimit int, memory ByteSize) descriptorPlan {
-	share := (descriptorLimit - max(descriptorLimit/4, minReservedDescriptors)) / 3
+	assignedCount := descriptorLimit - max(descriptorLimit/4, minReservedDescriptors)
+	engineLimit := max(assignedCount/3, minEngineDescriptors)
+	share := (assignedCount - engineLimit) / 2
 	clientLimit := min(share, int(memory/memoryPerClientConnection))
 	return descriptorPlan{
 		totalLimit:       descriptorLimit,
-		engineFileLimit:  share,
+		engineFileLimit:  engineLimit,
 		connectionLimits: [...]int{connlimit.Unauthenticated: clientLimit / 2, connlimit.Client: clientLimit, connlimit.Peer: share / 2},
 	}
 }

@@ -32,6 +32,7 @@ func (p *process) loadCertificates() (err error) {
 	if p.certificates, err = certs.NewReloader(p.config.CertDirectory, getHost(p.endpoints.grpcAdvertised)); err != nil {
 		return fmt.Errorf("--cert-dir: %w", err)
 	}
+	p.certificates.AwaitHandshake = func(accepted net.Conn) error { return connlimit.FindConnection(accepted.LocalAddr()).AwaitHandshake() }
 	credentials := p.certificates.NewTransportCredentials()
 	p.dialOptions = append(p.dialOptions, grpc.WithTransportCredentials(credentials))
 	p.dialer.Credentials, p.credentials = credentials, credentials

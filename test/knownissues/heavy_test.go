@@ -38,10 +38,10 @@ func makePutCall(tenants []*client.Tenant, putsPerSecond rate.Limit, valueBytes 
 
 func TestDiskStallStopsNoOtherNodeAtTheMinimumOfOpenFiles(t *testing.T) {
 	skipUnlessHeavy(t)
-	f := startFixture(t, localcluster.Config{ShardCount: 1, DescriptorLimit: 256})
+	f := startFixture(t, localcluster.Config{ShardCount: 1, DescriptorLimit: 512})
 	harness.SetDiskStall(t, time.Hour, f.Nodes[2])
 	for _, node := range f.Nodes[:2] {
-		t.Cleanup(node.HoldIdleConnections(t.Context(), f.GetNodeCredentials(), 128))
+		t.Cleanup(node.HoldIdleConnections(t.Context(), f.GetNodeCredentials(), 512))
 	}
 	value := makeRandomBytes(1 << 20)
 	hasExited := func() bool { return !f.Nodes[0].IsRunning() || !f.Nodes[1].IsRunning() }
@@ -52,7 +52,8 @@ func TestDiskStallStopsNoOtherNodeAtTheMinimumOfOpenFiles(t *testing.T) {
 		}
 		_, _ = f.tenant.Get(ctx, fmt.Append(nil, rand.IntN(1000)))
 	}, func() bool { return hasExited() || putCount.Load() > 1500 })
-	require.NotContains(knownissue.ExpectFailure(t), f.Nodes[0].ReadLogTail()+f.Nodes[1].ReadLogTail(), "too many open files")
+	require.NotContains(t, f.Nodes[0].ReadLogTail()+f.Nodes[1].ReadLogTail(), "too many open files")
+	require.Greater(t, putCount.Load(), int64(1500), "the log has not reached its largest size")
 }
 
 func TestTenantTokenCannotBlockControlRequests(t *testing.T) {
@@ -100,7 +101,7 @@ func TestHandshakesWithoutATokenLeaveHalfTheThroughput(t *testing.T) {
 		return putCount.Load()
 	}
 	baseline := countPuts(0)
-	require.GreaterOrEqual(knownissue.ExpectFailure(t), countPuts(256), baseline/2)
+	require.GreaterOrEqual(t, countPuts(256), baseline/2)
 }
 
 func TestCatchUpAfterADiskStallStaysWithinMemory(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"github.com/driftproof/driftproof/test/harness"
 )
 
-const descriptorLimit = 384
+const descriptorLimit, idleConnectionCount = 512, 768
 
 func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.Credentials, name string) auth.Credentials {
 	_, err := admin.CreateTenant(makeContext(t), name)
@@ -74,7 +74,7 @@ func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
 				leaking.TLS.CurvePreferences = []tls.CurveID{tls.CurveP256}
 			}
 			for _, node := range cluster.Nodes {
-				t.Cleanup(node.HoldIdleConnections(t.Context(), leaking, 2*descriptorLimit))
+				t.Cleanup(node.HoldIdleConnections(t.Context(), leaking, idleConnectionCount))
 			}
 			requireService(t, cluster, healthy, cluster.Nodes)
 

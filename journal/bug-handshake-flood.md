@@ -1,0 +1,20 @@
+# TLS handshakes without a token starved a node
+
+**Found by** the developers, whose test of idle connections it slowed.
+
+**Symptom.** Beside 256 callers that repeated handshakes, a node with one core served less than half of its puts.
+
+**Cause.** Connections were limited in number, but each could cost a key exchange and a signature, about 1.4 ms on a busy machine, and close at once.
+
+**Fix.** After the client's first message, a handshake waits for a turn, of which there are 64 a second for each core. The first authenticated request returns the turn,
+so clients that open a connection for each request are not limited. Addresses take turns. Within one, the oldest and the newest waiter alternate:
+first-in, first-out alone makes every client behind a shared address time out. An evicted connection leaves the queue.
+
+**Tests.** `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestOnlyHandshakesWithoutAnAuthenticatedRequestCount`, and `TestHandshakesWithoutATokenLeaveHalfTheThroughput` with `-heavy`.
+
+**Failed attempt.** 200 a second left a third of the throughput, on a machine with a load average of 130.
+
+**Cost.** Under a flood with more connections than the `unauthenticated` limit, the kernel's backlog drains more slowly, which delays new connections from every address.
+
+**Left.** A caller with a valid token can still repeat handshakes without limit. So can the flood of `TestIdleConnectionsBeyondTheDescriptorLimitStopNoService/with_token`,
+which keeps its long deadlines: with the original ones it failed on that machine.
