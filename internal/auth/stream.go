@@ -50,6 +50,7 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		case request.Operation == wire.Operation_OPERATION_TOKEN, request.Operation == wire.Operation_OPERATION_TOKEN_SYNC:
 			go func() { respond(g.authenticator.handleRequest(g.ctx, g.principal, request).WithID(request.Id)) }()
 		case g.view != nil && request.Operation == wire.Operation_OPERATION_DIRECTORY:
+			g.view.restrictDirectoryRequest(request)
 			g.submit([]*wire.Request{request}, filterValue(respond, g.view.filterDirectory))
 		case g.principal.token != nil && request.Operation == wire.Operation_OPERATION_CONTROL:
 			if respond, isAdmitted := g.admitControl(request, respond); isAdmitted {

@@ -56,19 +56,28 @@ func (v *tenantView) filterRoutes(respond func(*wire.Response)) func(*wire.Respo
 	}
 }
 
-// filterValue replaces each successful response with the result of filter on its value.
-func filterValue(respond func(*wire.Response), filter func(value []byte) *wire.Response) func(*wire.Response) {
+// filterValue replaces each successful response with the result of filter.
+func filterValue(respond func(*wire.Response), filter func(*wire.Response) *wire.Response) func(*wire.Response) {
 	return func(response *wire.Response) {
 		if response.Code == wire.Code_CODE_OK {
-			response = filter(response.Value).WithID(response.Id)
+			response = filter(response).WithID(response.Id)
 		}
 		respond(response)
 	}
 }
 
-func (v *tenantView) filterDirectory(value []byte) *wire.Response {
+// restrictDirectoryRequest selects the tenant's keys, so that the page's resume key is one of them.
+func (v *tenantView) restrictDirectoryRequest(request *wire.Request) {
+	span := v.span.Intersect(keyspace.Span{Start: request.Key, End: request.EndKey})
+	if v.tenant == nil || span.IsEmpty() {
+		span = keyspace.TenantSpan(keyspace.CatalogTenant)
+	}
+	request.Key, request.EndKey = span.Start, span.End
+}
+
+func (v *tenantView) filterDirectory(page *wire.Response) *wire.Response {
 	directory := &wire.Directory{}
-	if err := directory.UnmarshalVT(value); err != nil {
+	if err := directory.UnmarshalVT(page.Value); err != nil {
 		return wire.ErrorResponse(err)
 	}
 	visible := &wire.Directory{ClusterId: directory.ClusterId}
@@ -83,13 +92,13 @@ func (v *tenantView) filterDirectory(value []byte) *wire.Response {
 	for _, node := range directory.Nodes {
 		visible.Nodes = append(visible.Nodes, &wire.Node{Id: node.Id, Address: node.Address, Zone: node.Zone, StartCount: node.StartCount})
 	}
-	return wire.EncodeResult(visible, nil)
+	return &wire.Response{Value: wire.Marshal(visible), ResumeKey: page.ResumeKey}
 }
 
 // filterResolution hides whether an earlier or a later tenant has the same name.
-func (v *tenantView) filterResolution(value []byte) *wire.Response {
+func (v *tenantView) filterResolution(encoded *wire.Response) *wire.Response {
 	response := &wire.ControlResponse{}
-	if err := response.UnmarshalVT(value); err != nil {
+	if err := response.UnmarshalVT(encoded.Value); err != nil {
 		return wire.ErrorResponse(err)
 	}
 	if response.Tenant.GetId() != v.tenant.Id {

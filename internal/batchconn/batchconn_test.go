@@ -143,7 +143,7 @@ func TestUnansweredCallExpiresWithoutContextDeadline(t *testing.T) {
 	pool, address := startPool(t, newDefaultHandler(holdRequests(make(chan heldRequest, 1))))
 	// The timeout exceeds the silence limit, so only answered pings keep the call from failing as silent.
 	_, err := pool.Call(context.Background(), address, &wire.Request{Operation: wire.Operation_OPERATION_GET, TimeoutMs: 600})
-	require.ErrorIs(t, err, errExpired)
+	require.ErrorIs(t, err, router.ErrExpired)
 	require.NotErrorIs(t, err, router.ErrNotSent)
 }
 

@@ -2,11 +2,11 @@ package batchconn
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/router"
 )
 
 // The watchdog measures time in its own ticks. A ticker drops the ticks that it could not
@@ -48,8 +48,6 @@ func (h *silenceHistory) record(silentTicks int) {
 }
 
 func (h *silenceHistory) getFailTicks() int { return max(failTicks-int(h.headroom), minFailTicks) }
-
-var errExpired = errors.New("no response arrived by the request's timeout")
 
 func countTicks(duration time.Duration) uint64 { return uint64(duration/tickInterval) + 1 }
 
@@ -96,7 +94,7 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	if c.tick%expiryScanTicks == 0 {
 		for id, pending := range c.calls {
 			if pending.expiryTick <= c.tick {
-				c.finishCall(id, callResult{err: fmt.Errorf("node at %s: %w", c.address, errExpired)})
+				c.finishCall(id, callResult{err: fmt.Errorf("node at %s: %w", c.address, router.ErrExpired)})
 			}
 		}
 	}

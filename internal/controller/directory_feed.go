@@ -16,6 +16,8 @@ const (
 	routeRate      = 100_000
 	minPageChanges = 100
 	maxPageChanges = 8192
+	// maxPageBytes is the size of routes at which a page ends.
+	maxPageBytes = 1 << 20
 )
 
 // directoryFeed tracks which nodes and routes a node's copy of the directory lacks.
@@ -46,8 +48,9 @@ func (f *directoryFeed) recordLoaded(storedAt hlc.Timestamp) {
 	f.loaded, f.storedAt = append(f.loaded, loadedDescriptor{storedAt: storedAt, sequence: f.routeChanges.sequence}), storedAt
 }
 
-// listPage returns the next changes after version, and the version that includes them.
-func (f *directoryFeed) listPage(version *wire.DirectoryVersion, now time.Time) ([]keyspace.NodeID, []keyspace.ShardID, *wire.DirectoryVersion) {
+// listPage returns the next changes after version, and the version that includes them. measureRoute returns a route's size.
+func (f *directoryFeed) listPage(version *wire.DirectoryVersion, now time.Time, measureRoute func(keyspace.ShardID) int,
+) ([]keyspace.NodeID, []keyspace.ShardID, *wire.DirectoryVersion) {
 	if version.GetEpoch() != f.epoch {
 		version = &wire.DirectoryVersion{StoredAt: version.GetStoredAt()}
 		// The node has the descriptors that were stored up to StoredAt, so a new controller sends only the later ones.
@@ -57,6 +60,11 @@ func (f *directoryFeed) listPage(version *wire.DirectoryVersion, now time.Time) 
 	}
 	nodeIDs, nodeSequence := f.nodeChanges.listAfter(version.NodeSequence, maxPageChanges)
 	shardIDs, routeSequence := f.routeChanges.listAfter(version.RouteSequence, min(minPageChanges+int(f.routeBudget.TokensAt(now)), maxPageChanges))
+	for count, byteCount := 0, 0; count < len(shardIDs); count++ {
+		if byteCount += measureRoute(shardIDs[count]); byteCount >= maxPageBytes {
+			shardIDs, routeSequence = f.routeChanges.listAfter(version.RouteSequence, count+1)
+		}
+	}
 	if len(shardIDs) > minPageChanges {
 		f.routeBudget.AllowN(now, len(shardIDs)-minPageChanges)
 	}

@@ -173,7 +173,12 @@ func (c *cluster) getSteadyReportInterval() time.Duration {
 
 // listDirectoryChanges returns one page of changes, or nil, and the version that includes it.
 func (c *cluster) listDirectoryChanges(version *wire.DirectoryVersion, now time.Time) (*wire.Directory, *wire.DirectoryVersion) {
-	nodeIDs, shardIDs, next := c.feed.listPage(version, now)
+	nodeIDs, shardIDs, next := c.feed.listPage(version, now, func(id keyspace.ShardID) int {
+		if shard := c.shardsByID[id]; shard != nil {
+			return shard.route.SizeVT()
+		}
+		return 0
+	})
 	if len(nodeIDs)+len(shardIDs) == 0 {
 		return nil, next
 	}

@@ -84,18 +84,22 @@ func listOverlapping(tree *routeTree, span keyspace.Span) (routes []*wire.Route)
 	if last, exists := tree.Max(); !exists || (len(last.route.Shard.EndKey) > 0 && bytes.Compare(last.route.Shard.EndKey, span.Start) <= 0) {
 		return nil
 	}
+	visitOverlapping(tree, span, func(route *wire.Route) bool {
+		routes = append(routes, route)
+		return true
+	})
+	return routes
+}
+
+// visitOverlapping passes the routes of listOverlapping to visit, until that returns false.
+func visitOverlapping(tree *routeTree, span keyspace.Span, visit func(*wire.Route) bool) {
 	start := span.Start
 	if first := findInTree(tree, start.Tenant(), start.UserKey()); first != nil {
 		start = first.Shard.StartKey
 	}
 	tree.AscendGreaterOrEqual(makeItem(start, nil), func(item routeItem) bool {
-		overlaps := item.route.Shard.Span().Overlaps(span)
-		if overlaps {
-			routes = append(routes, item.route)
-		}
-		return overlaps
+		return item.route.Shard.Span().Overlaps(span) && visit(item.route)
 	})
-	return routes
 }
 
 func (c *cache) findAddress(node keyspace.NodeID) (string, bool) {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ const (
 	minRefreshInterval = 25 * time.Millisecond
 	// staleRefreshInterval separates refreshes for requests whose route may be stale.
 	staleRefreshInterval = 500 * time.Millisecond
-	// directoryTimeout bounds one node's answer.
+	// directoryTimeout is the shortest timeout for one page.
 	directoryTimeout = 2 * time.Second
 	// maxRefreshAttempts is the most nodes that one refresh asks.
 	maxRefreshAttempts = 4
@@ -41,8 +42,9 @@ type refresh struct {
 type refresher struct {
 	config Config
 	cache  *cache
-	// nextIndex selects the address to ask. Only the running refresh uses it.
+	// nextIndex selects the address to ask, and timeout bounds a page. Only the running refresh uses them.
 	nextIndex uint64
+	timeout   time.Duration
 	// period is a time.Duration that follows the size of the last directory. It is 0 after a failure.
 	period atomic.Int64
 
@@ -54,7 +56,7 @@ type refresher struct {
 
 func newRefresher(config Config, cache *cache) *refresher {
 	config.Seeds = slices.Clone(config.Seeds)
-	return &refresher{config: config, cache: cache, nextIndex: config.Runtime.Uint64()}
+	return &refresher{config: config, cache: cache, nextIndex: config.Runtime.Uint64(), timeout: directoryTimeout}
 }
 
 // RefreshPeriodically fetches the directory until ctx is done, so that a router without requests
@@ -130,21 +132,40 @@ func (r *refresher) fetchFromAnyNode() error {
 	return err
 }
 
+// fetchDirectory merges each page as it arrives.
 func (r *refresher) fetchDirectory(address string) error {
+	for start, byteCount := []byte(nil), 0; ; {
+		response, err := r.fetchPage(address, start)
+		if err != nil {
+			return err
+		}
+		directory := &wire.Directory{}
+		if err := directory.UnmarshalVT(response.Value); err != nil {
+			return fmt.Errorf("decoding the directory: %w", err)
+		}
+		byteCount += len(response.Value)
+		r.period.Store(int64(max(time.Duration(len(directory.Nodes))*refreshPeriodPerNode, time.Duration(byteCount)*time.Second/refreshBytesPerSecond)))
+		if err := r.cache.mergeDirectory(directory); err != nil || bytes.Compare(response.ResumeKey, start) <= 0 {
+			return err
+		}
+		start = response.ResumeKey
+	}
+}
+
+// fetchPage doubles the timeout if a live node has exceeded it, as on a slow link, until a page is fast again.
+func (r *refresher) fetchPage(address string, start []byte) (*wire.Response, error) {
+	startedAt := r.config.Runtime.Now()
 	response, err := r.config.Caller.Call(context.Background(), address, &wire.Request{
-		Operation: wire.Operation_OPERATION_DIRECTORY,
-		TimeoutMs: uint32(directoryTimeout.Milliseconds()),
+		Operation: wire.Operation_OPERATION_DIRECTORY, Key: start, Limit: DirectoryPageBytes, TimeoutMs: uint32(r.timeout.Milliseconds()),
 	})
+	if errors.Is(err, ErrExpired) {
+		r.timeout = min(2*r.timeout, wire.MaxAttemptTimeout)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := response.Err(); err != nil {
-		return err
+	if len(start) == 0 && r.config.Runtime.Now().Sub(startedAt) < directoryTimeout/2 { // A later page may be short.
+		r.timeout = directoryTimeout
 	}
-	directory := &wire.Directory{}
-	if err := directory.UnmarshalVT(response.Value); err != nil {
-		return fmt.Errorf("decoding the directory: %w", err)
-	}
-	r.period.Store(int64(max(time.Duration(len(directory.Nodes))*refreshPeriodPerNode, time.Duration(len(response.Value))*time.Second/refreshBytesPerSecond)))
-	return r.cache.mergeDirectory(directory)
+	return response, response.Err()
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -25,4 +28,35 @@ func TestPeriodicRefreshSlowsWithTheClusterSize(t *testing.T) {
 			require.InDelta(t, 35, caller.directoryCount, 5, "each wait is 75 to 100 percent of the period")
 		})
 	}
+}
+
+// pagingCaller serves the directory of node over a link that needs pageDuration for a page.
+type pagingCaller struct {
+	node         *Router
+	pageDuration time.Duration
+	pageCount    int
+}
+
+func (c *pagingCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
+	time.Sleep(min(c.pageDuration, request.GetTimeout()))
+	if c.pageDuration > request.GetTimeout() {
+		return nil, ErrExpired
+	}
+	c.pageCount++
+	page, resumeKey := c.node.ExportDirectoryPage(keyspace.FullSpan().Intersect(keyspace.Span{Start: request.Key}), int(request.Limit))
+	return &wire.Response{Value: wire.Marshal(page), ResumeKey: resumeKey}, nil
+}
+
+func TestLargeDirectoryArrivesInPagesOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := newTestRouter(nil)
+		for index := range uint64(300) {
+			node.Learn(makeDirectory(makeRoute(3+index, 2, fmt.Sprintf("%04096d", index), fmt.Sprintf("%04096d", index+1), 1, 1)))
+		}
+		caller := &pagingCaller{node: node, pageDuration: 3 * directoryTimeout}
+		router := New(Config{Caller: caller, Runtime: task.System{}, Seeds: []string{"n1"}})
+		require.NoError(t, router.Refresh(withTimeout(t, time.Minute)))
+		require.Equal(t, 3, caller.pageCount)
+		require.Equal(t, wire.Marshal(node.Directory()), wire.Marshal(router.Directory()))
+	})
 }

@@ -21,6 +21,9 @@ var ErrNotSent = errors.New("request was not sent")
 // ErrClosed marks a Caller error that no retry can cure.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrExpired marks a Caller error at the request's timeout, from a node that has not been silent.
+var ErrExpired = errors.New("no response arrived by the request's timeout")
+
 // Caller exchanges one request for one response. It is safe for concurrent use.
 type Caller interface {
 	// Call returns when ctx is done and, because ctx may have no deadline, shortly after

@@ -60,7 +60,8 @@ const (
 	Operation_OPERATION_CHECKSUM Operation = 11
 	// To the catalog's leader, which passes it to its controller. value: ControlRequest -> value: ControlResponse.
 	Operation_OPERATION_CONTROL Operation = 12
-	// To any node. -> value: Directory.
+	// To any node. key, end_key, limit -> value: Directory, resume_key. These keys include the tenant's prefix. The routes
+	// are the catalog's and those that overlap the keys, in pages unless limit is 0. Cluster version 2 returns all routes.
 	Operation_OPERATION_DIRECTORY Operation = 13
 	// To any node, answered at once: shows that the process is running.
 	Operation_OPERATION_PING Operation = 14

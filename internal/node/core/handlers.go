@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -71,31 +69,4 @@ func (c *incarnation) scanAppliedCatalog(request *wire.Request) *wire.Response {
 		return wire.ErrorResponse(err)
 	}
 	return &wire.Response{Items: items, ResumeKey: resumeKey}
-}
-
-// directoryLifetime is how long one encoding of the directory answers all requests.
-const directoryLifetime = 100 * time.Millisecond
-
-// directoryCache makes the cost of encoding the directory independent of the number of clients.
-type directoryCache struct {
-	mutex sync.Mutex
-	// value is shared by responses, and never modified.
-	value     []byte
-	expiresAt time.Time
-}
-
-func (c *incarnation) encodeDirectory(*wire.Request) *wire.Response {
-	n, cache := c.node, &c.directoryCache
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if n.config.Runtime.Now().Before(cache.expiresAt) {
-		return &wire.Response{Value: cache.value}
-	}
-	local := &wire.Directory{}
-	for _, replica := range c.store.ListReplicas() {
-		local.Routes = append(local.Routes, replica.Route)
-	}
-	n.router.Learn(local)
-	cache.value, cache.expiresAt = wire.Marshal(n.router.Directory()), n.config.Runtime.Now().Add(directoryLifetime)
-	return &wire.Response{Value: cache.value}
 }

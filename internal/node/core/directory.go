@@ -1,0 +1,62 @@
+package core
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// directoryLifetime is how long one encoding of the directory's first page answers all requests.
+const directoryLifetime = 100 * time.Millisecond
+
+// directoryCache makes the cost of encoding the first page independent of the number of clients.
+type directoryCache struct {
+	mutex sync.Mutex
+	// firstPages is by the page's size limit.
+	firstPages map[int]directoryPage
+	expiresAt  time.Time
+}
+
+// directoryPage is shared by responses, and never modified.
+type directoryPage struct{ value, resumeKey []byte }
+
+func (c *incarnation) encodeDirectory(request *wire.Request) *wire.Response {
+	if length := len(request.Key); length > 0 && length < keyspace.PrefixBytes {
+		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "the directory's start key has %d bytes, expected 0 or at least %d", length, keyspace.PrefixBytes)
+	}
+	limitBytes := router.DirectoryPageBytes
+	if request.Limit == 0 { // A client of cluster version 2 reads only one page.
+		limitBytes = math.MaxInt
+	}
+	page := c.getDirectoryPage(keyspace.Span{Start: request.Key, End: request.EndKey}, limitBytes)
+	return &wire.Response{Value: page.value, ResumeKey: page.resumeKey}
+}
+
+// getDirectoryPage takes a span whose Start may be empty.
+func (c *incarnation) getDirectoryPage(span keyspace.Span, limitBytes int) directoryPage {
+	n, cache := c.node, &c.directoryCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if !n.config.Runtime.Now().Before(cache.expiresAt) {
+		local := &wire.Directory{}
+		for _, replica := range c.store.ListReplicas() {
+			local.Routes = append(local.Routes, replica.Route)
+		}
+		n.router.Learn(local)
+		cache.firstPages, cache.expiresAt = map[int]directoryPage{}, n.config.Runtime.Now().Add(directoryLifetime)
+	}
+	isFirstPage := len(span.Start) == 0 && len(span.End) == 0
+	if page, isCached := cache.firstPages[limitBytes]; isCached && isFirstPage {
+		return page
+	}
+	directory, resumeKey := n.router.ExportDirectoryPage(keyspace.FullSpan().Intersect(span), limitBytes)
+	page := directoryPage{value: wire.Marshal(directory), resumeKey: resumeKey}
+	if isFirstPage {
+		cache.firstPages[limitBytes] = page
+	}
+	return page
+}
