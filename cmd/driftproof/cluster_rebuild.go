@@ -71,9 +71,12 @@ func formatRebuild(document rebuildDocument, nodeIDs []uint64) table {
 		if len(shard.Tenants) > maxListedCount {
 			tenants += fmt.Sprintf(" and %d more, which --output json lists", len(shard.Tenants)-maxListedCount)
 		}
-		if shard.FormerID == 0 {
+		switch {
+		case shard.FormerID == 0:
 			rows.addRow("none", shard.NodeID, "all keys", tenants)
-		} else {
+		case shard.CompleteUntil.UnixMilli() == 0: // The survivor has applied no write.
+			rows.addRow(shard.FormerID, shard.NodeID, "all keys", tenants)
+		default:
 			rows.addRow(shard.FormerID, shard.NodeID, "writes after "+shard.CompleteUntil.Time().UTC().Format(time.RFC3339Nano), tenants)
 		}
 	}

@@ -68,3 +68,12 @@ func checkIssuedTimestamp(r *history.Record, timestamp hlc.Timestamp, completed 
 			timestamp, timestamp.Sub(r.Invoked.Timestamp()), bound), r)
 	}
 }
+
+// checkReportedTimestamps checks a created_at, deleted_at, watermark or safe point against real time. It may be older than r, so it has no lower bound.
+func checkReportedTimestamps(r *history.Record, options *Options, found *results) {
+	timestamp, bound := max(r.Timestamp, r.SafePoint), options.computeClockBound()
+	if r.IsServed() && timestamp.UnixMilli() > r.Returned.Add(bound).Timestamp().UnixMilli() {
+		found.violate(ClockBound, fmt.Sprintf("a %s reported timestamp %d, which is %s ahead of its return; the bound is %s",
+			r.Kind, timestamp, timestamp.Sub(r.Returned.Timestamp()), bound), r)
+	}
+}

@@ -134,6 +134,16 @@ func TestWriteRules(t *testing.T) {
 			put.Timestamp = put.Timestamp.Add(1751 * time.Millisecond)
 			return func() { put.Timestamp = put.Timestamp.Add(time.Millisecond) }
 		}},
+		{"created_at is ahead of real time", []Promise{ClockBound}, func(b *builder) func() {
+			creation := b.records[0]
+			creation.Timestamp = creation.Timestamp.Add(1751 * time.Millisecond)
+			return func() { creation.Timestamp = creation.Timestamp.Add(time.Millisecond) }
+		}},
+		{"safe point is ahead of real time", []Promise{ClockBound}, func(b *builder) func() {
+			observation := b.observeWatermark(0)
+			observation.SafePoint = observation.Invoked.Add(1751 * time.Millisecond).Timestamp()
+			return func() { observation.SafePoint = observation.SafePoint.Add(time.Millisecond) }
+		}},
 		{"timestamp is behind real time", []Promise{ClockBound}, func(b *builder) func() {
 			b.advance(time.Minute)
 			put := b.put("a")

@@ -70,6 +70,7 @@ func (t *tenant) checkAll(snapshots *snapshotIndex) {
 
 	for _, r := range t.records {
 		if !r.Kind.IsWrite() && !r.Kind.IsRead() && r.Kind != history.KindCreateSnapshot {
+			checkReportedTimestamps(r, t.options, &t.results)
 			continue
 		}
 		switch {

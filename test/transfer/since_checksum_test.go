@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 )
 
@@ -42,4 +45,22 @@ func TestExportSinceDetectsARollback(t *testing.T) {
 	require.Contains(t, f.requireFailure(changes, "import", "-t", "acme", "-"), "truncated")
 	require.Contains(t, f.requireFailure("", "export-all", t.TempDir(), "--since", since, "--since-checksum", manifest.Checksum.String()),
 		"start again with a full export")
+}
+
+// The consumer holds the value that the rollback has undone, so the scan must fail or correct it.
+func TestScanSinceDetectsARollback(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{})
+	tenant := f.createTenant("acme", "key", "first")
+	rollBack := f.copyDataDirectories()
+	since := f.put(tenant, "key", "second")
+	rollBack()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	restored, err := tenant.Get(ctx, []byte("key"))
+	require.NoError(t, err)
+	require.Equal(t, "first", string(restored.Value))
+	page, err := tenant.ScanPage(ctx, client.ScanQuery{Since: since})
+	require.NotErrorIs(t, err, client.ErrUnavailable)
+	require.True(knownissue.ExpectFailure(t), err != nil || len(page.Items) > 0, "the scan reports no change")
 }
