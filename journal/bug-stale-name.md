@@ -13,4 +13,8 @@ A request that has been retried for 200 ms refreshes the name in the background,
 
 **Tests.** `TestStaleNameReachesTheSuccessorWithoutTheCatalog` in `internal/kv`. `TestUnavailablePredecessorDoesNotBlockItsName` now requires the first request to succeed.
 
-**Cost.** A request that meets a fence reads the catalog once more. A node refreshes at most two names a second, so with many slow tenants a first request can still fail.
+**Cost.** A request that meets a fence reads the catalog once more.
+
+**The rest.** A node refreshed at most two names a second, so a first request still failed while the shard blocked many tenants. A request that has been
+retried for 1 s now refreshes its own name, 16 names at a time. `TestUnavailablePredecessorsDoNotBlockManyNames` shows it with 100 names.
+During a shard's outage, that costs the catalog one read a second for each node and blocked name.

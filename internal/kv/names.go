@@ -20,6 +20,7 @@ const maxCachedNames = 1 << 17
 type nameCache struct {
 	mutex   sync.RWMutex
 	tenants map[string]TenantInfo
+	blocked blockedNames
 }
 
 // find returns the zero TenantInfo for an unknown name.
@@ -108,8 +109,12 @@ func (t *Tenant) sendByName(ctx context.Context, known TenantInfo, send func(con
 	for {
 		isReplaced := func() bool { return t.findKnown().CreatedAt > known.CreatedAt }
 		// A deleted tenant's shard that is unavailable reports no fence.
-		response := send(router.WithRetryCheck(ctx, func() bool {
-			t.startRevalidation()
+		response := send(router.WithRetryCheck(ctx, func(elapsed time.Duration) bool {
+			if elapsed < blockedRequestDelay {
+				t.startRevalidation()
+			} else {
+				t.startBlockedRevalidation()
+			}
 			return isReplaced()
 		}), known)
 		switch code := response.GetCode(); {
@@ -137,9 +142,54 @@ func (t *Tenant) startRevalidation() {
 	name := strings.Clone(t.name) // The original may alias the request's buffer.
 	db.runtime.Go(func() {
 		defer db.isRevalidating.Store(false)
-		ctx, cancel := db.runtime.WithTimeout(context.Background(), wire.DefaultTimeout)
-		defer cancel()
-		db.NewSession(0).Tenant(name, 0).loadName(ctx) // After a failure, the next refusal starts another refresh.
-		_ = db.runtime.Sleep(ctx, maxResolutionWait)
+		db.revalidateName(name)
+		_ = db.runtime.Sleep(context.Background(), maxResolutionWait)
+	})
+}
+
+func (db *DB) revalidateName(name string) {
+	ctx, cancel := db.runtime.WithTimeout(context.Background(), wire.DefaultTimeout)
+	defer cancel()
+	db.NewSession(0).Tenant(name, 0).loadName(ctx) // After a failure, the next refusal starts another refresh.
+}
+
+const (
+	// A request is blocked once it has been retried for blockedRequestDelay, which is longer than a failover.
+	blockedRequestDelay = time.Second
+	// At most maxBlockedRevalidations run at once, and those of one name are blockedRevalidationInterval apart.
+	maxBlockedRevalidations     = 16
+	blockedRevalidationInterval = time.Second
+)
+
+// blockedNames holds the names that startBlockedRevalidation has recently refreshed.
+type blockedNames struct {
+	mutex        sync.Mutex
+	isRecent     map[string]bool
+	runningCount int
+}
+
+// startBlockedRevalidation is startRevalidation for a blocked request. An unavailable shard blocks many tenants, and each name needs its turn.
+func (t *Tenant) startBlockedRevalidation() {
+	db, table := t.session.db, &t.session.db.names.blocked
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.isRecent[t.name] || table.runningCount == maxBlockedRevalidations {
+		return
+	}
+	if table.isRecent == nil {
+		table.isRecent = map[string]bool{}
+	}
+	name := strings.Clone(t.name) // As in startRevalidation.
+	table.isRecent[name] = true
+	table.runningCount++
+	db.runtime.Go(func() {
+		db.revalidateName(name)
+		table.mutex.Lock()
+		table.runningCount--
+		table.mutex.Unlock()
+		_ = db.runtime.Sleep(context.Background(), blockedRevalidationInterval)
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		delete(table.isRecent, name)
 	})
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/router"
@@ -99,6 +101,38 @@ func TestUnavailablePredecessorDoesNotBlockItsName(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func TestUnavailablePredecessorsDoNotBlockManyNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nameCount = 100
+		cluster := newFakeCluster()
+		admin, stale := cluster.newSession(), cluster.newSession()
+		isPredecessor := map[uint64]bool{}
+		for index := range nameCount {
+			predecessor := createTenant(t, stale, fmt.Sprint("tenant-", index))
+			_, err := admin.DeleteTenant(t.Context(), predecessor.Name, predecessor.ID)
+			require.NoError(t, err)
+			createTenant(t, admin, predecessor.Name)
+			isPredecessor[uint64(predecessor.ID)] = true
+		}
+		cluster.intercept = func(request *wire.Request) *wire.Response {
+			if isPredecessor[request.TenantId] {
+				return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the shard has no majority")
+			}
+			return nil
+		}
+		var writes errgroup.Group
+		for index := range nameCount {
+			writes.Go(func() error {
+				_, err := stale.Tenant(fmt.Sprint("tenant-", index), 0).Write(t.Context(), Write{Key: []byte("key")})
+				return err
+			})
+		}
+		err := writes.Wait()
+		time.Sleep(wire.DefaultTimeout)
+		require.NoError(t, err)
+	})
 }
 
 func TestRefusalsDoNotFloodTheCatalog(t *testing.T) {

@@ -12,7 +12,7 @@ type retryCheckKey struct{}
 
 // WithRetryCheck makes a slow request under the returned context call isObsolete between its attempts, and fail as at
 // its deadline if that is true. A write with an unresolved attempt continues, since only its shard can tell its outcome.
-func WithRetryCheck(ctx context.Context, isObsolete func() bool) context.Context {
+func WithRetryCheck(ctx context.Context, isObsolete func(elapsed time.Duration) bool) context.Context {
 	return context.WithValue(ctx, retryCheckKey{}, isObsolete)
 }
 
@@ -20,6 +20,6 @@ func (d *delivery) isObsolete(ctx context.Context) bool {
 	if d.now.Sub(d.startedAt) < retryCheckDelay || (d.isUnresolved && d.class != classReadOnly) {
 		return false
 	}
-	isObsolete, _ := ctx.Value(retryCheckKey{}).(func() bool)
-	return isObsolete != nil && isObsolete()
+	isObsolete, _ := ctx.Value(retryCheckKey{}).(func(time.Duration) bool)
+	return isObsolete != nil && isObsolete(d.now.Sub(d.startedAt))
 }
