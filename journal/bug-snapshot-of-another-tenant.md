@@ -15,3 +15,5 @@ A stored record with two IDs is listed and released under the one that it holds.
 
 **Cost.** A snapshot with `at` through a Go handle takes one more catalog read. A snapshot of a predecessor is no longer listed or released through the successor.
 An older CLI or node gets `tenant_not_found` for such a snapshot by name.
+A later run with nodes of `457dfda` and of this build found no other case: the refusal needs an old sender, a new catalog leader, and an `at` in a predecessor's lifetime.
+The old sender names the successor's ID, which the catalog cannot tell from a pinned request, so the refusal stays.
