@@ -8,6 +8,7 @@ A page of the controller's feed to the nodes was bounded in routes, and not in b
 **Fix.** The directory and the feed have pages of 1 MiB, and the list of shards has pages of 16 MiB. A page continues at a key, so a tenant's token asks only for its own
 keys, and learns no other. The timeout of a directory page doubles after a live node has exceeded it, because a fixed 2 s never sufficed on a slow link.
 
-**Tests.** `TestClientConnectsWithADirectoryAbove64MiB`, `TestLargeDirectoryArrivesInPagesOverASlowLink`, `TestDirectoryPagesResumeOnlyAtTheTokensOwnKeys` and `TestFeedPagesAreBoundedInBytes`.
+**Tests.** `TestClientConnectsWithADirectoryAbove64MiB`, `TestLargeDirectoryArrivesInPagesOverASlowLink`, `TestDirectoryPagesResumeOnlyAtTheTokensOwnKeys`,
+`TestListOfShardsJoinsItsPagesAcrossAMerge` and `TestFeedPagesAreBoundedInBytes`.
 
 **Cost.** `Connect` makes one round trip for each MiB. A list of shards above 16 MiB is not from one instant. A client of `457dfda` still asks for a single page.

@@ -41,7 +41,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 	case *wire.ControlRequest_ListShards:
 		s.awaitFirstReports(ctx)
 		directory, loads := s.cluster.getDirectory(true)
-		return &wire.ControlResponse{Directory: directory, ShardLoads: loads}, s.checkLeadership(ctx)
+		return operation.ListShards.SelectPage(directory, loads), s.checkLeadership(ctx)
 	case *wire.ControlRequest_SplitShard:
 		route, err := s.splitShard(ctx, operation.SplitShard)
 		return &wire.ControlResponse{Directory: &wire.Directory{Routes: []*wire.Route{route}}}, err

@@ -55,9 +55,7 @@ func (c ShardCheck) IsComplete() bool {
 func (s *Session) CheckReplicas(ctx context.Context, timeout time.Duration) ([]ShardCheck, error) {
 	listCtx, cancel := s.db.runtime.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := s.db.router.Control(listCtx, &wire.ControlRequest{
-		Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}},
-	})
+	response, err := s.db.router.ListShards(listCtx)
 	if err != nil {
 		return nil, err
 	}

@@ -17,9 +17,7 @@ func (s *Session) SetNodeMode(ctx context.Context, node keyspace.NodeID, mode *w
 
 // ListShards returns the controller's routes in key order, the catalog's first, and the load of each.
 func (s *Session) ListShards(ctx context.Context) ([]*wire.Route, []*wire.ShardLoad, error) {
-	response, err := s.db.router.Control(ctx, &wire.ControlRequest{
-		Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}},
-	})
+	response, err := s.db.router.ListShards(ctx)
 	return response.GetDirectory().GetRoutes(), response.GetShardLoads(), err
 }
 

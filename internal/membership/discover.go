@@ -17,7 +17,8 @@ const (
 	// maxDiscoverInterval replaces maxPollInterval in Discover, where 600 nodes saturated their seeds.
 	// Init calls every founder, so it adds no delay.
 	maxDiscoverInterval = 16 * time.Second
-	joinTimeout         = 5 * time.Second
+	// joinTimeout doubles, up to wire.MaxAttemptTimeout, after each request that the controller has not finished in time.
+	joinTimeout = 5 * time.Second
 )
 
 // decision is the cluster that an uninitialized node has found or created.
@@ -144,10 +145,13 @@ func (m *Member) recordCaller(request *wire.Announcement) (contacts, initiators 
 // Join returns once the identity has a node ID, which it asks the controller for. Discover must have
 // returned. An error other than ctx's is permanent.
 func (m *Member) Join(ctx context.Context) error {
-	storage := m.config.Storage
+	storage, timeout := m.config.Storage, joinTimeout
 	for interval := minPollInterval; storage.Identity().NodeId == 0; interval = min(2*interval, maxPollInterval) {
-		response, err := m.requestJoin(ctx)
+		response, err := m.requestJoin(ctx, timeout)
 		m.recordJoinResult(err)
+		if wire.CodeOf(err) == wire.Code_CODE_OUTCOME_UNKNOWN {
+			timeout = min(2*timeout, wire.MaxAttemptTimeout)
+		}
 		if err == nil {
 			if err := storage.SaveClusterVersion(response.ClusterVersion.GetState()); err != nil {
 				return fmt.Errorf("save the cluster version: %w", err)
@@ -193,8 +197,8 @@ func (m *Member) GetJoinRefusal() error {
 	return m.joinRefusal
 }
 
-func (m *Member) requestJoin(ctx context.Context) (*wire.ControlResponse, error) {
-	ctx, cancel := m.config.Runtime.WithTimeout(ctx, joinTimeout)
+func (m *Member) requestJoin(ctx context.Context, timeout time.Duration) (*wire.ControlResponse, error) {
+	ctx, cancel := m.config.Runtime.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := m.config.Router.Control(ctx, &wire.ControlRequest{
 		Operation: &wire.ControlRequest_Join{Join: &wire.JoinRequest{Node: m.DescribeSelf()}},

@@ -35,6 +35,18 @@ func requireJoined(t *testing.T, node, member *testNode) {
 	require.Nil(t, identity.Plan)
 }
 
+func TestNodeJoinsThroughASlowController(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		network.joinDuration = 12 * time.Second
+		founder := network.startEmpty("n0:1")
+		_, err := founder.runInit(0)
+		require.NoError(t, err)
+		joining := network.startEmpty("n1:1", founder.address)
+		time.Sleep(2 * time.Minute)
+		requireJoined(t, joining, founder)
+	})
+}
+
 func TestInitFindsNodesTransitively(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		nodes := []*testNode{network.startEmpty("n0:1")}

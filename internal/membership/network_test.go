@@ -30,6 +30,8 @@ var noUnsyncedData = vfs.CrashCloneCfg{}
 // testNetwork connects members in memory, on the fake clock of package synctest, and plays the controller.
 type testNetwork struct {
 	t *testing.T
+	// joinDuration is how long the controller takes for a join. It is set before any node starts.
+	joinDuration time.Duration
 
 	mutex          sync.Mutex
 	nodes          map[string]*testNode
@@ -106,8 +108,11 @@ func (n *testNetwork) takeExchangeCount() (count int) {
 }
 
 // Control assigns one ID to each disk token.
-func (n *testNode) Control(_ context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+func (n *testNode) Control(ctx context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
 	network, token := n.network, request.GetJoin().Node.DiskToken
+	if network.joinDuration > 0 && (task.System{}).Sleep(ctx, network.joinDuration) != nil {
+		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "the request timed out")
+	}
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	if network.joinedIDs[token] == 0 {

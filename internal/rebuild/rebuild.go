@@ -61,7 +61,7 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 
 // checkDirectory refuses a span that has a majority by a newer descriptor than any node has answered with, unless a log may hold that.
 func (r *Rebuild) checkDirectory(ctx context.Context, plan *wire.RebuildResult) error {
-	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}}})
+	response, err := r.Router.ListShards(ctx)
 	for _, route := range response.GetDirectory().GetRoutes() {
 		if r.survey.hasMajority(route.Shard, route.Shard.Span(), nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
 			isNewer := route.Shard.Generation > shard.Survivor.GetShard().GetGeneration()

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -24,6 +25,33 @@ func (r *Router) Control(ctx context.Context, request *wire.ControlRequest) (*wi
 		r.clock.observe(hlc.Timestamp(response.Timestamp), r.runtime.Now)
 	}
 	return response, err
+}
+
+// shardListPageBytes is large, because only one page is from one instant.
+const shardListPageBytes = 16 << 20
+
+// ListShards returns the controller's directory and the load of each route, which it reads in pages.
+func (r *Router) ListShards(ctx context.Context) (*wire.ControlResponse, error) {
+	ctx, cancel := r.WithDefaultTimeout(ctx)
+	defer cancel()
+	var routes []*wire.Route
+	var loads []*wire.ShardLoad
+	for request := (&wire.ListShardsRequest{LimitBytes: shardListPageBytes}); ; {
+		page, err := r.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListShards{ListShards: request}})
+		if err != nil || (len(routes) == 0 && len(page.ResumeKey) == 0) {
+			return page, err
+		}
+		// After a merge, or from a controller that returns all shards, the page repeats keys of the previous one.
+		added := page.GetDirectory().GetRoutes()
+		for len(routes) > 0 && len(added) > 0 && bytes.Compare(routes[len(routes)-1].Shard.StartKey, added[0].Shard.StartKey) >= 0 {
+			routes, loads = routes[:len(routes)-1], loads[:len(loads)-1]
+		}
+		routes, loads = append(routes, added...), append(loads, page.ShardLoads...)
+		if request.StartKey = page.ResumeKey; len(page.ResumeKey) == 0 {
+			page.Directory.Routes, page.ShardLoads = routes, loads
+			return page, nil
+		}
+	}
 }
 
 // RelayControl makes one attempt to send a read-only request through a follower of the catalog, which index selects.

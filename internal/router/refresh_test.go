@@ -60,3 +60,28 @@ func TestLargeDirectoryArrivesInPagesOverASlowLink(t *testing.T) {
 		require.Equal(t, wire.Marshal(node.Directory()), wire.Marshal(router.Directory()))
 	})
 }
+
+func TestListOfShardsJoinsItsPagesAcrossAMerge(t *testing.T) {
+	first, merged, last := makeRoute(2, 1, "", "b", 1, 1), makeRoute(3, 2, "b", "d", 1, 1), makeRoute(5, 1, "d", "", 1, 1)
+	routes, pageCount := []*wire.Route{first, makeRoute(3, 1, "b", "c", 1, 1), makeRoute(4, 1, "c", "d", 1, 1), last}, 0
+	router, _ := newTestRouter(func(_ string, request *wire.Request) (*wire.Response, error) {
+		control := &wire.ControlRequest{}
+		require.NoError(t, control.UnmarshalVT(request.Value))
+		if pageCount++; pageCount == 3 {
+			routes = []*wire.Route{first, merged, last}
+		}
+		var loads []*wire.ShardLoad
+		for _, route := range routes {
+			loads = append(loads, &wire.ShardLoad{SizeBytes: &route.Shard.ShardId})
+		}
+		control.GetListShards().LimitBytes = 1
+		return wire.EncodeResult(control.GetListShards().SelectPage(makeDirectory(routes...), loads), nil), nil
+	})
+	list, err := router.ListShards(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 4, pageCount)
+	require.Equal(t, wire.Marshal(makeDirectory(first, merged, last)), wire.Marshal(list.Directory))
+	for index, route := range list.Directory.Routes {
+		require.Equal(t, route.Shard.ShardId, list.ShardLoads[index].GetSizeBytes())
+	}
+}

@@ -82,7 +82,12 @@ func (l slowSnapshotLink) HandleCall(ctx context.Context, from keyspace.NodeID, 
 }
 
 func TestReplicaIsCopiedOverASlowLink(t *testing.T) {
-	const valueBytes, transferSeconds = 15 << 10, 15
+	t.Run("slower than the receiver's timeout", func(t *testing.T) { testSlowCopy(t, 15, 2*time.Minute) })
+	t.Run("slower than the sender's timeout", func(t *testing.T) { testSlowCopy(t, 45, 4*time.Minute) })
+}
+
+func testSlowCopy(t *testing.T, transferSeconds int, timeout time.Duration) {
+	const valueBytes = 15 << 10
 	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
 		f := newSettledFixture(c)
 		added := f.findSpare(f.lagging)
@@ -94,8 +99,8 @@ func TestReplicaIsCopiedOverASlowLink(t *testing.T) {
 		}
 		c.Sleep(5 * time.Second)
 		require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(f.leader, "right"), added.id, f.lagging.id))
-		isCopied := isTrueWithin(c, 2*time.Minute, func() bool { return f.findDescriptor(added, "right") != nil })
-		require.True(knownissue.ExpectFailure(t), isCopied, "a copy that takes %d s has not ended", transferSeconds)
+		isCopied := isTrueWithin(c, timeout, func() bool { return f.findDescriptor(added, "right") != nil })
+		require.True(c, isCopied, "a copy that takes %d s has not ended", transferSeconds)
 		network.Handler = handler
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,7 @@ import (
 
 const (
 	maxSnapshotReceives = 16
-	// transferIdleTimeout abandons a transfer whose sender has gone silent.
+	// transferIdleTimeout is the shortest wait for a transfer's next part.
 	transferIdleTimeout = 10 * time.Second
 	// Each request delays the node's next chunk by chunkDelayPerRequest, up to maxChunkDelay. Both are divided among the workers.
 	chunkDelayPerRequest, maxChunkDelay = 250 * time.Microsecond, 40 * time.Millisecond
@@ -36,6 +35,9 @@ type transfer struct {
 type snapshotReceiver struct {
 	mutex     sync.Mutex
 	transfers []*transfer
+	expired   []expiredTransfer
+	// partTimeout follows the node's links, so it counts the parts that the node sends too.
+	partTimeout transferTimeout
 	// lastChunkAt is the start of the last scheduled chunk, and requestCount the node's count when it was scheduled.
 	lastChunkAt  time.Duration
 	requestCount uint64
@@ -85,11 +87,7 @@ func (r *snapshotReceiver) abort(matches func(*transfer) bool) (remainingCount i
 	return remainingCount
 }
 
-func (r *snapshotReceiver) abortIdle(now time.Duration) {
-	r.abort(func(t *transfer) bool { return now-t.usedAt > transferIdleTimeout })
-}
-
-func (r *snapshotReceiver) abortAll() { r.abortIdle(math.MaxInt64) }
+func (r *snapshotReceiver) abortAll() { r.abort(func(*transfer) bool { return true }) }
 
 // HandleCall takes a replication request or one part of a snapshot from a peer's Call.
 func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []byte) ([]byte, error) {
@@ -114,10 +112,13 @@ func (s *Store) receiveSnapshotPart(from keyspace.NodeID, boot lease.BootID, par
 		return s.beginTransfer(part.TransferId, part.Header.CloneVT())
 	}
 	taken, _ := s.receiver.take(func(t *transfer) bool { return t.id == part.TransferId && t.nextPartIndex == part.PartIndex })
+	now := s.ReadMonotonic()
 	if len(taken) == 0 {
+		s.receiver.recordLatePart(part.TransferId, now)
 		return fmt.Errorf("no snapshot transfer expects part %d", part.PartIndex)
 	}
 	t := taken[0]
+	s.receiver.partTimeout.recordPart(now-t.usedAt, now)
 	if part.IsLast {
 		defer t.staged.Abort() // Does nothing after Install.
 		if err := t.staged.Finish(); err != nil {

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxSnapshotSends = 4
-	// snapshotPartTimeout covers the last part too, which waits for the receiver's flush.
+	// snapshotPartTimeout is the shortest timeout of a part. It covers the last part too, which waits for the receiver's flush.
 	snapshotPartTimeout = 30 * time.Second
 	// snapshotRetryDelay keeps a refusing receiver from being asked again at once.
 	snapshotRetryDelay = 100 * time.Millisecond
@@ -83,8 +83,11 @@ func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart, bu
 	if _, err := part.MarshalToSizedBufferVT(frame); err != nil {
 		return nil, err
 	}
-	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, snapshotPartTimeout)
+	startedAt := s.ReadMonotonic()
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt))
 	defer cancel()
 	_, err := s.config.Network.Call(ctx, to, frame)
+	now := s.ReadMonotonic()
+	s.receiver.partTimeout.recordPart(now-startedAt, now)
 	return frame, err
 }

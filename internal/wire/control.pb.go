@@ -643,7 +643,9 @@ type ControlResponse struct {
 	TokenTenant  *Tenant       `protobuf:"bytes,48,opt,name=token_tenant,json=tokenTenant,proto3" json:"token_tenant,omitempty"`
 	NodeProgress *NodeProgress `protobuf:"bytes,12,opt,name=node_progress,json=nodeProgress,proto3" json:"node_progress,omitempty"`
 	// One for each of directory.routes, without split keys.
-	ShardLoads    []*ShardLoad         `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
+	ShardLoads []*ShardLoad `protobuf:"bytes,13,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
+	// The ListShardsRequest.start_key of the next page, or empty after the last.
+	ResumeKey     []byte               `protobuf:"bytes,71,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	ReportBatch   *ReportBatchResponse `protobuf:"bytes,14,opt,name=report_batch,json=reportBatch,proto3" json:"report_batch,omitempty"`
 	TenantRate    float64              `protobuf:"fixed64,55,opt,name=tenant_rate,json=tenantRate,proto3" json:"tenant_rate,omitempty"`
 	Settings      *Settings            `protobuf:"bytes,50,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -810,6 +812,13 @@ func (x *ControlResponse) GetNodeProgress() *NodeProgress {
 func (x *ControlResponse) GetShardLoads() []*ShardLoad {
 	if x != nil {
 		return x.ShardLoads
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
 	}
 	return nil
 }
@@ -1470,8 +1479,13 @@ func (x *GetStatusRequest) GetIncludeHistory() bool {
 	return false
 }
 
+// Cluster version 2 ignores the fields, and returns all shards.
 type ListShardsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list starts at the shard that holds this key, which includes a tenant's prefix.
+	StartKey []byte `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// The size of routes at which the page ends, or 0 for no limit.
+	LimitBytes    uint64 `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1518,20 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListShardsRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ListShardsRequest) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
 }
 
 type SetNodeModeRequest struct {
@@ -3754,7 +3782,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\fget_settings\x182 \x01(\v2*.driftproof.internal.v1.GetSettingsRequestH\x00R\vgetSettings\x12X\n" +
 	"\x0fchange_settings\x183 \x01(\v2-.driftproof.internal.v1.ChangeSettingsRequestH\x00R\x0echangeSettings\x12V\n" +
 	"\x0fget_tenant_rate\x187 \x01(\v2,.driftproof.internal.v1.GetTenantRateRequestH\x00R\rgetTenantRateB\v\n" +
-	"\toperation\"\x88\n" +
+	"\toperation\"\xa7\n" +
 	"\n" +
 	"\x0fControlResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x126\n" +
@@ -3781,7 +3809,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\ftoken_tenant\x180 \x01(\v2\x1e.driftproof.internal.v1.TenantR\vtokenTenant\x12I\n" +
 	"\rnode_progress\x18\f \x01(\v2$.driftproof.internal.v1.NodeProgressR\fnodeProgress\x12B\n" +
 	"\vshard_loads\x18\r \x03(\v2!.driftproof.internal.v1.ShardLoadR\n" +
-	"shardLoads\x12N\n" +
+	"shardLoads\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18G \x01(\fR\tresumeKey\x12N\n" +
 	"\freport_batch\x18\x0e \x01(\v2+.driftproof.internal.v1.ReportBatchResponseR\vreportBatch\x12\x1f\n" +
 	"\vtenant_rate\x187 \x01(\x01R\n" +
 	"tenantRate\x12<\n" +
@@ -3828,8 +3858,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13GetSafePointRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\";\n" +
 	"\x10GetStatusRequest\x12'\n" +
-	"\x0finclude_history\x18\x01 \x01(\bR\x0eincludeHistory\"\x13\n" +
-	"\x11ListShardsRequest\"q\n" +
+	"\x0finclude_history\x18\x01 \x01(\bR\x0eincludeHistory\"Q\n" +
+	"\x11ListShardsRequest\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x1f\n" +
+	"\vlimit_bytes\x18\x02 \x01(\x04R\n" +
+	"limitBytes\"q\n" +
 	"\x12SetNodeModeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x129\n" +
 	"\x04mode\x18\x02 \x01(\x0e2 .driftproof.internal.v1.NodeModeH\x00R\x04mode\x88\x01\x01B\a\n" +
