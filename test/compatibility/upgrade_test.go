@@ -76,6 +76,10 @@ func checkRollingUpgrade(t *testing.T, predecessor, successor string) {
 		waitForLogLine(t, last, "cannot send to peer", fmt.Sprint("replace the older build by one that supports version ", newVersion))
 		waitUntilDown(t, first, last)
 		load.WaitForPuts(t, putsPerStep)
+		// After 2 s the node can learn from the catalog that its disk is old. It then fails to rejoin, and exits by itself.
+		if err := last.Stop(); err != nil {
+			require.ErrorContains(t, err, fmt.Sprint("driftproof: the controller refused this node: invalid_argument: the cluster has been upgraded to version ", newVersion))
+		}
 		u.restartInTurn(successor, last)
 	}
 	u.requireVersion(newVersion)
