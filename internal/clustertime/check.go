@@ -104,6 +104,10 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 	if same, other := p.compareTimes(t.acceptedOffset); t.isVerified && p.isFinal() && other.count >= same.count {
 		t.isVerified, c.nextQueryAt = false, 0
 	}
+	if t.isVerified && t.heldCorrection == 0 && t.acceptedOffset != t.verifiedOffset && p.hasWaited() && !c.hasStepped(t, now) {
+		// A quorum has confirmed verifiedOffset. The remaining distance to it must not add to a later change, and so make a step.
+		t.acceptedOffset, c.acceptedAt = followDrift(t.acceptedOffset, t.verifiedOffset, now.Monotonic-c.acceptedAt), now.Monotonic
+	}
 }
 
 // chooseOffset returns the offset to stamp with, given that a quorum has this node's wall clock, or 0 while that is unknown.

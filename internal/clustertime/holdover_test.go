@@ -238,3 +238,21 @@ func TestStartedNodesRememberThatTheirClockWasContested(t *testing.T) {
 		require.Empty(t, c.listUnverified())
 	}
 }
+
+func TestSmallStepAfterAPartitionDoesNotAddToTheErrorAtStart(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	c.run(time.Second)
+	node := c.nodes[0]
+	node.wallOffset = 600 * time.Millisecond
+	node.restart()
+	c.run(time.Second)
+	node.partition = 1
+	c.run(30 * time.Second)
+	node.partition = 0
+	for _, stepped := range c.nodes {
+		stepped.wallOffset += 200 * time.Millisecond
+	}
+	c.run(checkInterval)
+	require.Empty(t, c.listUnverified())
+	require.Zero(t, node.Read().Correction, "the node is in a holdover")
+}
