@@ -38,7 +38,7 @@ end:
 	:: d_step { NEEDS_RELEASE && (isFormerLeaderFit || !isBound[OTHER]) && !IS_MUTANT(NO_INQUIRY_ON_VOTE) -> isInquiryInFlight[self] = true }
 	/* An unfit one repeats its release. */
 	:: d_step { NEEDS_RELEASE && !isFormerLeaderFit && !isFormerLeaderDestroyed && !IS_MUTANT(NO_REPEATED_RELEASE) -> isReleaseInFlight[self] = true }
-	/* After a destroyed one, the shard waits for a request to reach a follower. No other case relies on that. */
+	/* After a destroyed one, a follower asks when a request reaches it, or after idleInquiryInterval. No other case relies on that. */
 	:: d_step { NEEDS_RELEASE && isFormerLeaderDestroyed && self == 0 && !IS_MUTANT(NO_INQUIRY_ON_REQUEST) -> isInquiryInFlight[self] = true }
 	/* In the worst case the former leader's disk is stalled, so it cannot vote either. */
 	:: d_step { !hasLeader && !isBound[self] && (isFormerLeaderFit || !isBound[OTHER]) -> hasLeader = true }

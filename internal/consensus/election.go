@@ -25,6 +25,8 @@ const (
 	restartDelay = 500 * time.Millisecond
 	// successorTimeout is how long a former leader leaves the campaign to others.
 	successorTimeout = time.Second
+	// idleInquiryInterval bounds the effect of a lost release whose sender has destroyed its replica (B4).
+	idleInquiryInterval = time.Minute
 )
 
 // election is a follower's knowledge of its leader, its campaign timer, and its votes.
@@ -158,6 +160,10 @@ func (e *election) tick() {
 	m, conditions := e.member, e.member.host.Conditions()
 	e.stepDeferredVote()
 	if e.isLeaderAlive() {
+		if m.now()-e.leaderContactAt >= idleInquiryInterval {
+			e.leaderContactAt = m.now()
+			m.binding.sendInquiry()
+		}
 		return
 	}
 	if e.campaignAt == 0 {
