@@ -66,7 +66,7 @@ func (i *instance) run(disk, memory *fileSystem) {
 	i.core, err = core.Open(core.Config{
 		DataDirectory: dataDirectory, Address: node.address, Zone: "zone-" + strconv.Itoa(c.config.getZone(node.index)), Seeds: c.addresses,
 		Retention: c.config.Retention, GCInterval: c.config.GCInterval, MaxClockSkew: maxClockSkew, RepairDelay: c.config.RepairDelay,
-		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, CacheBytes: c.config.CacheBytes,
+		Placement: c.config.Placement, WorkerCount: c.config.WorkerCount, CacheBytes: c.config.CacheBytes, AdmissionBytes: c.config.AdmissionBytes,
 		Engine: mvcc.Options{
 			MemoryBytes: engineMemoryBytes, ManualFlush: true, SimulateLatency: i.delayEngineCall, SeparatesEagerly: c.config.SeparatesEagerly,
 		},

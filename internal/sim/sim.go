@@ -53,6 +53,8 @@ type Config struct {
 	SeparatesEagerly bool
 	// CacheBytes is the size of the leaders' caches of newest versions. Zero is no cache.
 	CacheBytes int64
+	// AdmissionBytes limits the requests in progress on a node. Zero is the store's default.
+	AdmissionBytes int64
 	// FlushInterval is the mean time between two flushes of an engine.
 	FlushInterval time.Duration
 

@@ -26,6 +26,22 @@ func (s *Store) hasSkewedMember(descriptor *wire.Descriptor, now hlc.Reading) bo
 	})
 }
 
+// lacksVerifiedMajority reports whether request's shard has a live majority, but none with verified clocks.
+func (s *Store) lacksVerifiedMajority(request *wire.Request, now hlc.Reading) bool {
+	replica, peers := s.registry.get(keyspace.ShardID(request.ShardId)), s.peers.Snapshot()
+	if replica == nil {
+		return false
+	}
+	isAlive := func(member *wire.Replica) bool { return member.Node() == s.config.Node || peers.GetPeer(member.Node()).IsAlive() }
+	descriptor := replica.Status().Descriptor
+	return descriptor.HasQuorum(isAlive) && !descriptor.HasQuorum(func(member *wire.Replica) bool {
+		if member.Node() == s.config.Node {
+			return !now.IsUnverified
+		}
+		return isAlive(member) && !peers.GetPeer(member.Node()).ClockUnhealthy
+	})
+}
+
 func (s *Store) tickClock() {
 	query, targets := s.config.Clock.Tick(s.peers.GetHighestTimestamp())
 	for _, node := range targets {

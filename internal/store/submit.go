@@ -34,6 +34,8 @@ func (s *Store) Submit(requests []*wire.Request, respond func(*wire.Response)) {
 			call.Finish(wire.ErrorResponse(err))
 		case s.isWorkerStalled(request, reading): // Unlike CODE_OVERLOADED, this sends the caller to another replica.
 			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the node's worker for shard %d has stalled for over %v", request.ShardId, workerStallTimeout))
+		case refusal != nil && s.lacksVerifiedMajority(request, reading): // The requests that wait for the clocks fill the queue.
+			call.Finish(wire.Refusef(wire.Code_CODE_CLOCK_SKEW, "most live voters of shard %d have a clock that the cluster has not verified", request.ShardId))
 		case refusal != nil:
 			call.Finish(refusal)
 		case s.fairQueue.isLimiting() && request.IsSheddable() && !s.admission.isLightTenant(request):
