@@ -41,6 +41,15 @@ func (p *peers) IsAlive(member *wire.Replica) bool {
 	return member.ID() == p.id || p.getPeer(member.Node()).IsAlive()
 }
 
+// CanSync reports whether member is alive, and its disk is not known to stall.
+func (p *peers) CanSync(member *wire.Replica) bool {
+	if member.ID() == p.id {
+		return !p.host.Conditions().IsDiskStalled
+	}
+	peer := p.getPeer(member.Node())
+	return peer.IsAlive() && !peer.DiskSlow
+}
+
 // AgreesWithClock reports whether member's clock is within the bound of this node's.
 func (p *peers) AgreesWithClock(member *wire.Replica) bool {
 	conditions := p.host.Conditions()

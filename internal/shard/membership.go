@@ -25,6 +25,11 @@ func (l *leadership) hasPendingDescriptor() bool {
 	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.changesDescriptor() })
 }
 
+// keepsQuorum reports whether next has a live majority. It may depend on a slow disk only if the present majority does.
+func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
+	return next.HasQuorum(r.member.IsAlive) && (next.HasQuorum(r.member.CanSync) || !r.state.Shard.HasQuorum(r.member.CanSync))
+}
+
 func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
 	if problem := r.findChangeProblem(request.Generation); problem != "" {
 		return nil, problem
@@ -42,8 +47,8 @@ func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descr
 		return nil, "another change is in progress"
 	case added == 0:
 		removed.Role = wire.Role_ROLE_OUTGOING
-		if !next.HasQuorum(r.member.IsAlive) {
-			return nil, "the remaining voters have no live majority"
+		if !r.keepsQuorum(next) {
+			return nil, "the remaining voters have no live majority with working disks"
 		}
 	case next.FindByNode(added) != nil:
 		return nil, "add_node_id already has a replica"
@@ -84,7 +89,7 @@ func (r *reshaper) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.member.IsAlive) {
+		if !r.leader.HasCaughtUp(learner) || !r.keepsQuorum(next) {
 			return
 		}
 		memberRuns = r.leader.ListMemberRuns()

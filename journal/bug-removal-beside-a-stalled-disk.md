@@ -1,0 +1,12 @@
+# A leader removed a voter that was needed beside a stalled disk
+
+**Found by** an independent model that tested the operator's commands. A decommission shrank the catalog in the first seconds of other voters' disk stall, before any report showed it.
+
+**Cause.** The leader checked that the remaining voters had a live majority. A node with a stalled disk sends heartbeats, and so counted.
+
+**Fix.** A removal or a promotion is refused if the new majority would need a disk that its heartbeats call slow, unless the present majority needs one too.
+Refusing every change beside a slow disk would stop repairs in a cluster whose disks are all slow.
+
+**Test.** `TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk`.
+
+**Limit.** A stall shows after 300 ms. One that starts later can still stop the shrunken shard.
