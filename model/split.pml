@@ -14,7 +14,7 @@
 #define SNAPSHOT_OVER_LOGGED_SPLIT   1
 #define REMOVE_BEFORE_ESTABLISHMENT  2
 #define DESTROY_BEFORE_REPLAY        3
-#define SPLIT_WITH_STATELESS_MEMBER  4
+#define RIGHT_HALF_BEFORE_LEFT       4
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -30,11 +30,12 @@ byte flushed[NODE_COUNT * SHARD_COUNT];
 /* Bit masks of the nodes whose log holds the shard's first entry, its split entry, and a commit index at or above that. */
 byte acknowledged[SHARD_COUNT], logged[SHARD_COUNT], learned[SHARD_COUNT];
 byte crashed;
+/* A sender may have applied an entry that a majority has acknowledged. Progress must not depend on that. */
+bool isCommitKnown = true;
 byte lostNode = NO_NODE, removedNode = NO_NODE;
 
 #define APPLIED(node, shard) applied[(node) * SHARD_COUNT + shard]
 #define FLUSHED(node, shard) flushed[(node) * SHARD_COUNT + shard]
-#define ALL_NODES ((1 << NODE_COUNT) - 1)
 #define CONTAINS(mask, node) (((mask) >> (node)) & 1)
 #define IS_MAJORITY(mask) (((mask) & ((mask) - 1)) != 0)
 
@@ -43,8 +44,13 @@ byte lostNode = NO_NODE, removedNode = NO_NODE;
 /* The replacement in shard 0 is a fourth node, which starts from a snapshot after the split. */
 #define HAS_REPLACEMENT(shard) (shard == 0 && removedNode != NO_NODE)
 #define HAS_LEADER(shard) (HAS_STATE(0, shard) + HAS_STATE(1, shard) + HAS_STATE(2, shard) + HAS_REPLACEMENT(shard) >= 2)
+/* findRequiredNeighbour and checkRequiredNeighbour */
+#define LACKS_NEIGHBOUR(source, shard) (shard > 0 && !(isCommitKnown && IS_MAJORITY(acknowledged[shard])) && \
+	APPLIED(source, shard - 1) != STATELESS && IS_MEMBER(node, shard - 1) && APPLIED(node, shard - 1) == STATELESS)
+#define IS_SOURCE(source, shard, state) (lostNode != source && APPLIED(source, shard) == state && \
+	(state == SPLIT || !LACKS_NEIGHBOUR(source, shard) || IS_MUTANT(RIGHT_HALF_BEFORE_LEFT)))
 #define HAS_SOURCE(shard, state) ((HAS_REPLACEMENT(shard) && state == SPLIT) || \
-	(lostNode != 0 && APPLIED(0, shard) == state) || (lostNode != 1 && APPLIED(1, shard) == state) || (lostNode != 2 && APPLIED(2, shard) == state))
+	IS_SOURCE(0, shard, state) || IS_SOURCE(1, shard, state) || IS_SOURCE(2, shard, state))
 
 /* claims.reserve */
 #define OVERLAPS_EARLIER ((shard > 0 && APPLIED(node, 0) == UNSPLIT) || (shard > 1 && APPLIED(node, 1) == UNSPLIT))
@@ -53,8 +59,7 @@ byte lostNode = NO_NODE, removedNode = NO_NODE;
 	!OVERLAPS_EARLIER && (state == SPLIT || !OVERLAPS_LATER))
 #define MUST_APPLY_SPLIT (APPLIED(node, shard) == UNSPLIT && CONTAINS(logged[shard], node) && !IS_MUTANT(SNAPSHOT_OVER_LOGGED_SPLIT))
 #define HAS_UNAPPLIED_SPLIT (APPLIED(node, shard) == UNSPLIT && CONTAINS(learned[shard], node))
-#define MAY_SPLIT (shard < SHARD_COUNT - 1 && \
-	(acknowledged[shard] == ALL_NODES || (IS_MAJORITY(acknowledged[shard]) && IS_MUTANT(SPLIT_WITH_STATELESS_MEMBER))))
+#define MAY_SPLIT (shard < SHARD_COUNT - 1 && IS_MAJORITY(acknowledged[shard]))
 
 hidden byte nodeIndex, shardIndex;
 
@@ -72,7 +77,7 @@ end:
 	:: d_step { HAS_STATE(node, shard) && HAS_LEADER(shard) && !CONTAINS(acknowledged[shard], node) ->
 		acknowledged[shard] = acknowledged[shard] | (1 << node) }
 
-	/* evaluateReshape with mayHaveStatelessMember, and the replication of its entry */
+	/* planReshape, and the replication of its entry */
 	:: d_step { HAS_STATE(node, shard) && HAS_LEADER(shard) && MAY_SPLIT && APPLIED(node, shard) == UNSPLIT && !CONTAINS(logged[shard], node) ->
 		logged[shard] = logged[shard] | (1 << node) }
 	:: d_step { HAS_STATE(node, shard) && HAS_LEADER(shard) && IS_MAJORITY(logged[shard]) && CONTAINS(logged[shard] & ~learned[shard], node) ->
@@ -103,6 +108,7 @@ end:
 	do
 	:: d_step { !CONTAINS(crashed, node) -> crashed = crashed | (1 << node); COPY_STATES(APPLIED, FLUSHED) }
 	:: d_step { lostNode == NO_NODE -> lostNode = node }
+	:: d_step { isCommitKnown -> isCommitKnown = false }
 	od
 }
 

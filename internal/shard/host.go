@@ -20,6 +20,7 @@ package shard
 import (
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -72,6 +73,7 @@ type Config struct {
 	consensus.Config
 	MaxClockSkew time.Duration
 	GCInterval   time.Duration
+	VersionGate  clusterversion.Gate
 }
 
 // Call is one request on its way through a replica.

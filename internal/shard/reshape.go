@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -52,9 +53,8 @@ func (r *reshaper) planReshape(call *Call) (reshape *wire.Reshape, problem strin
 	case request.Operation == wire.Operation_OPERATION_MERGE:
 		right := r.host.FindDescriptor(keyspace.ShardID(request.OtherShardId))
 		reshape.Merge, problem = &wire.Merge{Partner: right}, r.findMergeProblem(right)
-	case r.leader.HasUnmatchedMember():
-		// A member without state could get the newest shard first, and then overlap a node
-		// that has yet to apply this split. Each would refuse the other's snapshot.
+	case r.leader.HasUnmatchedMember() && !r.config.VersionGate.IsActive(clusterversion.Fenced):
+		// An earlier build ignores SnapshotHeader.RequiredShardId, so a member without state could get the right half first.
 		problem = "a member has not acknowledged an entry of this leader, and may have no state"
 	default:
 		key := keyspace.MakeKey(call.tenant(), request.Key)

@@ -65,7 +65,7 @@ func TestShardSplitsWhileItsFormerLeaderIsDown(t *testing.T) {
 			descriptor, _ := c.Locate(f.tenant.ID, "right")
 			return f.client.Split(descriptor, keyspace.MakeKey(f.tenant.ID, []byte("middle"))) == nil
 		})
-		require.True(knownissue.ExpectFailure(t), isSplit, "the shard refuses every split")
+		require.True(c, isSplit, "the shard refuses every split")
 	})
 }
 
@@ -136,7 +136,7 @@ func TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk(t *testing.T) {
 		c.Sleep(2500 * time.Millisecond)
 		c.Logf("the removal returns %v", f.client.ChangeReplicas(f.original, 0, f.acknowledging.id))
 		c.Sleep(time.Second)
-		require.True(knownissue.ExpectFailure(t), isWritableWithin(f.client, f.tenant, "right", 20*time.Second), "the shard waits for the stalled voter")
+		require.True(c, isWritableWithin(f.client, f.tenant, "right", 20*time.Second), "the shard waits for the stalled voter")
 	})
 }
 

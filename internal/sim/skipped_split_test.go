@@ -92,11 +92,23 @@ func TestChainedSplitsRecoverAfterADiskLoss(t *testing.T) {
 	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
 		f := newSplitFixture(c)
 		f.client.MustSplit(f.tenant.ID, "middle")
-		isSplitAgain := f.splitWithoutCommitNotice("right")
+		require.True(c, f.splitWithoutCommitNotice("right"))
 		f.skipSplit()
-		if isSplitAgain {
-			f.client.MustPut(f.tenant, "right")
+		f.client.Write(f.tenant, "right", Write{}) // The newest shard has a majority only if the lagging node installs it.
+		f.loseLeaderDisk()
+	})
+}
+
+func TestRightHalvesSplitWhileAMemberIsDown(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f := newSplitFixture(c)
+		for _, key := range []string{"g", "h", "i", "j", "k"} {
+			f.client.MustSplit(f.tenant.ID, key)
+			f.client.MustPut(f.tenant, key)
 		}
+		require.True(c, f.splitWithoutCommitNotice("right"))
+		c.HealNetwork()
+		f.waitForWrite("the returned node completes the newest shard's majority")
 		f.loseLeaderDisk()
 	})
 }
@@ -152,5 +164,18 @@ func TestShardChangesOnlyAfterItsRightHalfHasCommitted(t *testing.T) {
 		}) {
 			c.Errorf("the second split completed before the right half of the first one served")
 		}
+	})
+}
+
+func TestShardSplitsBesideAnIsolatedLearner(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		learner := f.findSpare(f.lagging)
+		c.Partition(learner)
+		require.NoError(c, f.client.ChangeReplicas(f.findDescriptor(f.leader, "right"), learner.id, f.lagging.id))
+		require.True(c, isTrueWithin(c, 20*time.Second, func() bool {
+			descriptor, _ := c.Locate(f.tenant.ID, "right")
+			return f.client.Split(descriptor, keyspace.MakeKey(f.tenant.ID, []byte("middle"))) == nil
+		}), "the split waits for the learner")
 	})
 }

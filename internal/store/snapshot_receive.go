@@ -146,6 +146,9 @@ func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {
 		s.ObserveDescriptor(descriptor)
 		return err
 	}
+	if err := s.checkRequiredNeighbour(header); err != nil {
+		return err
+	}
 	remainingCount := s.receiver.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
 	if remainingCount >= maxSnapshotReceives || s.config.IsDiskFull() {
 		return fmt.Errorf("node %d is receiving %d snapshots, or its disk is nearly full", s.config.Node, remainingCount)

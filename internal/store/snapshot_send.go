@@ -58,6 +58,7 @@ func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) 
 	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
 		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
 	}}
+	part.Header.RequiredShardId = s.findRequiredNeighbour(state, to.Node())
 	if status.IsLeader && state.AppliedTerm == status.Term {
 		part.Header.Term = status.Term
 	}

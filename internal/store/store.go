@@ -169,7 +169,7 @@ func Open(config Config) (*Store, error) {
 	s.peers.SetMinLease(config.MinLease)
 	s.replicaConfig = shard.Config{
 		Config:       consensus.Config{Node: config.Node, Counters: &s.counters.Counters, Logger: config.Logger},
-		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval,
+		MaxClockSkew: config.MaxClockSkew, GCInterval: config.GCInterval, VersionGate: config.VersionGate,
 	}
 	s.reads = newReadExecutor(s)
 	s.sendPool = task.NewPool(s.tasks, maxSnapshotSends)

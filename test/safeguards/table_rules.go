@@ -85,8 +85,8 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/store/lifecycle.go", " && !replica.Member.HasUnappliedEntries()", ""}},
 	},
 	{
-		name: "S1-no-stateless-member", guard: inSimulation("TestChainedSplitsRecoverAfterADiskLoss"), expected: lostRightHalf,
-		edits: []edit{{"internal/shard/reshape.go", "case r.leader.HasUnmatchedMember():", "case false:"}},
+		name: "S1-left-half-first", guard: inSimulation("TestChainedSplitsRecoverAfterADiskLoss"), expected: lostRightHalf,
+		edits: []edit{{"internal/store/snapshot_order.go", "id == 0 ||", "true ||"}},
 	},
 	{
 		name: "S1-handoff-for-split", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfSplitsItsShard"), expected: `expected within .* the shard changes`,
