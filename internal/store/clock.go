@@ -32,7 +32,9 @@ func (s *Store) lacksVerifiedMajority(request *wire.Request, now hlc.Reading) bo
 	if replica == nil {
 		return false
 	}
-	isAlive := func(member *wire.Replica) bool { return member.Node() == s.config.Node || peers.GetPeer(member.Node()).IsAlive() }
+	isAlive := func(member *wire.Replica) bool {
+		return member.Node() == s.config.Node || peers.GetPeer(member.Node()).IsAlive()
+	}
 	descriptor := replica.Status().Descriptor
 	return descriptor.HasQuorum(isAlive) && !descriptor.HasQuorum(func(member *wire.Replica) bool {
 		if member.Node() == s.config.Node {
