@@ -103,6 +103,9 @@ func (c *Catalog) commitDeletion(ctx context.Context, id keyspace.TenantID, mark
 func (c *Catalog) announceDeletion(ctx context.Context, deletion *wire.DeletionRecord, deletedAt hlc.Timestamp) error {
 	id, name := keyspace.TenantID(deletion.TenantId), deletion.Name
 	fence := &wire.Request{Operation: wire.Operation_OPERATION_FENCE, DeletedAt: uint64(deletedAt), Since: deletion.CreatedAt}
+	if name == "" { // A reserved ID that was never published has an empty lifetime, so no read reaches its data.
+		fence.Since = fence.DeletedAt
+	}
 	if err := c.config.Router.VisitShards(ctx, keyspace.TenantSpan(id), fence, func(*wire.Response) {}); err != nil {
 		return fmt.Errorf("announcing the deletion of tenant %d: %w", id, err)
 	}

@@ -8,6 +8,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// maxSampleCount bounds the samples within one retention period.
-const maxSampleCount = 256
+// The interval between two stored samples is at most the retention over samplesPerRetention. It is also at most
+// their age over samplesPerAge, so that a lower retention finds a sample near its own cutoff.
+const samplesPerRetention, samplesPerAge = 256, 16
 
 // GetTenantSafePoint returns the oldest timestamp at which reads of tenant are certainly permitted. safePoint may be nil.
 func GetTenantSafePoint(safePoint *wire.SafePoint, tenant keyspace.TenantID) hlc.Timestamp {
@@ -97,9 +99,7 @@ func (t *transaction) sampleRetention() hlc.Timestamp {
 	for _, sample := range samples {
 		sample.Timestamp = min(sample.Timestamp, uint64(now))
 	}
-	if len(samples) == 0 || running-samples[len(samples)-1].RunningNs >= int64(retention/maxSampleCount) {
-		samples = append(samples, &wire.RetentionSamples_Sample{Timestamp: uint64(now), RunningNs: running})
-	}
+	samples = append(samples, &wire.RetentionSamples_Sample{Timestamp: uint64(now), RunningNs: running})
 	var expired hlc.Timestamp
 	for index, sample := range slices.Backward(samples) {
 		if running-sample.RunningNs >= int64(retention) {
@@ -107,8 +107,23 @@ func (t *transaction) sampleRetention() hlc.Timestamp {
 			break
 		}
 	}
-	t.put(samplesKey, &wire.RetentionSamples{Samples: samples})
+	t.put(samplesKey, &wire.RetentionSamples{Samples: thinSamples(samples, running, retention)})
 	return min(expired, now.Add(-retention))
+}
+
+// thinSamples keeps the first sample of each bucket of running time. The bucket width doubles with the age, so buckets
+// nest and a gap never spans more than one. Any subset of the samples is safe: it only delays the safe point.
+func thinSamples(samples []*wire.RetentionSamples_Sample, runningNs int64, retention time.Duration) (kept []*wire.RetentionSamples_Sample) {
+	for _, sample := range samples {
+		width := float64(retention) / samplesPerRetention
+		for width > max(float64(runningNs-sample.RunningNs)/samplesPerAge, 1) {
+			width /= 2
+		}
+		if len(kept) == 0 || math.Floor(float64(kept[len(kept)-1].RunningNs)/width) < math.Floor(float64(sample.RunningNs)/width) {
+			kept = append(kept, sample)
+		}
+	}
+	return kept
 }
 
 // expireSnapshots deletes as many expired snapshots as t takes, and returns the others.

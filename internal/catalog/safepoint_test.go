@@ -205,3 +205,24 @@ func TestSnapshotThatRacesWithARecreationHoldsNoSuccessor(t *testing.T) {
 		requireCode(f, wire.Code_CODE_TENANT_NOT_FOUND, err)
 	})
 }
+
+func TestLoweredRetentionFindsARecentSampleAmongFew(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		setRetention := func(retention time.Duration) {
+			change := &wire.ChangeSettingsRequest{Change: &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(retention)}}
+			require.NoError(f, f.catalog.ChangeSettings(f.ctx, f.newOrigin(), change))
+		}
+		setRetention(catalog.MaxRetention)
+		require.Zero(f, f.advanceFor(20*time.Minute).Timestamp)
+		response := f.cluster.NewRouter().Do(f.ctx, &wire.Request{Operation: wire.Operation_OPERATION_GET, Key: []byte(keyspace.RetentionSamplesKey)})
+		require.NoError(f, response.Err())
+		require.Less(f, response.SizeVT(), 4<<10, "the record has a sample for each advance")
+		for _, lowered := range []time.Duration{15 * time.Minute, 3 * time.Minute, 10 * time.Second} {
+			setRetention(lowered)
+			safePoint := hlc.Timestamp(f.advanceFor(tick).Timestamp)
+			lag := f.now().Sub(safePoint) - catalogtest.MaxClockSkew
+			require.GreaterOrEqual(f, lag, lowered)
+			require.LessOrEqual(f, lag, lowered+lowered/15+2*tick)
+		}
+	})
+}

@@ -43,12 +43,20 @@ func isNeverHeld(key []byte) bool {
 
 // deleteUnlessHeld deletes the entry with key, whose successor has the timestamp newer, unless a hold sees it (G3).
 func (s *Sweep) deleteUnlessHeld(key []byte, valueBytes int, newer hlc.Timestamp) (isHeld bool, err error) {
-	if len(s.holds) > 0 && key[0] == tagVersion {
-		if held := s.holds.findHighestBelow(keyspace.Key(key[1:]).Tenant(), newer); held != 0 && held >= decodeTimestamp(key) && !isNeverHeld(key) {
-			return true, s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)
-		}
+	if held := s.findHold(key, newer); held != 0 {
+		return true, s.deletions.getOpenBatch(s.engine.db).Set(makeHeldKey(s.shard, held, getPrefix(key)), nil, nil)
 	}
 	return false, s.deleteKey(key, valueBytes)
+}
+
+// findHold returns the highest timestamp of a hold that sees the entry with key, whose successor has the timestamp newer, or 0.
+func (s *Sweep) findHold(key []byte, newer hlc.Timestamp) hlc.Timestamp {
+	if len(s.holds) > 0 && key[0] == tagVersion {
+		if held := s.holds.findHighestBelow(keyspace.Key(key[1:]).Tenant(), newer); held >= decodeTimestamp(key) && !isNeverHeld(key) {
+			return held
+		}
+	}
+	return 0
 }
 
 // versionWalk passes the entries of one key that are older than one at or below the watermark, newest first.
@@ -71,7 +79,7 @@ func (s *Sweep) sweepEntry(iterator *pebble.Iterator, walk *versionWalk) error {
 func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, stamp hlc.Timestamp) (resumeKey []byte, err error) {
 	var seekKeys [][]byte
 	iterator.SetBounds(keys.start, keys.end)
-	for entryCount, isValid := 0, iterator.First(); isValid; entryCount, isValid = entryCount+1, iterator.Next() {
+	for entryCount, isValid := 0, iterator.First(); isValid; entryCount++ {
 		s.pace()
 		if !s.hasCapacity(entryCount) {
 			resumeKey = bytes.Clone(iterator.Key())
@@ -79,13 +87,15 @@ func (s *Sweep) rescanHeldKeys(iterator *pebble.Iterator, keys keyRange, stamp h
 		}
 		prefix := iterator.Key()[heldPrefixOffset:]
 		// Holds with the same timestamp share their entries.
-		if s.holds.Covers(keyspace.Key(prefix[1:]).Tenant(), hlc.Timestamp(decodeMetadataField(iterator.Key(), 1))) {
+		if tenant, timestamp := keyspace.Key(prefix[1:]).Tenant(), hlc.Timestamp(decodeMetadataField(iterator.Key(), 1)); s.holds.Covers(tenant, timestamp) {
+			isValid = iterator.SeekGE(makeHeldKey(s.shard, timestamp, makeSpanRange(tagVersion, keyspace.TenantSpan(tenant)).end))
 			continue
 		}
 		seekKeys = append(seekKeys, appendSeekSuffix(bytes.Clone(prefix), stamp))
 		if err := s.consumeIndexEntry(iterator); err != nil {
 			return nil, err
 		}
+		isValid = iterator.Next()
 	}
 	if err := iterator.Error(); err != nil {
 		return nil, err

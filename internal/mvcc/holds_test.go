@@ -104,3 +104,36 @@ func TestRescanKeepsTheTombstoneOfAVersionThatAnEarlierStepKept(t *testing.T) {
 	f.write(func(batch *Batch) { batch.ReleaseHolds(rightShard, holds, stamp+1) })
 	require.Equal(t, 3, f.sweepAll(rightShard, span, stamp+1))
 }
+
+func (f *fixture) revisitAll(revisit *Revisit, watermark hlc.Timestamp, holds ...Hold) (removedCount, stepCount int) {
+	for ; revisit != nil; stepCount++ {
+		sweep, next, err := f.PlanRevisit(testShard, keyspace.FullSpan(), watermark, holds, revisit)
+		require.NoError(f.t, err)
+		removedCount, revisit = removedCount+f.commitSweep(sweep), next
+	}
+	return removedCount, stepCount
+}
+
+func TestRevisitsProceedInBoundedSteps(t *testing.T) {
+	t.Parallel()
+	const keyCount, deletedAt = 2*maxSweepWrites + 1, 4
+	f, first, second := newFixture(t, Options{}), Hold{AllTenants, 1}, Hold{testTenant, 2}
+	for timestamp := hlc.Timestamp(1); timestamp < deletedAt; timestamp++ {
+		f.write(func(batch *Batch) {
+			for index := range keyCount {
+				putVersion(batch, fmt.Sprint(index), timestamp, []byte(timestamp.String()))
+			}
+		})
+	}
+	require.Zero(t, f.sweepAll(testShard, keyspace.FullSpan(), deletedAt, first, second))
+	removedCount, stepCount := f.revisitAll(NewHoldRevisit(testShard), deletedAt, first, second)
+	require.Equal(t, []int{0, 1}, []int{removedCount, stepCount}, "the entries of a remaining hold are skipped")
+	removedCount, stepCount = f.revisitAll(NewHoldRevisit(testShard), deletedAt, first)
+	require.Equal(t, []int{keyCount, 3}, []int{removedCount, stepCount})
+	removedCount, stepCount = f.revisitAll(NewTenantRevisit(testTenant, deletedAt), deletedAt, first)
+	require.Equal(t, []int{keyCount, 5}, []int{removedCount, stepCount})
+	f.read(func(reader *Reader) {
+		items, _ := scanAll(t, reader, keyspace.TenantSpan(testTenant), first.Timestamp, 0)
+		require.Len(t, items, keyCount, "a scan skips the keys whose newest version is swept")
+	})
+}

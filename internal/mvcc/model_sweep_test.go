@@ -5,6 +5,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
@@ -50,17 +51,21 @@ func (m *modelMachine) interleaveSweep(t *rapid.T) {
 }
 
 func (n *modelNode) checkAtWatermark(t *rapid.T, state modelShard) {
+	for _, tenant := range modelTenants {
+		n.checkScan(t, state, tenant, state.watermark)
+	}
+}
+
+func (n *modelNode) checkScan(t *rapid.T, state modelShard, tenant keyspace.TenantID, at hlc.Timestamp) {
 	n.read(func(reader *Reader) {
-		for _, tenant := range modelTenants {
-			items, _ := scanAll(t, reader, keyspace.TenantSpan(tenant).Intersect(state.span), state.watermark, 0)
-			var expected []string
-			for _, key := range modelKeys {
-				if version, isFound := state.get(tenant, key, state.watermark); isFound {
-					expected = append(expected, formatItem([]byte(key), version))
-				}
+		items, _ := scanAll(t, reader, keyspace.TenantSpan(tenant).Intersect(state.span), at, 0)
+		var expected []string
+		for _, key := range modelKeys {
+			if version, isFound := state.get(tenant, key, at); isFound {
+				expected = append(expected, formatItem([]byte(key), version))
 			}
-			require.Equal(t, expected, formatItems(items))
 		}
+		require.Equal(t, expected, formatItems(items))
 	})
 }
 

@@ -345,6 +345,8 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			"flush":            func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
 			"purgeTenant":      m.purgeTenant,
 			"removeShard":      m.destroyShard,
+			"revisitHolds":     m.revisitEndedHolds,
+			"revisitTenant":    m.revisitDeletedTenant,
 			"splitOrMerge":     m.splitOrMerge,
 			"transfer":         m.transferShard,
 		})

@@ -225,8 +225,10 @@ func (s *Sweep) Commit(runIfValid func(func()) bool) (versionsRemoved int, err e
 			}
 		}
 	}
-	s.index.head.Store(s.newHead)
-	e.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
+	if s.newHead != s.head {
+		s.index.head.Store(s.newHead)
+		e.backlog.unsweptWriteCount.Add(-int64(s.newHead - s.head))
+	}
 	return s.versionCount, nil
 }
 

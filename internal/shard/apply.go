@@ -124,15 +124,17 @@ func makeVersion(mutation *wire.Mutation) mvcc.Version {
 }
 
 func (d *shardData) putFence(fence *wire.Fence) {
-	d.recordGarbage(fence.DeletedAt)
-	d.fences[keyspace.TenantID(fence.TenantId)] = fence
+	d.recordFence(fence)
 	d.host.Batch().PutFence(d.state.Shard.ID(), fence)
 }
 
 func (d *shardData) applyFence(fence *wire.Fence) {
 	d.putFence(fence)
-	if isPurgeable(fence, d.state.Watermark, d.holds) {
+	// The purge of an empty lifetime is repeated at the watermark, because a replica of cluster version 2 skips this one.
+	if isPurgeable(fence, d.state.Watermark, d.holds) || hasEmptyLifetime(fence) {
 		d.host.Batch().PurgeTenant(d.view.Span, keyspace.TenantID(fence.TenantId))
+	} else if isDeletedAt(fence, d.state.Watermark) {
+		d.updateHeldFences()
 	}
 }
 
@@ -157,4 +159,5 @@ func (d *shardData) purgeTenants(previousWatermark uint64, previousHolds mvcc.Ho
 	for _, tenant := range passed {
 		d.host.Batch().PurgeTenant(d.view.Span, tenant)
 	}
+	d.updateHeldFences()
 }

@@ -16,6 +16,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	previous := r.view
 	r.state.Shard, r.state.Merge = reshape.Shard, reshape.Merge
 	r.view = newView(r.state, r.holds)
+	r.view.checksumFloor.Store(previous.checksumFloor.Load())
 	// Reads and sweeps in progress are dropped unless the step changes neither the span nor its owner (G4).
 	if reshape.Created != nil || reshape.Absorbed != nil || previous.IsFrozen != r.view.IsFrozen {
 		previous.invalidate()

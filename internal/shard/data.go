@@ -21,6 +21,8 @@ type shardData struct {
 	fences map[keyspace.TenantID]*wire.Fence
 	holds  mvcc.Holds
 	view   *View
+	// heldFences is immutable. In tenant order, it has the deletions below the watermark whose purge a hold delays (N4).
+	heldFences *[]*wire.Fence
 	// garbageUntil is at or above every timestamp that the watermark must reach to free something.
 	garbageUntil hlc.Timestamp
 }
@@ -31,10 +33,18 @@ func newShardData(config *Config, host Host, stored mvcc.StoredShard) *shardData
 		fences: make(map[keyspace.TenantID]*wire.Fence, len(stored.Fences)), garbageUntil: hlc.Timestamp(stored.State.Stamp),
 	}
 	for _, fence := range stored.Fences {
-		d.fences[keyspace.TenantID(fence.TenantId)] = fence
-		d.recordGarbage(fence.DeletedAt)
+		d.recordFence(fence)
 	}
+	d.updateHeldFences()
 	return d
+}
+
+func (d *shardData) recordFence(fence *wire.Fence) {
+	d.fences[keyspace.TenantID(fence.TenantId)] = fence
+	d.recordGarbage(fence.DeletedAt)
+	if hasEmptyLifetime(fence) {
+		d.view.checksumFloor.Store(max(d.view.checksumFloor.Load(), fence.Timestamp))
+	}
 }
 
 func (d *shardData) recordGarbage(timestamp uint64) {
@@ -65,9 +75,11 @@ func (d *shardData) listFences(span keyspace.Span) []*wire.Fence {
 			fences = append(fences, fence)
 		}
 	}
-	slices.SortFunc(fences, func(a, b *wire.Fence) int { return cmp.Compare(a.TenantId, b.TenantId) })
+	slices.SortFunc(fences, compareFences)
 	return fences
 }
+
+func compareFences(a, b *wire.Fence) int { return cmp.Compare(a.TenantId, b.TenantId) }
 
 func (d *shardData) cloneForChange() *wire.Descriptor {
 	next := d.state.Shard.CloneVT()

@@ -69,10 +69,57 @@ func (d *shardData) replaceHolds(holds mvcc.Holds, span keyspace.Span) {
 
 // isPurgeable reports whether neither watermark nor holds permit a read of fence's tenant before its deletion (N4).
 func isPurgeable(fence *wire.Fence, watermark uint64, holds mvcc.Holds) bool {
-	return fence.DeletedAt != 0 && fence.DeletedAt <= watermark && (len(holds) == 0 ||
-		!slices.ContainsFunc(holds.SelectSpan(keyspace.TenantSpan(keyspace.TenantID(fence.TenantId))), func(hold mvcc.Hold) bool {
-			return fence.CreatedAt <= uint64(hold.Timestamp) && uint64(hold.Timestamp) < fence.DeletedAt
-		}))
+	return isDeletedAt(fence, watermark) && (len(holds) == 0 || !isTenantHeld(fence, holds))
+}
+
+// hasEmptyLifetime reports whether fence's ID was reserved and never became a tenant, so that no timestamp shows its data.
+func hasEmptyLifetime(fence *wire.Fence) bool {
+	return fence.DeletedAt != 0 && fence.CreatedAt == fence.DeletedAt
+}
+
+func isDeletedAt(fence *wire.Fence, timestamp uint64) bool {
+	return fence.DeletedAt != 0 && fence.DeletedAt <= timestamp
+}
+
+// isTenantHeld reports whether one of holds is within the lifetime of fence's tenant.
+func isTenantHeld(fence *wire.Fence, holds mvcc.Holds) bool {
+	return slices.ContainsFunc(holds.SelectSpan(keyspace.TenantSpan(keyspace.TenantID(fence.TenantId))), func(hold mvcc.Hold) bool {
+		return fence.CreatedAt <= uint64(hold.Timestamp) && uint64(hold.Timestamp) < fence.DeletedAt
+	})
+}
+
+// updateHeldFences follows each change of the watermark, of the holds, or of a fence below the watermark.
+func (d *shardData) updateHeldFences() {
+	var held []*wire.Fence
+	if len(d.holds) > 0 {
+		held = slices.DeleteFunc(d.listFences(d.view.Span), func(fence *wire.Fence) bool {
+			return !isDeletedAt(fence, d.state.Watermark) || !isTenantHeld(fence, d.holds)
+		})
+	}
+	if d.heldFences == nil || !slices.Equal(*d.heldFences, held) {
+		d.heldFences = new(slices.Clone(held))
+	}
+}
+
+// ListRevisits returns the sweeps that have become due since previous, an earlier status with the same View, or nil.
+func (s *Status) ListRevisits(previous *Status) (revisits []*mvcc.Revisit) {
+	var ended mvcc.Holds
+	var visited []*wire.Fence
+	if previous != nil {
+		if previous.Holds == s.Holds && previous.heldFences == s.heldFences {
+			return nil
+		}
+		ended, visited = previous.Holds.Subtract(*s.Holds), *previous.heldFences
+	}
+	if previous == nil || len(ended) > 0 {
+		revisits = append(revisits, mvcc.NewHoldRevisit(s.View.Shard))
+	}
+	for _, fence := range *s.heldFences {
+		if _, isVisited := slices.BinarySearchFunc(visited, fence, compareFences); !isVisited || isTenantHeld(fence, ended) {
+			revisits = append(revisits, mvcc.NewTenantRevisit(keyspace.TenantID(fence.TenantId), hlc.Timestamp(fence.DeletedAt)))
+		}
+	}
+	return revisits
 }
 
 // isHeld reports whether holds cover each timestamp of the read that is below watermark. A checksum reads every tenant, and is never held.
@@ -85,6 +132,9 @@ func (read Read) isHeld(watermark hlc.Timestamp, holds mvcc.Holds) bool {
 
 // isRefused reports whether the replica may have removed a version that the read needs (G4). Any task may call it.
 func (read Read) isRefused() bool {
+	if read.Call.Request.Operation == wire.Operation_OPERATION_CHECKSUM && uint64(read.Timestamp) < read.view.checksumFloor.Load() {
+		return true
+	}
 	watermark := read.view.watermark.Load()
 	return read.getOldestTimestamp() < watermark && !read.isHeld(hlc.Timestamp(watermark), read.view.getHolds())
 }

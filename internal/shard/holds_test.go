@@ -59,3 +59,18 @@ func TestHoldIsNotAddedBelowTheWatermark(t *testing.T) {
 	raiseWatermark(data, 11)
 	require.Equal(t, mvcc.Holds{renewal}, data.holds)
 }
+
+// Replicas purge an ID without a lifetime at different moments, so only a checksum that leaves it out is comparable.
+func TestChecksumBelowAnEarlyPurgeIsRefused(t *testing.T) {
+	data, host := newDataWithHolds(t, nil)
+	isRefused := func(data *shardData, timestamp hlc.Timestamp) bool {
+		return data.newRead(&Call{Request: &wire.Request{Operation: wire.Operation_OPERATION_CHECKSUM}}, timestamp).isRefused()
+	}
+	data.applyFence(&wire.Fence{TenantId: 1, Timestamp: 10, CreatedAt: 5, DeletedAt: 11})
+	require.False(t, isRefused(data, 9))
+	data.applyFence(&wire.Fence{TenantId: 2, Timestamp: 10, CreatedAt: 11, DeletedAt: 11})
+	for _, data := range []*shardData{data, newShardData(nil, host, data.CloneStored())} {
+		require.True(t, isRefused(data, 9))
+		require.False(t, isRefused(data, 10))
+	}
+}

@@ -191,6 +191,8 @@ func (r *Replica) startRead(read Read) {
 	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
 	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
 		call.Finish(describeFence(fence))
+	case fence != nil && hasEmptyLifetime(fence) && operation != wire.Operation_OPERATION_CHECKSUM:
+		call.Finish(describeFence(fence))
 	case read.isRefused():
 		call.Finish(read.describeWatermark(read.view.watermark.Load(), read.view.getHolds()))
 	case r.leader != nil && r.cleanup.precedesDueWatermark(read):

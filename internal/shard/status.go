@@ -25,6 +25,7 @@ type Status struct {
 	Holds            *mvcc.Holds
 	SafePointVersion uint64
 	View             *View
+	heldFences       *[]*wire.Fence
 	// HasGarbage is set if a higher watermark would free something.
 	HasGarbage bool
 	// ImplicitWatermarkAt is the monotonic time from which an idle leader reports Host.GetWatermarkLimit.
@@ -45,7 +46,7 @@ func (r *Replica) GetLoggedTerm() uint64 { return r.log.HardState().Term }
 func (r *Replica) makeStatus() Status {
 	return Status{
 		Status: r.Member.GetStatus(), Descriptor: r.state.Shard, Merge: r.state.Merge, Replica: r.Member.ID(),
-		Holds: r.view.holds.Load(), SafePointVersion: r.state.SafePointVersion,
+		Holds: r.view.holds.Load(), SafePointVersion: r.state.SafePointVersion, heldFences: r.heldFences,
 		HasCommitted: consensus.HasAppliedEntry(r.state), Watermark: hlc.Timestamp(r.state.Watermark), View: r.view,
 		HasGarbage: hlc.Timestamp(r.state.Watermark) < r.garbageUntil, ImplicitWatermarkAt: r.cleanup.nextAt + implicitDelay,
 	}
@@ -76,6 +77,9 @@ type View struct {
 	watermark atomic.Uint64
 	// holds is stored before watermark and loaded after it, so it lacks no hold below the loaded watermark.
 	holds atomic.Pointer[mvcc.Holds]
+	// checksumFloor is at or above each fence whose tenant was purged before the watermark passed it. It is raised
+	// like watermark. A checksum below it would include that tenant on some replicas only.
+	checksumFloor atomic.Uint64
 	// mutex orders invalidation against RunIfValid.
 	mutex     sync.Mutex
 	isInvalid atomic.Bool

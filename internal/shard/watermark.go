@@ -60,8 +60,9 @@ func (c *cleanup) proposeWatermark(l *leadership) {
 	if !isDue || !l.hasCapacity() || c.state.Merge != nil || l.hasPendingDescriptor() {
 		return
 	}
-	watermark := c.getDueWatermark()
-	if watermark <= current || l.hasPendingWatermark() {
+	// The end of a hold is logged even while an ordinary snapshot stops the watermark.
+	watermark := max(c.getDueWatermark(), current)
+	if watermark == 0 || (watermark == current && !c.hasEndedHold()) || l.hasPendingWatermark() {
 		return
 	}
 	change := c.planHoldChange(c.view.Span, watermark, c.state.SafePointVersion)

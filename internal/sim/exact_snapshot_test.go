@@ -270,3 +270,25 @@ func TestHoldsKeepNoVersionOfTheSafePoint(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletedTenantKeepsOnlyWhatItsRemainingSnapshotsSee(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		first := mustHoldExactly(client, kv.TenantInfo{}, 0)
+		client.MustPut(tenant, "key")
+		client.MustPut(tenant, "second")
+		second := mustHoldExactly(client, kv.TenantInfo{}, 0)
+		client.MustPut(tenant, "later")
+		waitForStoredVersions(c, tenant, "later", 1)
+		require.True(c, client.DeleteTenant(tenant).IsServed())
+		waitForStoredVersions(c, tenant, "later", 0)
+		byName := kv.TenantInfo{Name: tenant.Name}
+		requireReadable(client, byName, Read{At: second.Timestamp})
+
+		mustRelease(client, second)
+		waitForStoredVersions(c, tenant, "second", 0)
+		requireReadable(client, byName, Read{At: first.Timestamp})
+		mustRelease(client, first)
+		waitForStoredVersions(c, tenant, "key", 0)
+	})
+}

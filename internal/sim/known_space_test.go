@@ -98,7 +98,7 @@ func TestExactSnapshotKeepsNoLaterKeyOfADeletedTenant(t *testing.T) {
 		client.MustPut(tenant, "later")
 		waitForStoredVersions(c, tenant, "later", 1)
 		require.True(c, client.DeleteTenant(tenant).IsServed())
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(leader, tenant, "later", time.Minute), "a key that no read can see is still stored")
+		require.True(c, isKeyRemovedWithin(leader, tenant, "later", time.Minute), "a key that no read can see is still stored")
 		mustRelease(client, snapshot)
 	})
 }
@@ -119,7 +119,7 @@ func TestEndedExactSnapshotIsSweptBesideAnOrdinarySnapshot(t *testing.T) {
 			c.Sleep(500 * time.Millisecond)
 		}
 		mustRelease(client, exact)
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(leader, tenant, "key", time.Minute), "a key that no read can see is still stored")
+		require.True(c, isKeyRemovedWithin(leader, tenant, "key", time.Minute), "a key that no read can see is still stored")
 		mustRelease(client, ordinary)
 	})
 }
@@ -138,7 +138,7 @@ func TestLowerRetentionAppliesAtOnce(t *testing.T) {
 		c.Sleep(2 * retention)
 		setRetention(retention)
 		isPassed := isTrueWithin(c, retention/2, func() bool { return client.ReadWatermark(tenant).Timestamp > overwrite.Timestamp })
-		require.True(knownissue.ExpectFailure(t), isPassed, "the watermark is below a write that is twice as old as the retention")
+		require.True(c, isPassed, "the watermark is below a write that is twice as old as the retention")
 		setRetention(c.config.Retention)
 	})
 }
@@ -176,7 +176,7 @@ func TestAbortedTenantRestoreIsPurgedBeforeTheRetentionEnds(t *testing.T) {
 	const retention = 40 * time.Second
 	runScenario(t, Config{Retention: retention}, func(c *Cluster) {
 		reserved := abortTenantRestore(c.NewClient())
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(c.Nodes[0], reserved, "key", retention/2), "a key that no read can see is still stored")
+		require.True(c, isKeyRemovedWithin(c.Nodes[0], reserved, "key", retention/2), "a key that no read can see is still stored")
 	})
 }
 
@@ -185,7 +185,7 @@ func TestAbortedTenantRestoreIsPurgedBesideAnOlderExactSnapshot(t *testing.T) {
 		client := c.NewClient()
 		snapshot := mustHoldExactly(client, kv.TenantInfo{}, 0)
 		reserved := abortTenantRestore(client)
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(c.Nodes[0], reserved, "key", time.Minute), "a key that no read can see is still stored")
+		require.True(c, isKeyRemovedWithin(c.Nodes[0], reserved, "key", time.Minute), "a key that no read can see is still stored")
 		mustRelease(client, snapshot)
 	})
 }

@@ -32,7 +32,7 @@ var holdSafeguards = []safeguard{
 	},
 	{
 		name: "G3-held-version", guard: holdGuard, expected: wrongRead,
-		edits: []edit{{"internal/store/sweep.go", "*status.Holds", "nil"}},
+		edits: []edit{{"internal/store/sweep.go", "*status.Holds", "mvcc.Holds(nil)"}},
 	},
 	{
 		name: "G3-held-tombstone", guard: holdGuard, expected: wrongRead,
@@ -57,6 +57,14 @@ var holdSafeguards = []safeguard{
 	{
 		name: "N4-purge-respects-holds", guard: holdPurgeGuard, expected: wrongRead,
 		edits: []edit{{holdsFile, "(len(holds) == 0 ||", "(true ||"}},
+	},
+	{
+		name: "N4-tombstone-precedes-held-versions", guard: test{"internal/mvcc", "TestRevisitsProceedInBoundedSteps"}, expected: `a scan skips the keys`,
+		edits: []edit{{"internal/mvcc/revisit.go", "if walk.hasHeld {", "if false {"}},
+	},
+	{
+		name: "N4-revisit-respects-holds", guard: inSimulation("TestDeletedTenantKeepsOnlyWhatItsRemainingSnapshotsSee"), expected: wrongRead,
+		edits: []edit{{"internal/mvcc/revisit.go", " && s.findHold(iterator.Key(), deletedAt) == 0", ""}},
 	},
 	{
 		name: "S1-split-carries-holds", guard: holdReshapeGuard, expected: lostHold,
