@@ -77,4 +77,4 @@ At 256MiB, the engine and the Go heap each have 112 MiB in place of 128.
 
 - 128 Go clients that write 1 MiB values for 10 s reach 252 to 315 MiB, and three of six runs exceed the goal. With 250,000 bytes, below the size that a stream reserves, one of two runs reached 285.
 - Not measured: a full cache of newest versions beside this load, and the largest batches of 32 to 64 MiB, which run alone but exceed a small node's share.
-- The queue for memory is not fair between tenants, and a large write to an unavailable shard holds its memory until its timeout.
+- A large write to an unavailable shard holds its memory until its timeout. [bug-tenant-holds-large-memory.md](bug-tenant-holds-large-memory.md) limits each tenant.

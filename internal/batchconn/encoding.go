@@ -19,8 +19,9 @@ const (
 	maxDecodedRequests = 256
 	// requestsField is the number of RequestBatch.requests.
 	requestsField protowire.Number = 1
-	// requestPrefixBytes covers the tag and the length of a batch's first request, and its ID, which is its first field.
-	requestPrefixBytes = 20
+	// requestPrefixBytes covers the tag and the length of a batch's first request, and its first four fields, from its ID to its tenant's.
+	requestPrefixBytes = 48
+	tenantIDField      = 4
 )
 
 // encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
@@ -90,6 +91,21 @@ func findLargeRequest(prefix []byte, size int) (id uint64, isLarge bool) {
 		numbers[index], prefix = number, prefix[max(length, 0):]
 	}
 	return numbers[3], numbers[1] > maxBatchBytes || size > 2*maxBatchBytes
+}
+
+// findTenantID returns the tenant of the first request in the frame that starts with prefix, or 0.
+func findTenantID(prefix []byte) uint64 {
+	for len(prefix) > 0 { // The batch's own tag and length also parse as a tag and a number.
+		field, _, tagLength := protowire.ConsumeTag(prefix)
+		value, length := protowire.ConsumeVarint(prefix[max(tagLength, 0):])
+		if tagLength < 0 || length < 0 || field > tenantIDField {
+			break
+		} else if field == tenantIDField {
+			return value
+		}
+		prefix = prefix[tagLength+length:]
+	}
+	return 0
 }
 
 // decodeResponses replaces the content of batch, and returns frame if the caller may reuse it, or nil. Each value gets its

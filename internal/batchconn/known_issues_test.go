@@ -14,7 +14,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/framing"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -139,7 +138,7 @@ func TestLargePutLeavesASilentNodeWithinTwoSeconds(t *testing.T) {
 	})
 }
 
-// startExhaustedPool returns a pool whose node's memory for large requests is held by puts of tenant 1 that get no answer.
+// startExhaustedPool returns a pool on whose node tenant 1 holds all the memory that it can, with puts that get no answer.
 func startExhaustedPool(t *testing.T) *Pool {
 	held := make(chan heldRequest, 64)
 	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
@@ -172,7 +171,9 @@ func TestSmallCallDoesNotWaitBehindLargeOnesThatWaitForMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := startExhaustedPool(t)
 		require.NoError(t, callWithRetry(t, pool, nil))
-		startCall(t.Context(), pool, linkAddress, newPut(make([]byte, 1<<20)))
+		waiting := newPut(make([]byte, 1<<20))
+		waiting.TenantId = 1
+		startCall(t.Context(), pool, linkAddress, waiting)
 		synctest.Wait()
 		start := time.Now()
 		require.NoError(t, callWithRetry(t, pool, nil))
@@ -184,6 +185,6 @@ func TestOneTenantCannotHoldAllMemoryForLargeRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response, err := startExhaustedPool(t).Call(t.Context(), linkAddress, newPut(make([]byte, 1<<20)))
 		require.NoError(t, err)
-		require.NoError(knownissue.ExpectFailure(t), response.Err())
+		require.NoError(t, response.Err())
 	})
 }

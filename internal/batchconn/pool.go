@@ -84,11 +84,11 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	if budget := p.config.LocalBudget; request.MeasurePayload() > maxBatchBytes && budget != nil {
-		heldBytes, err := budget.AdmitRequest(ctx, int64(request.MeasurePayload()), membudget.LimitWait(request.GetTimeout()))
+		grant, err := budget.AdmitRequest(ctx, request.TenantId, int64(request.MeasurePayload()), membudget.LimitWait(request.GetTimeout()))
 		if err != nil {
 			return wire.ErrorResponse(err), nil
 		}
-		defer budget.Release(heldBytes)
+		defer grant.Release()
 	}
 	responses := make(chan *wire.Response, 1)
 	p.config.Local([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { responses <- response })

@@ -51,11 +51,11 @@ func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLi
 		go state.closeWhenIdle(stream)
 		for state.awaitCapacity(stream.Context()) {
 			state.progressAt = time.Time{}
-			frame, heldBytes, err := state.receiveFrame(stream)
+			frame, grant, err := state.receiveFrame(stream)
 			if err != nil {
 				return err
 			}
-			if err := state.submitFrame(frame, heldBytes, submit); err != nil {
+			if err := state.submitFrame(frame, grant, submit); err != nil {
 				return err
 			}
 		}
@@ -63,9 +63,9 @@ func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLi
 	}
 }
 
-// submitFrame takes over heldBytes. It submits frame in parts, because a request of 2 bytes and its refusal take several hundred in memory.
-func (s *serverStream) submitFrame(frame []byte, heldBytes int64, submit SubmitFunction) error {
-	for remaining := frame; ; heldBytes = 0 {
+// submitFrame takes over grant. It submits frame in parts, because a request of 2 bytes and its refusal take several hundred in memory.
+func (s *serverStream) submitFrame(frame []byte, grant membudget.Grant, submit SubmitFunction) error {
+	for remaining := frame; ; grant = (membudget.Grant{}) {
 		part, rest, err := splitBatch(remaining)
 		if len(part) < len(frame) {
 			part = slices.Clone(part) // A request in progress must not retain more than its batch's size.
@@ -75,10 +75,10 @@ func (s *serverStream) submitFrame(frame []byte, heldBytes int64, submit SubmitF
 			requests, err = decodeBatch(part)
 		}
 		if err != nil {
-			s.budget.Release(heldBytes)
+			grant.Release()
 			return err
 		}
-		s.submitBatch(requests, &activeBatch{submit: submit, size: len(part), heldBytes: heldBytes})
+		s.submitBatch(requests, &activeBatch{submit: submit, size: len(part), grant: grant})
 		if remaining = rest; len(rest) == 0 || !s.awaitCapacity(s.writer.Context()) {
 			return nil
 		}
@@ -130,10 +130,9 @@ type queuedResponse struct {
 
 // activeBatch counts as active until its last request is answered, because they share one buffer. The stream's mutex guards it.
 type activeBatch struct {
-	submit SubmitFunction
-	size   int
-	// heldBytes are large bytes of the budget.
-	heldBytes       int64
+	submit          SubmitFunction
+	size            int
+	grant           membudget.Grant
 	unansweredCount int
 	// reads are the requests that may be deferred. deferredAt is when the first one was.
 	reads      []*wire.Request
@@ -222,7 +221,7 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 	}
 	if len(admitted) == 0 {
 		s.mutex.Unlock()
-		s.budget.Release(batch.heldBytes)
+		batch.grant.Release()
 		return
 	}
 	s.activeBytes += batch.size
@@ -241,7 +240,7 @@ func (s *serverStream) finishRequest(batch *activeBatch, response *wire.Response
 	batch.unansweredCount--
 	if batch.unansweredCount == 0 {
 		s.activeBytes -= batch.size
-		s.budget.Release(batch.heldBytes)
+		batch.grant.Release()
 	}
 	isFirst, isLast := len(s.queue) == 1, s.activeCount == 0
 	s.mutex.Unlock()

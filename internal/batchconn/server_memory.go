@@ -40,35 +40,35 @@ type deferredRead struct {
 	deadline  time.Time
 }
 
-// receiveFrame reserves heldBytes for a request above the size of a batch before it reads it. The frame is empty if it was refused.
-func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, heldBytes int64, err error) {
+// receiveFrame reserves grant for a request above the size of a batch before it reads it. The frame is empty if it was refused.
+func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant membudget.Grant, err error) {
 	size, prefix, err := stream.PeekFrame(requestPrefixBytes)
 	if err != nil {
-		return nil, 0, err
+		return nil, grant, err
 	}
 	if id, isLarge := findLargeRequest(prefix, size); isLarge {
-		if heldBytes, err = s.admitFrame(size); err != nil {
+		if grant, err = s.admitFrame(findTenantID(prefix), size); err != nil {
 			s.sendResponse(wire.ErrorResponse(err).WithID(id))
-			return nil, 0, stream.DiscardFrame(size)
+			return nil, grant, stream.DiscardFrame(size)
 		}
 		defer s.budget.WatchTransfer(int64(size), stream.Close)()
 	}
 	if frame, err = stream.ReadFrame(nil); err != nil {
-		s.budget.Release(heldBytes)
+		grant.Release()
 	}
-	return frame, heldBytes, err
+	return frame, grant, err
 }
 
-func (s *serverStream) admitFrame(size int) (heldBytes int64, err error) {
+func (s *serverStream) admitFrame(tenantID uint64, size int) (grant membudget.Grant, err error) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		heldBytes, err = s.budget.AdmitRequest(s.writer.Context(), int64(size), maxFrameWait)
+		grant, err = s.budget.AdmitRequest(s.writer.Context(), tenantID, int64(size), maxFrameWait)
 	}()
 	for ticks := time.Tick(keepaliveInterval); ; {
 		select {
 		case <-finished:
-			return heldBytes, err
+			return grant, err
 		case <-ticks:
 			s.sendResponse(&wire.Response{})
 		}

@@ -91,6 +91,6 @@ func (closedWriter) Context() context.Context {
 func TestUnsentResponsesStopTheDecodingOfAFrame(t *testing.T) {
 	stream := &serverStream{writer: closedWriter{}, budget: newLargeBudget(), limits: defaultLimits}
 	frame := bytes.Repeat(wire.Marshal(&wire.RequestBatch{Requests: []*wire.Request{{}}}), 100_000)
-	require.NoError(t, stream.submitFrame(frame, 0, echoValues))
+	require.NoError(t, stream.submitFrame(frame, membudget.Grant{}, echoValues))
 	require.LessOrEqual(t, len(stream.queue), 1024)
 }

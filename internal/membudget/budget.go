@@ -2,11 +2,12 @@
 //
 // Small amounts come from a counter and never wait. Large ones come from a separate first-in, first-out
 // semaphore, so they cannot starve the small ones. A holder of large bytes never waits for more, which
-// rules out a deadlock. journal/memory-limit.md has the measurements.
+// rules out a deadlock. The requests of one tenant cannot take all of them. journal/memory-limit.md has the measurements.
 package membudget
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,11 +39,15 @@ type Budget struct {
 	waiterCount atomic.Int64
 	// waitCount is the number of waits that have ended.
 	waitCount atomic.Uint64
+
+	mutex sync.Mutex
+	// shares has the tenants with a large request in progress or waiting.
+	shares map[any]*tenantShare
 }
 
 // New returns a budget of capacity large bytes, and as many small ones.
 func New(capacity int64) *Budget {
-	return &Budget{capacity: capacity, large: semaphore.NewWeighted(capacity)}
+	return &Budget{capacity: capacity, large: semaphore.NewWeighted(capacity), shares: map[any]*tenantShare{}}
 }
 
 // GetCapacity returns the most that one call of Acquire can get.
@@ -72,7 +77,11 @@ func (b *Budget) TryAcquire(byteCount int64) bool { return b.large.TryAcquire(by
 
 // Acquire takes byteCount large bytes, or fails with CODE_OVERLOADED after timeout or when ctx is done. The caller holds none.
 func (b *Budget) Acquire(ctx context.Context, byteCount int64, timeout time.Duration) error {
-	if b.TryAcquire(byteCount) {
+	return b.acquireFrom(ctx, b.large, byteCount, timeout)
+}
+
+func (b *Budget) acquireFrom(ctx context.Context, source *semaphore.Weighted, byteCount int64, timeout time.Duration) error {
+	if source.TryAcquire(byteCount) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -80,20 +89,10 @@ func (b *Budget) Acquire(ctx context.Context, byteCount int64, timeout time.Dura
 	b.waiterCount.Add(1)
 	defer b.waiterCount.Add(-1)
 	defer b.waitCount.Add(1)
-	if b.large.Acquire(ctx, byteCount) != nil {
+	if source.Acquire(ctx, byteCount) != nil {
 		return b.DescribeShortage(byteCount)
 	}
 	return nil
-}
-
-// AdmitRequest is Acquire and AwaitHeap for a large request of byteCount bytes. The caller releases heldBytes.
-func (b *Budget) AdmitRequest(ctx context.Context, byteCount int64, timeout time.Duration) (heldBytes int64, err error) {
-	heldBytes = min(requestWeight*byteCount, b.capacity)
-	if err := b.Acquire(ctx, heldBytes, timeout); err != nil {
-		return 0, err
-	}
-	AwaitHeap(byteCount)
-	return heldBytes, nil
 }
 
 // Release returns large bytes.

@@ -46,6 +46,16 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// MeasureSuffix returns the size of the entries after index, or limit if that is less. It is 0 if the log lacks the first of them. It does no I/O.
+func (g *Group) MeasureSuffix(index uint64, limit int64) (byteCount int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for ; index >= g.truncatedIndex && index < g.getLastIndex() && byteCount < limit; index++ {
+		byteCount += int64(g.getSlot(index + 1).size)
+	}
+	return min(byteCount, limit)
+}
+
 // planRead returns the result of Entries with nil for each entry that is not
 // cached, and the reads that fill those in. It requires g.mutex.
 func (g *Group) planRead(low, high, maxSize uint64) ([]*raftpb.Entry, []fileRead, error) {

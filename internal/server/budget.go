@@ -17,6 +17,8 @@ type reservation struct {
 	budget *membudget.Budget
 	// connection is closed if a transfer stalls. It may be nil.
 	connection *connlimit.Connection
+	// tenant is the name that a large request counts toward.
+	tenant string
 
 	mutex      sync.Mutex
 	smallBytes int64
@@ -27,6 +29,8 @@ type reservation struct {
 	refusedBytes int64
 	// hasLargeRequest is set if largeBytes covers the request, so that the call cannot release them to wait.
 	hasLargeRequest bool
+	// requestGrant is that request's part of largeBytes.
+	requestGrant membudget.Grant
 }
 
 // Reserve never waits, because calls that each hold a part of their results would deadlock.
@@ -57,11 +61,11 @@ func (r *reservation) AcquireWorkers(maxCount int) (grantedCount int, release fu
 
 // receiveLargeRequest waits up to timeout for the memory of a request of byteCount bytes, and then calls read.
 func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, timeout time.Duration, read func() ([]byte, error)) ([]byte, error) {
-	heldBytes, err := r.budget.AdmitRequest(ctx, byteCount, timeout)
+	grant, err := r.budget.AdmitRequest(ctx, r.tenant, byteCount, timeout)
 	if err != nil {
 		return nil, err
 	}
-	r.largeBytes, r.usedBytes, r.hasLargeRequest = heldBytes, byteCount, true
+	r.requestGrant, r.largeBytes, r.usedBytes, r.hasLargeRequest = grant, grant.ByteCount, byteCount, true
 	defer r.watchTransfer(byteCount)()
 	return read()
 }
@@ -92,6 +96,7 @@ func (r *reservation) release() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.budget.ReleaseSmall(r.smallBytes)
-	r.budget.Release(r.largeBytes)
-	r.smallBytes, r.largeBytes = 0, 0
+	r.budget.Release(r.largeBytes - r.requestGrant.ByteCount)
+	r.requestGrant.Release()
+	r.smallBytes, r.largeBytes, r.requestGrant = 0, 0, membudget.Grant{}
 }

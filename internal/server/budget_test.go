@@ -142,3 +142,34 @@ func TestBatchesShareALimitOfGoroutines(t *testing.T) {
 		require.Equal(t, 512, grantedCount, "finished calls hold no goroutine")
 	})
 }
+
+// stalledTenantCaller answers no put of the key "stalled" before its deadline.
+type stalledTenantCaller struct{ putCount atomic.Int64 }
+
+func (c *stalledTenantCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if string(request.Key) == "stalled" {
+		c.putCount.Add(1)
+		<-ctx.Done()
+	}
+	return largeValueCaller{}.Call(ctx, address, request)
+}
+
+func TestLargeRequestsOfOneTenantLeaveMemoryToOthers(t *testing.T) {
+	caller := &stalledTenantCaller{}
+	config := newCallerConfig(caller)
+	config.Budget = membudget.New(membudget.MinCapacity)
+	api, value := pb.NewDriftproofClient(serveGRPC(t, config)), make([]byte, 1<<20)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	for range 4 {
+		calls.Go(func() { _, _ = api.Put(ctx, &pb.PutRequest{Tenant: "t", Key: []byte("stalled"), Value: value}) })
+	}
+	require.Eventually(t, func() bool { return caller.putCount.Load() > 0 }, time.Minute, time.Millisecond)
+
+	handler := NewHTTPHandler(config)
+	requireError(t, serveRequest(handler, "PUT", "/v1/tenants/t/keys/k?timeout=300ms", string(value)), 429, "overloaded")
+	recorder := serveRequest(handler, "PUT", "/v1/tenants/other/keys/k?timeout=1m", string(value))
+	require.Equal(t, 200, recorder.Code, "%s", recorder.Body)
+}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/connlimit"
@@ -23,6 +24,8 @@ const (
 	maxRequestFields = 2 * kv.MaxBatchLength
 	// readStepBytes bounds the part of a request that is in gRPC's buffers as well as in its own. Each step costs a round trip.
 	readStepBytes = 8 << 20
+	// tenantField is the number of the tenant's name in every request, and requestPrefixBytes covers that field.
+	tenantField, requestPrefixBytes = 1, 512
 )
 
 // messageReader is implemented by gRPC's server transport stream. RecvMsg, its public counterpart, reveals
@@ -135,16 +138,32 @@ func receiveMessage(ctx context.Context, memory *reservation, reader messageRead
 		return nil, err
 	}
 	if length <= membudget.SmallBytes {
-		return readMessage(reader, int(length))
+		return readMessage(reader, nil, int(length))
 	}
+	prefix, err := readMessage(reader, nil, requestPrefixBytes)
+	if err != nil {
+		return nil, err
+	}
+	memory.tenant = findTenantName(prefix)
 	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() ([]byte, error) {
-		return readMessage(reader, int(length))
+		return readMessage(reader, prefix, int(length))
 	})
 }
 
-func readMessage(reader messageReader, length int) ([]byte, error) {
+// findTenantName returns the first field of the request that starts with prefix, or "" if that is not its tenant.
+func findTenantName(prefix []byte) string {
+	field, kind, length := protowire.ConsumeTag(prefix)
+	if field != tenantField || kind != protowire.BytesType {
+		return ""
+	}
+	name, _ := protowire.ConsumeString(prefix[length:])
+	return name
+}
+
+// readMessage returns length bytes, of which prefix has been read before.
+func readMessage(reader messageReader, prefix []byte, length int) ([]byte, error) {
 	data := make([]byte, length)
-	for rest := data; len(rest) > 0; {
+	for rest := data[copy(data, prefix):]; len(rest) > 0; {
 		buffers, err := reader.Read(min(len(rest), readStepBytes))
 		if err != nil {
 			return nil, refuseIncompleteMessage(err)

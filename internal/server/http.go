@@ -122,7 +122,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	default:
 		// The results stay in memory until the client has read them.
-		memory := &reservation{budget: h.config.Budget, connection: connection}
+		memory := &reservation{budget: h.config.Budget, connection: connection, tenant: variables.tenant}
 		defer memory.release()
 		if result, err = h.serveRoute(request, route, variables, memory); err != nil {
 			result = convertToHTTPError(err)

@@ -24,9 +24,9 @@ func (s failedStream) ReadMessageHeader([]byte) error    { return s.err }
 func (s failedStream) Read(int) (mem.BufferSlice, error) { return nil, s.err }
 
 func TestTransferThatTimesOutIsUnavailable(t *testing.T) {
-	_, err := readMessage(failedStream{status.Error(codes.DeadlineExceeded, "context deadline exceeded")}, 1)
+	_, err := readMessage(failedStream{status.Error(codes.DeadlineExceeded, "context deadline exceeded")}, nil, 1)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(err))
-	_, err = readMessage(failedStream{io.ErrUnexpectedEOF}, 1)
+	_, err = readMessage(failedStream{io.ErrUnexpectedEOF}, nil, 1)
 	require.Equal(t, wire.Code_CODE_INVALID_ARGUMENT, wire.CodeOf(err))
 
 	recorder := httptest.NewRecorder()

@@ -43,6 +43,7 @@ type admission struct {
 	saturationScore int
 
 	rateLimiter rateLimiter
+	backlogs    backlogBudget
 }
 
 func measureRequest(request *wire.Request) int64 {

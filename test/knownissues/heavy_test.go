@@ -111,7 +111,7 @@ func TestCatchUpAfterADiskStallStaysWithinMemory(t *testing.T) {
 	put := makePutCall(f.createTenants(256), 2000, 16<<10)
 	harness.SetDiskStall(t, 25*time.Second, f.Nodes[2])
 	runCallers(makeContext(t, 40*time.Second), 128, put, nil)
-	require.LessOrEqual(knownissue.ExpectFailure(t), f.readPeakMiB(), memoryMiB*11/10)
+	require.LessOrEqual(t, f.readPeakMiB(), memoryMiB*11/10)
 }
 
 func TestLargestBatchesStayWithinMemory(t *testing.T) {
