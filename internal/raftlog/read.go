@@ -51,7 +51,7 @@ func (g *Group) MeasureSuffix(index uint64, limit int64) (byteCount int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for ; index >= g.truncatedIndex && index < g.getLastIndex() && byteCount < limit; index++ {
-		byteCount += int64(g.getSlot(index + 1).size)
+		byteCount += g.getSlot(index + 1).size
 	}
 	return min(byteCount, limit)
 }
