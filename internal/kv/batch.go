@@ -29,15 +29,26 @@ const (
 	shedRetryDelay = 200 * time.Millisecond
 )
 
-// runParallel uses fewer goroutines if the Reservation of ctx has no memory for them.
+// runParallel uses fewer goroutines while the Reservation of ctx has no memory for them. It keeps asking,
+// because a large batch on few goroutines would time out behind the requests of other calls.
 func (db *DB) runParallel(ctx context.Context, count int, function func(index int)) {
-	concurrency := min(count, batchConcurrency)
-	if reservation := GetReservation(ctx); reservation != nil && concurrency > minBatchConcurrency {
-		grantedCount, release := reservation.AcquireWorkers(concurrency - minBatchConcurrency)
-		defer release()
-		concurrency = minBatchConcurrency + grantedCount
+	reservation := GetReservation(ctx)
+	if reservation == nil {
+		task.RunParallel(db.runtime, count, batchConcurrency, function)
+		return
 	}
-	task.RunParallel(db.runtime, count, concurrency, function)
+	var releases []func()
+	concurrency := minBatchConcurrency
+	task.RunParallelGrowing(db.runtime, count, func(remainingCount int) int {
+		if missingCount := min(remainingCount, batchConcurrency) - concurrency; missingCount > 0 {
+			grantedCount, release := reservation.AcquireWorkers(missingCount)
+			concurrency, releases = concurrency+grantedCount, append(releases, release)
+		}
+		return concurrency
+	}, function)
+	for _, release := range releases {
+		release()
+	}
 }
 
 func validateBatchLength(length int, noun string) error {

@@ -44,13 +44,27 @@ func TestCallsWithoutATokenHaveTheirOwnBudget(t *testing.T) {
 	config.Authenticator, config.Budget = auth.NewAuthenticator(auth.Config{}), membudget.New(capacity)
 	health := healthpb.NewHealthClient(serveGRPC(t, config))
 	var lastError error
-	for range capacity / membudget.SmallBytes {
+	for range capacity / callOverheadBytes {
 		stream, err := health.Watch(t.Context(), &healthpb.HealthCheckRequest{})
 		require.NoError(t, err)
 		_, lastError = stream.Recv()
 	}
 	require.Equal(t, codes.ResourceExhausted, status.Code(lastError))
 	require.True(t, config.Budget.TryAcquireSmall(capacity))
+}
+
+func TestIdleWatchesOfAllConnectionsLeaveTheBudgetOfCalls(t *testing.T) {
+	const memoryBytes, memoryPerConnection = 64 << 20, 256 << 10
+	config := newUninitializedConfig()
+	config.Budget = membudget.New(memoryBytes / 15)
+	health := healthpb.NewHealthClient(serveGRPC(t, config))
+	for range memoryBytes / memoryPerConnection {
+		stream, err := health.Watch(t.Context(), &healthpb.HealthCheckRequest{})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	require.True(t, config.Budget.TryAcquireSmall(config.Budget.GetCapacity()))
 }
 
 func TestReflectionRefusesALargeMessage(t *testing.T) {

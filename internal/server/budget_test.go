@@ -173,3 +173,29 @@ func TestLargeRequestsOfOneTenantLeaveMemoryToOthers(t *testing.T) {
 	recorder := serveRequest(handler, "PUT", "/v1/tenants/other/keys/k?timeout=1m", string(value))
 	require.Equal(t, 200, recorder.Code, "%s", recorder.Body)
 }
+
+// slowCaller answers each get after 100 ms.
+type slowCaller struct{}
+
+func (slowCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if request.Operation == wire.Operation_OPERATION_GET {
+		if err := (task.System{}).Sleep(ctx, 100*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	return largeValueCaller{}.Call(ctx, address, request)
+}
+
+func TestBatchTakesGoroutinesThatAreReleasedAfterItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newCallerConfig(slowCaller{})
+		for grantedCount := 1; grantedCount > 0; {
+			var release func()
+			grantedCount, release = config.Budget.AcquireWorkers(1 << 20)
+			time.AfterFunc(time.Second, release)
+		}
+		recorder := serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, `{"keys":[`+strings.Repeat(`"aw==",`, 999)+`"aw=="]}`)
+		time.Sleep(time.Minute) // As above.
+		require.Equal(t, 200, recorder.Code, "%.200s", recorder.Body)
+	})
+}

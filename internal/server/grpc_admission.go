@@ -23,18 +23,21 @@ type callAdmission struct {
 	// Calls without a known token have their own budgets, so that they displace no others: publicBudget
 	// for methods that need none, and lookupBudget while the node looks for the token in the catalog.
 	publicBudget, lookupBudget *membudget.Budget
+	// streamBudget is for the other callers' health watches and reflection streams, which never have to end.
+	streamBudget *membudget.Budget
 }
 
 func newCallAdmission(config *Config) *callAdmission {
 	capacity := config.Budget.GetCapacity()
-	return &callAdmission{config: config, publicBudget: membudget.New(capacity), lookupBudget: membudget.New(capacity)}
+	return &callAdmission{config: config, publicBudget: membudget.New(capacity), lookupBudget: membudget.New(capacity), streamBudget: membudget.New(capacity)}
 }
 
-// admitCall reserves the call's headers and byteCount bytes. Unless it fails, the caller takes further memory from budget, and calls release.
-func (a *callAdmission) admitCall(ctx context.Context, byteCount int64) (budget *membudget.Budget, release func(), err error) {
+// admitCall reserves the call's headers and callOverheadBytes, in knownBudget if its caller is known.
+// Unless it fails, the caller takes further memory from budget, and calls release.
+func (a *callAdmission) admitCall(ctx context.Context, knownBudget *membudget.Budget) (budget *membudget.Budget, release func(), err error) {
 	if a.config.Authenticator != nil && !a.hasKnownCaller(ctx) {
 		if method, _ := grpc.Method(ctx); findMethodAccess(method) == auth.AccessPublic {
-			release, err = reserveCall(ctx, a.publicBudget, byteCount)
+			release, err = reserveCall(ctx, a.publicBudget, callOverheadBytes)
 			return a.publicBudget, release, err
 		}
 		releaseLookup, err := reserveCall(ctx, a.lookupBudget, unreadCallBytes)
@@ -46,8 +49,8 @@ func (a *callAdmission) admitCall(ctx context.Context, byteCount int64) (budget 
 			return nil, nil, err
 		}
 	}
-	release, err = reserveCall(ctx, a.config.Budget, byteCount)
-	return a.config.Budget, release, err
+	release, err = reserveCall(ctx, knownBudget, callOverheadBytes)
+	return knownBudget, release, err
 }
 
 // hasKnownCaller is authenticateCaller without the wait for the catalog.

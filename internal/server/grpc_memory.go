@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -38,7 +39,7 @@ type messageReader interface {
 // admitBeforeDecoding counts a call against the budget, from before its request is read until its response is sent.
 func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		budget, release, err := a.admitCall(ctx, callOverheadBytes)
+		budget, release, err := a.admitCall(ctx, a.config.Budget)
 		if err != nil {
 			return nil, err
 		}
@@ -60,12 +61,17 @@ func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.Met
 // admitStream is admitBeforeDecoding for a streaming method, whose messages are small.
 func (a *callAdmission) admitStream(description grpc.StreamDesc) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
-		budget, release, err := a.admitCall(stream.Context(), unreadCallBytes)
+		budget, release, err := a.admitCall(stream.Context(), a.streamBudget)
 		if err != nil {
 			return err
 		}
 		defer release()
-		return description.Handler(service, admittedStream{stream, a, budget, &description})
+		if !budget.TryAcquireSmall(membudget.SmallBytes) {
+			return convertToGRPCError(budget.DescribeShortage(membudget.SmallBytes))
+		}
+		releaseWindow := sync.OnceFunc(func() { budget.ReleaseSmall(membudget.SmallBytes) })
+		defer releaseWindow()
+		return description.Handler(service, admittedStream{stream, a, budget, &description, releaseWindow})
 	}
 }
 
@@ -74,12 +80,22 @@ type admittedStream struct {
 	admission   *callAdmission
 	budget      *membudget.Budget
 	description *grpc.StreamDesc
+	// releaseWindow returns the memory of the flow-control window, once the client can send no more.
+	releaseWindow func()
 }
 
 func (s admittedStream) RecvMsg(request any) error {
 	memory := newCallReservation(s.Context(), s.budget)
 	defer memory.release()
-	return s.admission.receiveRequest(s.Context(), memory, request, s.description)
+	if err := s.admission.receiveRequest(s.Context(), memory, request, s.description); err != nil || s.description.ClientStreams {
+		return err
+	}
+	reader := grpc.ServerTransportStreamFromContext(s.Context()).(messageReader)
+	if err := reader.ReadMessageHeader(make([]byte, 1)); err == nil {
+		return convertToGRPCError(wire.InvalidArgumentf("the call has a second request, expected one"))
+	}
+	s.releaseWindow() // The client has closed its side, or the stream has failed.
+	return nil
 }
 
 func newCallReservation(ctx context.Context, budget *membudget.Budget) *reservation {

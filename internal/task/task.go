@@ -47,17 +47,29 @@ func RandomDuration(runtime Runtime, limit time.Duration) time.Duration {
 // RunParallel calls function for each index in [0, count), at most concurrency
 // at a time, and returns when all calls have returned.
 func RunParallel(runtime Runtime, count, concurrency int, function func(index int)) {
+	RunParallelGrowing(runtime, count, func(int) int { return concurrency }, function)
+}
+
+// RunParallelGrowing is RunParallel with a concurrency that can rise. The caller's task calls getConcurrency
+// before each of its own calls of function, with the number of indexes that have not started.
+func RunParallelGrowing(runtime Runtime, count int, getConcurrency func(remainingCount int) int, function func(index int)) {
 	var next atomic.Int64
-	drain := func() {
-		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+	runNext := func() bool {
+		index := int(next.Add(1)) - 1
+		if index < count {
 			function(index)
 		}
+		return index < count
 	}
 	group := NewGroup(runtime)
-	for range min(count, concurrency) - 1 {
-		group.Go(drain)
+	for taskCount, hasMore := 1, true; hasMore; hasMore = runNext() {
+		for concurrency := min(count, getConcurrency(max(count-int(next.Load()), 0))); taskCount < concurrency; taskCount++ {
+			group.Go(func() {
+				for runNext() {
+				}
+			})
+		}
 	}
-	drain()
 	group.Wait()
 }
 
