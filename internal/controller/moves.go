@@ -20,7 +20,7 @@ func (p *planner) isMovable(shard *shardView) bool {
 }
 
 func (n *nodeLoad) canReceive() bool {
-	return n.acceptsBalancing() && n.moveCount < maxNodeOptionalMoves
+	return n.acceptsBalancing() && !n.isProvisional && n.moveCount < maxNodeOptionalMoves
 }
 
 // startMove plans the first step of a move to members, which are as many as the shard has.

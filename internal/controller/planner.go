@@ -45,6 +45,8 @@ type nodeView struct {
 	availableBytes uint64
 	// isReserved is set by the planner: see reservation.go.
 	isReserved bool
+	// isProvisional is set while a shard lists an earlier ID at the node's address. If that one's volume is mounted again, it hides this node's data.
+	isProvisional bool
 }
 
 func (n *nodeView) isLost() bool { return n.state == nodeDead || n.state == nodeRetired }

@@ -141,7 +141,7 @@ func (p *planner) selectTarget(shard *shardView, source *nodeLoad, accepts zoneF
 			rank[1] = 0
 		}
 		for _, node := range zone.targets {
-			if descriptor.FindByNode(node.id) != nil {
+			if descriptor.FindByNode(node.id) != nil || (node.isProvisional && p.needsLastingTarget(descriptor, source)) {
 				continue
 			}
 			if rank[2] = p.computeCost(shard, source, node); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
@@ -150,6 +150,14 @@ func (p *planner) selectTarget(shard *shardView, source *nodeLoad, accepts zoneF
 		}
 	}
 	return best
+}
+
+// needsLastingTarget reports whether source works, and the shard has no majority without it and its voters on provisional nodes.
+// A repair may use any node, because the shard does not depend on the voter that it replaces.
+func (p *planner) needsLastingTarget(descriptor *wire.Descriptor, source *nodeLoad) bool {
+	return source.id != 0 && !source.isLost() && !descriptor.HasQuorum(func(replica *wire.Replica) bool {
+		return replica.Node() != source.id && !p.getNode(replica.Node()).isProvisional
+	})
 }
 
 // computeCost is target's replica count, plus a penalty if the replica would give it a new peer.

@@ -22,9 +22,13 @@ const (
 )
 
 func (p *placer) buildNodeViews(now time.Time) []nodeView {
-	nodes := make([]nodeView, len(p.cluster.nodes))
+	nodes, hasListedPredecessor := make([]nodeView, len(p.cluster.nodes)), map[string]bool{}
 	for index, entry := range p.cluster.nodes {
 		nodes[index] = p.buildNodeView(entry, now)
+		nodes[index].isProvisional = hasListedPredecessor[entry.node.Address]
+		if entry.isDisplaced && p.cluster.replicaCounts[nodes[index].id] > 0 {
+			hasListedPredecessor[entry.node.Address] = true
+		}
 	}
 	return nodes
 }
