@@ -102,6 +102,8 @@ func (d *declaration) repeatRound(ctx context.Context, request *wire.InspectionR
 		retryPeriod := inspectionRetryPeriod
 		if d.reports[index] == nil {
 			retryPeriod = 0
+		} else if request.Reservation != nil {
+			retryPeriod = storageRetryPeriod
 		}
 		d.reports[index] = d.node.inspectNode(ctx, d.nodes[index], request, retryPeriod)
 	})

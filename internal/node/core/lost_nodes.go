@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -53,15 +54,24 @@ func (n *Node) declareLost(ctx context.Context, ids []uint64, cause string) (unc
 	if err := d.reserve(ctx, checkLoss); err != nil {
 		return nil, err
 	}
-	return n.announceLost(ctx, ids, cause), nil
+	return d.announceLost(ctx, ids, cause), nil
 }
 
 // announceLost makes every node record ids as lost.
-func (n *Node) announceLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node) {
+func (d *declaration) announceLost(ctx context.Context, ids []uint64, cause string) (unconfirmed []*wire.Node) {
+	n := d.node
 	n.config.Logger.Warn("declaring nodes lost", "lost_node_ids", ids, "cause", cause)
 	n.member.AddLostNodes(ids)
 	nodes := slices.DeleteFunc(n.member.ListActiveNodes(), func(node *wire.Node) bool { return slices.Contains(ids, node.Id) })
-	for index, report := range n.inspectNodes(ctx, nodes, &wire.InspectionRequest{LostNodeIds: ids}, inspectionRetryPeriod) {
+	reports := make([]*wire.NodeReport, len(nodes))
+	task.RunParallel(n.config.Runtime, len(nodes), len(nodes), func(index int) {
+		retryPeriod := inspectionRetryPeriod
+		if slices.ContainsFunc(d.reports, func(report *wire.NodeReport) bool { return report.GetNode().GetId() == nodes[index].Id }) {
+			retryPeriod = storageRetryPeriod
+		}
+		reports[index] = n.inspectNode(ctx, nodes[index], &wire.InspectionRequest{LostNodeIds: ids}, retryPeriod)
+	})
+	for index, report := range reports {
 		if slices.ContainsFunc(ids, func(id uint64) bool { return !slices.Contains(report.GetLostNodeIds(), id) }) {
 			unconfirmed = append(unconfirmed, nodes[index])
 		}

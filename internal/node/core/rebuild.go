@@ -66,7 +66,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	}); err != nil {
 		return nil, err
 	}
-	if unconfirmed := n.announceLost(ctx, attempt.LostIDs, "an operator's rebuild"); len(unconfirmed) > 0 {
+	if unconfirmed := d.announceLost(ctx, attempt.LostIDs, "an operator's rebuild"); len(unconfirmed) > 0 {
 		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d has not confirmed that it refuses the lost nodes", unconfirmed[0].Id)
 	}
 	if err := n.config.Runtime.Sleep(ctx, lease.ComputeMaxCeilingLead(n.config.MaxClockSkew)); err != nil {

@@ -19,6 +19,8 @@ const (
 	// inspectionRetryPeriod covers that, and silenceRetryPeriod also an earlier dial that hangs for its 2 s.
 	inspectionRetryPeriod = time.Second
 	silenceRetryPeriod    = 3 * time.Second
+	// storageRetryPeriod is the time for a node that has answered the last round to store a reservation or lost IDs, which takes two syncs.
+	storageRetryPeriod = 8 * time.Second
 	// surveyLifetime is how long after its start one survey answers all requests for the status.
 	surveyLifetime   = inspectionTimeout
 	lossPollInterval = 5 * time.Millisecond
