@@ -31,7 +31,8 @@ func (s *Store) isStillNeeded(replica *shard.Replica) bool {
 	})
 }
 
-// isNeededForMajority reports whether some shard's other voters are a majority on running nodes, but not yet a current one.
+// isNeededForMajority reports whether some shard has a majority with this node, and its other voters can become a current one but are not yet.
+// Nodes that stop together do not count each other, so none of them waits.
 func (s *Store) isNeededForMajority(ctx context.Context) bool {
 	nodes, results := s.getPeerReplications(ctx)
 	led, peers := wire.LedShards{}, s.peers.Snapshot()
@@ -42,12 +43,16 @@ func (s *Store) isNeededForMajority(ctx context.Context) bool {
 		peer := peers.GetPeer(member.Node())
 		return peer.IsAlive() && !peer.IsDraining
 	}
+	isSelfOrRunning := func(member *wire.Replica) bool { return member.Node() == s.config.Node || isRunning(member) }
+	canReturn := func(member *wire.Replica) bool {
+		return member.Node() != s.config.Node && !s.config.Members.IsLost(member.Node())
+	}
 	return slices.ContainsFunc(s.registry.list(), func(replica *shard.Replica) bool {
 		status := replica.Status()
 		isCurrent := func(member *wire.Replica) bool {
-			return isRunning(member) && led[status.Descriptor.ID()].IsCurrent(member.Node())
+			return isRunning(member) && (led[status.Descriptor.ID()].IsCurrent(member.Node()) || isUnsupportedBy(status.Leader, nodes, results))
 		}
-		return status.IsActive && s.isVoter(status) && !isUnsupportedBy(status.Leader, nodes, results) &&
-			status.Descriptor.HasQuorum(isRunning) && !status.Descriptor.HasQuorum(isCurrent)
+		return status.IsActive && s.isVoter(status) &&
+			status.Descriptor.HasQuorum(isSelfOrRunning) && status.Descriptor.HasQuorum(canReturn) && !status.Descriptor.HasQuorum(isCurrent)
 	})
 }
