@@ -26,6 +26,8 @@ type NodeProgress struct {
 	IsComplete                bool
 	// Blocker says why the mode cannot be completed at present, or is empty.
 	Blocker string
+	// WaitCause explains a wait that ends by itself, or is empty.
+	WaitCause string
 }
 
 // SetNodeMode stores the mode and returns at once. The cluster then works toward it.
@@ -43,7 +45,7 @@ func (c *Client) GetNodeProgress(ctx context.Context, nodeID uint64) (NodeProgre
 func convertProgress(progress *wire.NodeProgress) NodeProgress {
 	return NodeProgress{
 		Mode: NodeMode(progress.GetMode()), LeaderCount: int(progress.GetLeaderCount()), ReplicaCount: int(progress.GetReplicaCount()),
-		IsComplete: progress.GetComplete(), Blocker: progress.GetBlocker(),
+		IsComplete: progress.GetComplete(), Blocker: progress.GetBlocker(), WaitCause: progress.GetWaitCause(),
 	}
 }
 

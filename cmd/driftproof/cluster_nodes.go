@@ -111,6 +111,9 @@ func findNodeID(name string, getStatus func() (client.Status, error)) (id uint64
 }
 
 func formatProgress(progress client.NodeProgress) string {
+	if progress.WaitCause != "" {
+		return "no replica left; " + progress.WaitCause
+	}
 	if progress.Mode == client.NodeDecommissioned {
 		return fmt.Sprintf("%d leaderships and %d replicas left", progress.LeaderCount, progress.ReplicaCount)
 	}

@@ -99,7 +99,7 @@ func (p *planner) findBlocker(shard *shardView, node *nodeLoad) string {
 		return describeStalledLearner(shard.descriptor, shard.stalledNode)
 	case slices.Contains(shard.members, node) && p.findSurplusVoter(shard) == nil && p.selectTarget(shard, node, accepts) == nil:
 		return fmt.Sprintf("no node can take the replica of shard %d: that needs another live node, with free disk space and a healthy clock, "+
-			"in zone %q or in a zone that the shard does not use", id, node.zone)
+			"in zone %q or in a zone that the shard does not use, and not at the address of a retired node that still has replicas", id, node.zone)
 	}
 	return ""
 }
@@ -156,6 +156,9 @@ func (p *placer) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgr
 		pass := newPlanner(p.buildInput(p.buildNodeViews(now), now))
 		for index := 0; index < len(pass.shards) && progress.Blocker == ""; index++ {
 			progress.Blocker = pass.findBlocker(&pass.shards[index], pass.getNode(id))
+		}
+		if entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && progress.ReplicaCount == 0 {
+			progress.WaitCause = p.findRetirementWait(entry, now)
 		}
 	}
 	return progress, nil

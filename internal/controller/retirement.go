@@ -7,6 +7,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"time"
 
@@ -47,27 +48,34 @@ func (p *placer) listEmptyLeavingNodes(now time.Time) (ids []keyspace.NodeID) {
 	})
 	for _, entry := range c.nodes {
 		isLeaving := entry.isDisplaced || (entry.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED && !entry.isRetired)
-		if id := keyspace.NodeID(entry.node.Id); isLeaving && c.isNodeEmpty(id, now) && p.willStayEmpty(entry, now) {
+		if id := keyspace.NodeID(entry.node.Id); isLeaving && c.isNodeEmpty(id, now) && p.findRetirementWait(entry, now) == "" {
 			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-func (p *placer) willStayEmpty(entry *nodeEntry, now time.Time) bool {
+// findRetirementWait says why an empty node may still receive a replica, or returns "".
+func (p *placer) findRetirementWait(entry *nodeEntry, now time.Time) string {
 	isLive := entry.isLive(now)
 	// A node releases a replica only after a flush, so one with a stalled disk cannot confirm.
 	if isLive && entry.getStallDuration() < logStallTimeout && entry.node.Build.GetRange().Maximum >= clusterversion.Fenced {
-		return entry.report.VacatedVersion == entry.version
+		if entry.report.VacatedVersion != entry.version {
+			return "waiting for the node to confirm that it is empty"
+		}
+		return ""
 	}
 	for sent := range p.additions {
 		if sent.node == keyspace.NodeID(entry.node.Id) {
-			return false
+			return fmt.Sprintf("waiting up to %v for a request to add a replica on the node to expire", additionTimeout)
 		}
 	}
 	// A displaced node does not run, so it installs no snapshot. No controller sends a request for a silent node.
 	if c := p.cluster; c.feed.epoch > 1 && !entry.isDisplaced && max(now.Sub(c.startedAt), entry.silentFor) < additionTimeout {
-		return false
+		return fmt.Sprintf("the node cannot confirm that it is empty; waiting up to %v for the requests of the catalog's previous leader to expire", additionTimeout)
 	}
-	return isLive || entry.silentFor >= startTimeout
+	if !isLive && entry.silentFor < startTimeout {
+		return fmt.Sprintf("waiting up to %v for a report of the node", startTimeout)
+	}
+	return ""
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,10 @@ func TestSilentNodeIsNotRetiredBeforeAnEarlierControllersRequestsExpire(t *testi
 			sendReports(t, c, now, makeReports(plan)...)
 			c.nodesByID[2].silentFor = test.silence
 			require.Equal(t, test.expectedIDs, newPlacer(c).listEmptyLeavingNodes(now))
+			progress, err := newPlacer(c).getProgress(2, now)
+			require.NoError(t, err)
+			require.Empty(t, progress.Blocker, "a blocker makes the command fail")
+			require.Equal(t, test.expectedIDs == nil, strings.Contains(progress.WaitCause, "previous leader"), progress.WaitCause)
 		})
 	}
 }
