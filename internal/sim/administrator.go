@@ -75,12 +75,19 @@ func (a *administrator) mergeShards() {
 
 // approachMerge merges two neighbours or, if they are on different nodes, moves one replica toward that.
 func (a *administrator) approachMerge(left, right *wire.Descriptor) {
-	findUnshared := func(own, other *wire.Descriptor) int {
-		return slices.IndexFunc(own.Replicas, func(member *wire.Replica) bool { return other.FindByNode(member.Node()) == nil })
+	listUnshared := func(own, other *wire.Descriptor) []*wire.Replica {
+		return slices.DeleteFunc(slices.Clone(own.Replicas), func(member *wire.Replica) bool { return other.FindByNode(member.Node()) != nil })
 	}
-	if added, removed := findUnshared(left, right), findUnshared(right, left); added >= 0 && removed >= 0 {
-		a.replaceReplica(right, left.Replicas[added].Node(), right.Replicas[removed].Node())
-	} else {
+	added, removed := listUnshared(left, right), listUnshared(right, left)
+	if len(added) == 0 || len(removed) == 0 {
 		_ = a.client.Merge(left, right)
+		return
 	}
+	// The controller undoes a move that puts two replicas in one zone.
+	target := a.FindNode(added[0].Node())
+	sameZoneIndex := slices.IndexFunc(removed, func(member *wire.Replica) bool {
+		source := a.FindNode(member.Node())
+		return source != nil && target != nil && a.config.getZone(source.index) == a.config.getZone(target.index)
+	})
+	a.replaceReplica(right, added[0].Node(), removed[max(sameZoneIndex, 0)].Node())
 }

@@ -236,6 +236,15 @@ func TestRebuiltShardDoesNotEndTheHoldOfItsNeighbour(t *testing.T) {
 				waitUntilSwept(f.client, f.tenant, f.client.MustPut(f.tenant, intactKey))
 				f.killAndRebuild(f.leader, f.acknowledging)
 				c.Heal()
+				// The controller would fill each node that a move empties, with a replica of the other shard.
+				c.WaitUntilSettled()
+				left, _ := c.Locate(f.tenant.ID, "left")
+				for _, node := range c.Nodes {
+					if left.FindByNode(node.id) == nil {
+						_, err := f.client.session.SetNodeMode(t.Context(), node.id, wire.NodeMode_NODE_MODE_DRAINED.Enum())
+						require.NoError(c, err)
+					}
+				}
 				administrator := &administrator{swarm: &swarm{Cluster: c}, client: f.client}
 				for range 6 {
 					c.WaitUntilSettled()
