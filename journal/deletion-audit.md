@@ -43,5 +43,5 @@ No fix was tried for these, for lack of time.
 
 - The original directory of a moved one-node cluster serves alone after the cluster has grown. Without `--join` it knows no peer, and its disk is that of a node that was only stopped.
   No local check can tell the two apart after a reboot. Calls from the cluster to its former addresses would shorten the error, but not behind a partition.
-- Two nodes that get their volumes back at once can [hide replicas of one shard](lost-and-displaced-nodes.md). Nothing is deleted.
+- Two nodes that get their volumes back at once can [hide replicas of one shard](bug-volumes-hide-replicas.md). Nothing is deleted.
 - An unresolved request to add a learner expires after a minute at the controller. It was not checked that a leader cannot act on it later.

@@ -255,6 +255,7 @@ func (s *session) getStatus(ctx context.Context, includesHistory bool) (*wire.Cl
 	current.LargestShards = s.cluster.listLargestShards()
 	s.describeTenants(ctx, current.ClusterHealth, s.monitor.completeHealth(current, includesHistory, now))
 	status.Health, status.ClusterVersion = current.ClusterHealth, s.encodeClusterVersion()
+	status.HasNewEvidence = true
 	AssessHealth(status)
 	return status, s.checkLeadership(ctx)
 }

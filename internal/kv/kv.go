@@ -107,11 +107,6 @@ func (s *Session) callController(ctx context.Context, request *wire.ControlReque
 	return response, err
 }
 
-// Status returns the controller's view of the cluster.
-func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
-	return s.getStatus(ctx, &wire.GetStatusRequest{})
-}
-
 // OptionalTimestamp distinguishes an explicit timestamp, even 0, from none. The zero value is none.
 type OptionalTimestamp struct {
 	Value hlc.Timestamp

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/clusterversion"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -24,5 +23,5 @@ func TestStatusOfAnEarlierBuildCountsAStoppedNode(t *testing.T) {
 		defer harness.RestartNodes(t, cluster, node)
 		return isReplicated()
 	})
-	require.False(knownissue.ExpectFailure(t), isAnyStopMissed)
+	require.False(t, isAnyStopMissed)
 }
