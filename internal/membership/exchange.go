@@ -63,7 +63,7 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 		announcement.Nodes = m.config.Router.ListNodes()
 		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
 		announcement.AbsentNodes = m.getInactiveNodes()
-		announcement.PeerRecord = m.config.MakePeerRecord()
+		announcement.PeerRecord = m.addMoveWitnesses(m.config.MakePeerRecord())
 	}
 	return announcement
 }

@@ -48,6 +48,8 @@ type Storage interface {
 	SaveAbsentNodes(*wire.AbsentNodes) error
 	SaveAddresses([]*wire.Node) error
 	SaveFormerAddress(string) error
+	GetAcceptedMoves() []*wire.AcceptedMove
+	SaveAcceptedMoves([]*wire.AcceptedMove) error
 	LoadAddresses() ([]*wire.Node, error)
 }
 
@@ -148,7 +150,7 @@ func New(config Config) *Member {
 		if m.savedNodes, err = config.Storage.LoadAddresses(); err != nil {
 			config.Logger.Warn("ignoring the saved address book", "error", err)
 		}
-		m.learnIdentity(m.savedNodes)
+		m.learnIdentity(m.applyAcceptedMoves(m.savedNodes))
 	}
 	return m
 }

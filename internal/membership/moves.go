@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	// maxWitnessPeers bounds the nodes whose witnesses one verification asks for.
 	maxWitnessPeers = 8
 )
+
+var errMoveNotSaved = errors.New("save the move")
 
 // move is a claim that the node with id is at address.
 type move struct {
@@ -60,7 +63,7 @@ func (m *Member) queueMove(claimed move) {
 	}
 }
 
-// verifyMoves runs until ctx is done or a peer has refused this run as a copy.
+// verifyMoves runs until ctx is done, the disk fails or a peer has refused this run as a copy.
 func (m *Member) verifyMoves(ctx context.Context) error {
 	runtime, failedAt := m.config.Runtime, map[move]time.Time{}
 	for timeout := time.Hour; ; {
@@ -84,9 +87,15 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 		m.mutex.Unlock()
 		moves = slices.DeleteFunc(moves, func(claimed move) bool { return !failedAt[claimed].IsZero() })
 		errs := make([]error, len(moves))
-		task.RunParallel(runtime, len(moves), maxConcurrentExchanges, func(index int) { errs[index] = m.verifyMove(ctx, moves[index]) })
+		isStored, concurrency := !m.IsReplicated(), maxConcurrentExchanges
+		if isStored {
+			concurrency = 1
+		}
+		task.RunParallel(runtime, len(moves), concurrency, func(index int) { errs[index] = m.verifyMove(ctx, moves[index], isStored) })
 		for index, err := range errs {
-			if err != nil {
+			if errors.Is(err, errMoveNotSaved) {
+				return err
+			} else if err != nil {
 				failedAt[moves[index]] = runtime.Now()
 				m.config.Logger.Debug("keeping a node's address", "peer", moves[index].id, "claimed_address", moves[index].address, "error", err)
 			}
@@ -94,8 +103,8 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 	}
 }
 
-// verifyMove puts claimed into the address book if it is genuine. It returns nil also if it cannot judge yet.
-func (m *Member) verifyMove(ctx context.Context, claimed move) error {
+// verifyMove puts claimed into the address book if it is genuine, after saveAcceptedMove if isStored. It returns nil also if it cannot judge yet.
+func (m *Member) verifyMove(ctx context.Context, claimed move, isStored bool) error {
 	oldAddress, isKnown := m.config.Router.FindAddress(claimed.id)
 	if !isKnown || oldAddress == claimed.address {
 		return nil
@@ -118,6 +127,11 @@ func (m *Member) verifyMove(ctx context.Context, claimed move) error {
 	for _, peer := range answers[1:] {
 		if isOutdated(moved.Sender.Id, moved.PeerRecord, peer.GetPeerRecord()) {
 			return fmt.Errorf("node %d has witnessed a sync of node %d that the run at %s lacks", peer.Sender.Id, claimed.id, claimed.address)
+		}
+	}
+	if isStored {
+		if err := m.saveAcceptedMove(moved); err != nil {
+			return fmt.Errorf("%w of node %d: %w", errMoveNotSaved, claimed.id, err)
 		}
 	}
 	m.config.Router.PutNode(moved.Sender)

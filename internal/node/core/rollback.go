@@ -25,7 +25,11 @@ func (c *incarnation) checkSoleVoterDisk(ctx context.Context) error {
 		return fmt.Errorf("decode the Raft log's metadata: %w", err)
 	}
 	if uint64(c.log.SyncedSequence()) >= witness.Sequence && lease.RunHistory(record.Runs).Includes(witness) {
-		return nil
+		// The boot memory confirms the original of a moved node too, so its sole voters would serve before a peer refuses it.
+		if c.node.member.IsReplicated() {
+			return nil
+		}
+		return c.node.member.CheckOwnHistory(ctx, record.Runs)
 	}
 	shards, err := c.engine.LoadShards()
 	if err != nil {

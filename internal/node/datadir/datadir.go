@@ -5,6 +5,7 @@
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive
 //	reservations     the declarations of lost nodes that are in progress (S3)
+//	accepted-moves   the peer's last move, in a cluster of two (S10)
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
 //	*.quarantine-N/  rolled-back storage of the former node ID N (S4)
@@ -47,9 +48,10 @@ type Directory struct {
 	lock       io.Closer
 	// identity is immutable, and is replaced only after its successor is durable.
 	identity atomic.Pointer[wire.Identity]
-	// absentNodes and reservations are published in the same way.
-	absentNodes  atomic.Pointer[wire.AbsentNodes]
-	reservations atomic.Pointer[wire.Reservations]
+	// absentNodes, reservations and acceptedMoves are published in the same way.
+	absentNodes   atomic.Pointer[wire.AbsentNodes]
+	reservations  atomic.Pointer[wire.Reservations]
+	acceptedMoves atomic.Pointer[wire.AcceptedMoves]
 	// isTokenNew is set once this process has generated a disk token.
 	isTokenNew bool
 }
@@ -102,6 +104,9 @@ func (d *Directory) recover(wallTime time.Duration) error {
 		return err
 	}
 	if err := d.loadReservations(); err != nil {
+		return err
+	}
+	if err := d.loadAcceptedMoves(); err != nil {
 		return err
 	}
 	// A killed process may have left the identity's rename unsynced. The renames below depend on it.
