@@ -38,6 +38,14 @@ func (e *Engine) hasSpaceFor(byteCount, reserveDivisor uint64) bool {
 	return e.readAvailableBytes() >= byteCount+e.options.GetReserveBytes()/reserveDivisor
 }
 
+// HasHeadroom reports whether writing byteCount bytes would leave more than the reserve, by a margin that keeps puts from being refused.
+func (e *Engine) HasHeadroom(byteCount uint64) bool {
+	return e.hasSpaceFor(byteCount+e.options.GetReserveBytes()/8, 1)
+}
+
+// HasHalfOfReserve reports whether an import that may use the reserve can continue.
+func (e *Engine) HasHalfOfReserve() bool { return e.hasSpaceFor(0, 2) }
+
 // computePartitionBytes returns the size of the tables that one compaction may rewrite.
 func (e *Engine) computePartitionBytes() uint64 {
 	return max(max(e.readAvailableBytes(), e.options.GetReserveBytes()/2)/compactionDivisor, minPartitionBytes)

@@ -41,6 +41,7 @@ type Engine struct {
 	backlog      backlog
 	deleted      deletedRuns
 	runHints     runHints
+	imports      baseRegistry
 
 	compactionLimits atomic.Pointer[compactionLimits]
 
@@ -246,8 +247,8 @@ func (e *Engine) getFailure() error {
 	}
 }
 
-// commit applies batch atomically, without a sync, and releases it.
-func (e *Engine) commit(batch *pebble.Batch) error {
+// applyBatch applies batch atomically, without a sync, and releases it.
+func (e *Engine) applyBatch(batch *pebble.Batch) error {
 	err := e.getFailure()
 	if err == nil {
 		e.backlog.committed.Add(int64(batch.Len()) + int64(batch.Count())*memtableEntryBytes)

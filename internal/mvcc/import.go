@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,11 +24,15 @@ type Import struct {
 	tables tableStager
 	values *valuefile.Writer
 	runs   runFinder
+	// base is nil unless the import is differential.
+	base *importBase
 	// ranges[0] is being staged, and lastKey is the last key staged.
-	ranges     []keyRange
-	lastKey    []byte
-	chunkCount uint32
-	phase      importPhase
+	ranges         []keyRange
+	lastKey        []byte
+	chunkCount     uint32
+	separatedBytes uint64
+	isClosed       atomic.Bool
+	phase          importPhase
 }
 
 type importPhase string
@@ -40,7 +45,29 @@ const (
 )
 
 // NewImport starts to stage a replacement of shard.
-func (e *Engine) NewImport(shard StoredShard) (*Import, error) {
+func (e *Engine) NewImport(shard StoredShard) (*Import, error) { return e.startImport(shard, false) }
+
+// NewDifferentialImport is NewImport that needs space only for the versions that are not stored yet.
+func (e *Engine) NewDifferentialImport(shard StoredShard) (*Import, error) {
+	return e.startImport(shard, true)
+}
+
+// NewFittingImport is NewImport if the disk has room for several copies of the stored data, as other imports need some too.
+// Otherwise it is NewDifferentialImport.
+func (e *Engine) NewFittingImport(shard StoredShard) (*Import, error) {
+	const copyCount = 4
+	var storedBytes uint64
+	// startImport reports an invalid shard.
+	if descriptor := shard.State.GetShard(); descriptor != nil && validateSpan(descriptor.Span()) == nil {
+		var err error
+		if storedBytes, err = e.EstimateSize(descriptor.Span()); err != nil {
+			return nil, err
+		}
+	}
+	return e.startImport(shard, !e.HasHeadroom(copyCount*storedBytes))
+}
+
+func (e *Engine) startImport(shard StoredShard, isDifferential bool) (*Import, error) {
 	descriptor := shard.State.GetShard().CloneVT()
 	if descriptor == nil {
 		return nil, errors.New("import: the shard state has no descriptor")
@@ -54,6 +81,9 @@ func (e *Engine) NewImport(shard StoredShard) (*Import, error) {
 			return err
 		}
 		i.ranges = makeSnapshotRanges(descriptor)
+		if isDifferential {
+			i.base = e.imports.addBase(makeSpanRange(tagVersion, descriptor.Span()))
+		}
 		return i.tables.startRange(i.ranges[0])
 	})
 	if err != nil {
@@ -67,7 +97,7 @@ func (i *Import) runStep(expected importPhase, step func() error) error {
 	var err error
 	if i.phase != expected {
 		err = fmt.Errorf("the import is %s, expected it to be %s", i.phase, expected)
-	} else if err = step(); err == nil {
+	} else if err = errors.Join(step(), i.closeBaseReader(), i.CheckBase()); err == nil {
 		return nil
 	}
 	i.Abort()
@@ -153,13 +183,18 @@ func (i *Import) stageEntry(key, value []byte) error {
 		return err
 	}
 	i.runs.recordEntry(key)
+	if i.tables.keepsStored {
+		if isStored, err := i.compareVersion(key, value); isStored || err != nil {
+			return err
+		}
+	}
 	if getSeparatedBytes(key) > 0 {
 		i.engine.options.Pace(0)
 		pointer, err := i.values.Append(value)
 		if err != nil {
 			return err
 		}
-		value = pointer.AppendTo(nil)
+		value, i.separatedBytes = pointer.AppendTo(nil), i.separatedBytes+uint64(len(value))
 	}
 	return i.tables.add(key, value)
 }
@@ -188,9 +223,17 @@ func (i *Import) skipRanges(count int) error {
 		if err := i.tables.startRange(i.ranges[0]); err != nil {
 			return err
 		}
+		// The versions are the last range.
+		i.tables.keepsStored = i.base != nil && i.ranges[0].start[0] == tagVersion
 	}
 	return nil
 }
+
+// GetStagedBytes returns the size of the entries that Write has staged, before compression.
+func (i *Import) GetStagedBytes() uint64 { return i.tables.totalBytes + i.separatedBytes }
+
+// IsClosed reports whether Abort has been called. Any goroutine may call it.
+func (i *Import) IsClosed() bool { return i.isClosed.Load() }
 
 // Finish checks that the last chunk has arrived and syncs the staged files. Nothing is visible yet.
 func (i *Import) Finish() error {
@@ -198,8 +241,14 @@ func (i *Import) Finish() error {
 		if err := i.skipRanges(len(i.ranges) - 1); err != nil {
 			return err
 		}
-		i.phase = phaseStaged
-		return errors.Join(i.tables.finishRange(), i.values.Finish())
+		if i.base != nil {
+			if err := i.deleteStoredBefore(i.base.keys.end); err != nil {
+				return err
+			}
+		}
+		err := errors.Join(i.tables.finishRange(), i.values.Finish())
+		i.phase, i.tables.keepsStored = phaseStaged, false
+		return err
 	})
 }
 
@@ -217,12 +266,16 @@ func (i *Import) Install(replaced keyspace.Span) error {
 		if err := i.flushReplacedShards(replaced); err != nil {
 			return err
 		}
+		if err := i.CheckBase(); err != nil {
+			return err
+		}
+		i.releaseBase()
 		if err := e.recordRemovedSpan(cloneSpan(replaced)); err != nil {
 			return err
 		}
 		e.garbage.remove(i.shard.ID())
 		e.predecessors.epoch.Add(1)
-		if err := i.ingestTables(); err != nil {
+		if err := i.ingestTables(replaced); err != nil {
 			return e.fail(err)
 		}
 		e.options.SimulateLatency()
@@ -234,11 +287,29 @@ func (i *Import) Install(replaced keyspace.Span) error {
 	})
 }
 
-func (i *Import) ingestTables() error {
+func (i *Import) releaseBase() {
+	if i.base != nil {
+		i.engine.imports.removeBase(i.base)
+		i.base = nil
+	}
+}
+
+func (i *Import) ingestTables(replaced keyspace.Span) error {
 	// Even an ingestion that fails may be durable, so Abort must not delete the values.
 	defer i.values.Release()
 	i.engine.removalMutex.RLock()
 	defer i.engine.removalMutex.RUnlock()
+	imports := &i.engine.imports
+	// The ingestion may wait for a flush, during which a new base and then all commits would wait for a shared lock.
+	// So it marks the bases afterwards too, before its caller gives up its claim on these keys.
+	markBases := func() {
+		imports.mutex.RLock()
+		defer imports.mutex.RUnlock()
+		imports.markRange(makeSpanRange(tagVersion, i.shard.Span()))
+		imports.markRange(makeSpanRange(tagVersion, replaced))
+	}
+	markBases()
+	defer markBases()
 	return i.engine.db.Ingest(context.Background(), i.tables.paths)
 }
 
@@ -265,6 +336,9 @@ func (i *Import) stageExcess(replaced keyspace.Span) error {
 //
 // Otherwise no unflushed batch concerns these keys: a shard gets keys only by an ingestion, or from a shard that has them.
 func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
+	if i.base != nil { // The versions that the import has omitted must be durable.
+		return i.engine.Flush()
+	}
 	isReplaced := func(state *wire.ShardState) bool {
 		span := state.Shard.Span()
 		return state.Shard.ID() == i.shard.ID() || span.Overlaps(i.shard.Span()) || span.Overlaps(replaced)
@@ -288,6 +362,8 @@ func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
 // Abort removes the staged files. It does nothing after Install or another Abort.
 func (i *Import) Abort() {
 	i.phase = phaseClosed
+	defer i.isClosed.Store(true)
+	i.releaseBase()
 	// The next Open clears the staging directory, and the cleaner finds a value file.
 	if err := errors.Join(i.tables.removeFiles(), i.values.Abort()); err != nil {
 		i.engine.options.Logger.Warn("cannot discard the staged files of an import", "error", err)

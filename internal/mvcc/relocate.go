@@ -169,7 +169,7 @@ func (e *Engine) replacePointers(relocations []relocation) error {
 	if err != nil {
 		return errors.Join(err, batch.Close())
 	}
-	return e.commit(batch)
+	return e.applyBatch(batch)
 }
 
 // commitRemoval is commit for a batch that may remove versions.

@@ -22,6 +22,9 @@ type tableStager struct {
 	writer     *sstable.Writer
 	keys       keyRange
 	tableBytes int
+	totalBytes uint64
+	// keepsStored omits that range deletion from the following tables.
+	keepsStored bool
 }
 
 // startRange finishes the current range, if any, and starts keys.
@@ -47,6 +50,30 @@ func (s *tableStager) startRange(keys keyRange) error {
 
 // add appends an entry of the current range, in key order.
 func (s *tableStager) add(key, value []byte) error {
+	if err := s.prepareEntry(key, len(value)); err != nil {
+		return err
+	}
+	return s.writer.Set(key, value)
+}
+
+// deleteKey is add for a deletion. It requires keepsStored.
+func (s *tableStager) deleteKey(key []byte) error {
+	if err := s.prepareEntry(key, 0); err != nil {
+		return err
+	}
+	return s.writer.Delete(key)
+}
+
+// deleteRange is deleteKey for keys. No later entry may be below keys.end.
+func (s *tableStager) deleteRange(keys keyRange) error {
+	if err := s.prepareEntry(keys.start, len(keys.end)); err != nil {
+		return err
+	}
+	return s.writer.DeleteRange(keys.start, keys.end)
+}
+
+// prepareEntry starts a new table at key if the current one is full.
+func (s *tableStager) prepareEntry(key []byte, valueBytes int) error {
 	if s.tableBytes >= maxStagedTableBytes {
 		remainder := keyRange{bytes.Clone(key), s.keys.end}
 		s.keys.end = remainder.start
@@ -54,8 +81,9 @@ func (s *tableStager) add(key, value []byte) error {
 			return err
 		}
 	}
-	s.tableBytes += len(key) + len(value)
-	return s.writer.Set(key, value)
+	s.tableBytes += len(key) + valueBytes
+	s.totalBytes += uint64(len(key) + valueBytes)
+	return nil
 }
 
 // finishRange closes and syncs the current table.
@@ -65,7 +93,16 @@ func (s *tableStager) finishRange() error {
 	}
 	writer := s.writer
 	s.writer = nil
-	return errors.Join(writer.DeleteRange(s.keys.start, s.keys.end), writer.Close())
+	if !s.keepsStored {
+		return errors.Join(writer.DeleteRange(s.keys.start, s.keys.end), writer.Close())
+	}
+	if err := writer.Close(); err != nil || s.tableBytes > 0 {
+		return err
+	}
+	// An ingestion would leave an empty table behind.
+	path := s.paths[len(s.paths)-1]
+	s.paths = s.paths[:len(s.paths)-1]
+	return s.engine.options.FS.Remove(path)
 }
 
 func (s *tableStager) removeFiles() error {

@@ -31,7 +31,7 @@ func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *tran
 	w, to := s.findWorker(state.Shard.ID()), keyspace.ReplicaID(header.ToReplicaId)
 	var plan installation
 	if err := w.runAction(func() (refusal error) {
-		plan, refusal = w.beginInstallation(state, to)
+		plan, refusal = w.beginInstallation(state, to, t.staged)
 		return refusal
 	}); err != nil {
 		return err
@@ -56,7 +56,7 @@ func (s *Store) installSnapshot(from keyspace.NodeID, boot lease.BootID, t *tran
 	return nil
 }
 
-func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID) (plan installation, err error) {
+func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID, staged *mvcc.Import) (plan installation, err error) {
 	slot := w.getSlot(state.Shard.ID())
 	switch {
 	// A claim without a replica is a split whose right half is about to open.
@@ -74,16 +74,35 @@ func (w *worker) beginInstallation(state *wire.ShardState, to keyspace.ReplicaID
 		if w.commitSkippedSplit(slot, state) {
 			return plan, fmt.Errorf("replica %d of shard %d must first apply a split in its log", to, slot.id)
 		}
-		if plan.reservation, err = w.store.claims.reserve(state, true); err != nil {
+		replaced := *slot
+		if plan.reservation, err = w.reserveUnchangedSpan(slot, state, staged); err != nil {
 			return plan, err
 		}
 		if excess := (keyspace.Span{Start: state.Shard.EndKey, End: plan.span.End}); len(excess.Start) > 0 && !excess.IsEmpty() {
-			plan.kept = w.store.describeRemainder(slot, excess)
+			plan.kept = w.store.describeRemainder(&replaced, excess)
 		}
 	}
 	w.closeReplica(slot)
 	slot.isBusy, plan.slot = true, slot
 	return plan, nil
+}
+
+// reserveUnchangedSpan claims the span of state, unless the versions with which staged has compared have changed.
+// For that check it closes the replica, which ends its sweep. It reopens the replica after an error.
+func (w *worker) reserveUnchangedSpan(slot *slot, state *wire.ShardState, staged *mvcc.Import) (reserved reservation, err error) {
+	if slot.replica != nil && staged.IsDifferential() {
+		stored := slot.replica.CloneStored()
+		w.closeReplica(slot)
+		defer func() {
+			if err != nil && w.store.check(w.openReplica(slot, stored)) && slot.replica != nil {
+				w.activate(slot)
+			}
+		}()
+	}
+	if err := staged.CheckBase(); err != nil {
+		return reservation{}, err
+	}
+	return w.store.claims.reserve(state, true)
 }
 
 // commitSkippedSplit reports whether the snapshot of state would skip a logged split. If so, it reopens the replica with that split committed.

@@ -41,6 +41,7 @@ type snapshotReceiver struct {
 	// lastChunkAt is the start of the last scheduled chunk, and requestCount the node's count when it was scheduled.
 	lastChunkAt  time.Duration
 	requestCount uint64
+	space        snapshotSpace
 }
 
 // scheduleChunk returns how long a chunk must wait. An idle node takes chunks at full speed, and a busy one spaces them.
@@ -129,7 +130,7 @@ func (s *Store) receiveSnapshotPart(from keyspace.NodeID, boot lease.BootID, par
 	if delay := s.receiver.scheduleChunk(s.config.Clock.Read().Monotonic, s.counters.requests.Load(), len(s.workers)); delay > 0 {
 		_ = s.config.Runtime.Sleep(s.ctx, delay) // A stopping store aborts the transfer.
 	}
-	if err := t.staged.Write(part.Chunk); err != nil {
+	if err := s.writeSnapshotChunk(t, part.Chunk); err != nil {
 		return err
 	}
 	t.nextPartIndex, t.usedAt = t.nextPartIndex+1, s.config.Clock.Read().Monotonic
@@ -150,10 +151,10 @@ func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {
 		return err
 	}
 	remainingCount := s.receiver.abort(func(t *transfer) bool { return t.header.State.Shard.ShardId == descriptor.ShardId })
-	if remainingCount >= maxSnapshotReceives || s.config.IsDiskFull() {
-		return fmt.Errorf("node %d is receiving %d snapshots, or its disk is nearly full", s.config.Node, remainingCount)
+	if remainingCount >= maxSnapshotReceives {
+		return fmt.Errorf("node %d is receiving %d snapshots", s.config.Node, remainingCount)
 	}
-	staged, err := s.config.Engine.NewImport(mvcc.StoredShard{State: header.State, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)})
+	staged, err := s.startImport(header)
 	if err == nil {
 		s.receiver.put(&transfer{id: id, header: header, staged: staged, nextPartIndex: 1, usedAt: s.config.Clock.Read().Monotonic})
 	}

@@ -1,0 +1,105 @@
+package mvcc
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+)
+
+func (f *fixture) stageDifference(shard StoredShard, chunks [][]byte) *Import {
+	staged, err := f.NewDifferentialImport(shard)
+	require.NoError(f.t, err)
+	for _, chunk := range chunks {
+		require.NoError(f.t, staged.Write(chunk))
+	}
+	require.NoError(f.t, staged.Finish())
+	return staged
+}
+
+// splitChunks returns the same entries in chunks of random lengths.
+func splitChunks(t *testing.T, random *rand.Rand, chunks [][]byte) (split [][]byte) {
+	chunk := make([]byte, chunkHeaderBytes)
+	for _, original := range chunks {
+		_, entries, err := openChunk(original)
+		require.NoError(t, err)
+		for len(entries) > 0 {
+			_, afterKey, _ := cutField(entries)
+			_, rest, _ := cutField(afterKey)
+			chunk, entries = append(chunk, entries[:len(entries)-len(rest)]...), rest
+			if random.IntN(4) == 0 {
+				split, chunk = append(split, sealChunk(chunk, chunkHeader{index: uint32(len(split))})), make([]byte, chunkHeaderBytes)
+			}
+		}
+	}
+	return append(split, sealChunk(chunk, chunkHeader{index: uint32(len(split)), isLast: true}))
+}
+
+func TestDifferentialImportEqualsItsSource(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		options := eagerOptions
+		options.MemoryBytes = 4 << 20
+		source, target := newFixture(t, options), newFixture(t, options)
+		// Runs of versions are in both engines, in one, or in both with different values or forms.
+		for index, kind := 0, 0; index < 200; index++ {
+			if random.IntN(1+int(seed)) == 0 {
+				kind = random.IntN(8)
+			}
+			key, timestamp := formatTestKey(index/5), hlc.Timestamp(index+1)
+			putInline := func(f *fixture) { f.put(key, timestamp, makeNoise(timestamp, testValueBytes)) }
+			putSeparated := func(f *fixture) { f.putLogged(key, timestamp) }
+			putOther := func(f *fixture) { f.put(key, timestamp, []byte("other")) }
+			putTombstone := func(f *fixture) { f.put(key, timestamp, nil) }
+			skip := func(*fixture) {}
+			writes := [][2]func(*fixture){
+				{putInline, putInline}, {putSeparated, putSeparated}, {putTombstone, putTombstone}, {putSeparated, skip},
+				{skip, putSeparated}, {skip, putTombstone}, {putInline, putSeparated}, {putInline, putOther},
+			}[kind]
+			writes[0](source)
+			writes[1](target)
+		}
+		source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 2)) })
+		shard, expected := source.exportShard(testShard)
+		require.NoError(t, target.stageDifference(shard, splitChunks(t, random, expected)).Install(keyspace.FullSpan()))
+		staged, err := target.fs.List(target.stagingDirectory)
+		require.NoError(t, err)
+		require.Empty(t, staged)
+		target.crash()
+		_, actual := target.exportShard(testShard)
+		require.Equal(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func TestDifferentialImportStagesNoStoredVersion(t *testing.T) {
+	f := newFixture(t, eagerOptions)
+	f.writeSparseFiles()
+	staged := f.stageDifference(f.exportShard(testShard))
+	require.Less(t, staged.GetStagedBytes(), uint64(testValueBytes))
+	require.Positive(t, f.cleanValues(), "moving a value does not change a version")
+	require.NoError(t, staged.Install(keyspace.FullSpan()))
+	require.Equal(t, sparseKeyCount/2, f.countIntactValues())
+}
+
+func TestDifferentialImportFailsAfterAChangeOfItsBase(t *testing.T) {
+	changes := map[string]func(*fixture){"put": func(f *fixture) { f.put("new", sparseDeletedAt+1, []byte("value")) }}
+	maps.Copy(changes, removals)
+	changes["sweep"] = func(f *fixture) { f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max) }
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, eagerOptions)
+			f.writeSparseFiles()
+			f.put(formatTestKey(2), sparseDeletedAt+1, nil)
+			staged := f.stageDifference(f.exportShard(testShard))
+			change(f)
+			require.ErrorIs(t, staged.CheckBase(), ErrBaseChanged)
+			require.ErrorIs(t, staged.Install(keyspace.FullSpan()), ErrBaseChanged)
+			require.Empty(t, f.imports.bases)
+		})
+	}
+}

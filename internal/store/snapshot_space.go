@@ -1,0 +1,99 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A full disk must still take the snapshots of its voters, since only they bring the deletions that free it (S6).
+const (
+	// uncheckedSnapshotBytes are staged whatever the free space is.
+	uncheckedSnapshotBytes = 1 << 20
+	// A shard waits reserveRetryDelay if another one was using the reserve, and spaceRetryDelay if its snapshot did not fit.
+	reserveRetryDelay, spaceRetryDelay = time.Second, 20 * time.Second
+	// spaceRetryTimeout is how long after that delay the shard's imports stay differential.
+	spaceRetryTimeout = time.Minute
+)
+
+// snapshotSpace lets one transfer at a time use the disk's reserve. Several could each stop the others from finishing.
+type snapshotSpace struct {
+	mutex sync.Mutex
+	// holder, if not nil, may use the reserve.
+	holder *transfer
+	// retryTimes has the shards whose last transfer lacked space.
+	retryTimes map[keyspace.ShardID]time.Duration
+}
+
+func (s *snapshotSpace) acquireReserve(t *transfer) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.holder == nil || s.holder.staged.IsClosed() {
+		s.holder = t
+	}
+	return s.holder == t
+}
+
+func (s *snapshotSpace) setRetryTime(id keyspace.ShardID, retryAt time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.retryTimes == nil {
+		s.retryTimes = map[keyspace.ShardID]time.Duration{}
+	}
+	s.retryTimes[id] = retryAt
+}
+
+func (s *snapshotSpace) getRetryTime(id keyspace.ShardID, now time.Duration) (retryAt time.Duration, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.retryTimes, func(_ keyspace.ShardID, retryAt time.Duration) bool { return now-retryAt > spaceRetryTimeout })
+	retryAt, isFound = s.retryTimes[id]
+	return retryAt, isFound
+}
+
+func (s *Store) isForLearner(header *wire.SnapshotHeader) bool {
+	return header.State.Shard.FindByNode(s.config.Node).Role == wire.Role_ROLE_LEARNER
+}
+
+// startImport requires that the header's descriptor lists this node.
+func (s *Store) startImport(header *wire.SnapshotHeader) (*mvcc.Import, error) {
+	engine, descriptor, now := s.config.Engine, header.State.Shard, s.config.Clock.Read().Monotonic
+	retryAt, hasLackedSpace := s.receiver.space.getRetryTime(descriptor.ID(), now)
+	if (hasLackedSpace && now < retryAt) || (s.config.IsDiskFull() && s.isForLearner(header)) {
+		return nil, fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, mvcc.ErrNoSpace)
+	}
+	shard := mvcc.StoredShard{State: header.State, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)}
+	if hasLackedSpace {
+		return engine.NewDifferentialImport(shard)
+	}
+	return engine.NewFittingImport(shard)
+}
+
+// writeSnapshotChunk stages chunk. It aborts the import on any error, such as a lack of space for more.
+func (s *Store) writeSnapshotChunk(t *transfer, chunk []byte) error {
+	engine, id := s.config.Engine, t.header.State.Shard.ID()
+	if err := t.staged.Write(chunk); err != nil || t.staged.GetStagedBytes() <= uncheckedSnapshotBytes || engine.HasHeadroom(0) {
+		return err
+	}
+	delay := spaceRetryDelay
+	switch {
+	case s.isForLearner(t.header):
+	case !s.receiver.space.acquireReserve(t):
+		delay = reserveRetryDelay
+	case engine.HasHalfOfReserve():
+		return nil
+	case !t.staged.IsDifferential():
+		delay = 0
+	}
+	if delay == spaceRetryDelay {
+		s.config.Logger.Warn("a Raft snapshot does not fit on the disk", "shard", id, "staged_bytes", t.staged.GetStagedBytes())
+	}
+	t.staged.Abort()
+	s.receiver.space.setRetryTime(id, s.config.Clock.Read().Monotonic+delay)
+	return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, id, mvcc.ErrNoSpace)
+}
