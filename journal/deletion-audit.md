@@ -24,7 +24,7 @@ The rows that cite only a rule were taken from that [rule](../docs/protocol-rule
 | `moveDirectory`, if the target exists | It [deletes nothing](bug-move-deleted-its-source.md) |
 | The engine's staging directory, and an aborted value file | Nothing refers to them |
 | A Raft log's group, and its segments | A durable tombstone, or S5 |
-| Segments outside the log's manifest | That manifest is saved again first |
+| Segments outside the log's manifest | None [starts with a new write](bug-outdated-log-manifest.md), and that manifest is saved again first |
 | A value file | Its live values are copied, the new pointers are flushed, and no view pins it |
 | Tables that Pebble's manifest omits | The manifest's checksums, and its [synced length](bug-truncated-manifest.md) |
 

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 
@@ -60,6 +61,13 @@ func (l *Log) load(logger *slog.Logger) error {
 	if r.nextSequence <= contents.SyncedSequence {
 		return r.newDamagedFrameError()
 	}
+	for _, number := range numbers {
+		if number > contents.ActiveSegment {
+			if err := l.checkSpare(number, r.nextSequence); err != nil {
+				return err
+			}
+		}
+	}
 	l.syncedSequence.Store(uint64(r.nextSequence - 1))
 	l.syncedPosition.Store(int64(r.nextPosition))
 	l.pending = frame{sequence: r.nextSequence, start: r.nextPosition, end: r.nextPosition}
@@ -83,6 +91,22 @@ func (l *Log) load(logger *slog.Logger) error {
 		}
 	}
 	return durable.SyncDirectory(l.fs, l.directory)
+}
+
+// checkSpare refuses a file beyond the manifest that starts with a new frame. The manifest lists a segment before its first write.
+func (l *Log) checkSpare(number uint64, nextSequence Sequence) error {
+	file, err := l.fs.Open(l.getSegmentPath(number))
+	if err != nil {
+		return err
+	}
+	sector, err := io.ReadAll(io.LimitReader(file, sectorBytes))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if header, _ := parseSector(sector, 0); header.sequence >= nextSequence {
+		return newCorruptionError("%s is outdated: it omits %s, which holds write %d", manifestName, formatSegmentName(number), header.sequence)
+	}
+	return nil
 }
 
 // openDirectory locks the directory, opens the manifest, and returns the numbers of the segment files in order.

@@ -220,3 +220,21 @@ func TestReadOfDamagedEntryFailsTheLog(t *testing.T) {
 	_, err = log.Sync()
 	require.ErrorIs(t, err, ErrCorrupt)
 }
+
+func TestOutdatedManifestIsRefusedAndDeletesNothing(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := openLog(t, fs)
+	group := log.OpenGroup(firstGroup)
+	entries := syncEntries(t, group, 1, 100)
+	outdated := bytes.Clone(getFileData(t, fs, manifestName))
+	entries = append(entries, syncEntries(t, group, 2*testSegmentBytes/blockBytes, 100)...)
+	require.NoError(t, log.Close())
+	current := bytes.Clone(getFileData(t, fs, manifestName))
+
+	replaceFile(t, fs, manifestName, outdated)
+	_, err := Open(testDirectory, makeOptions(fs))
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorContains(t, err, "MANIFEST is outdated")
+	replaceFile(t, fs, manifestName, current)
+	requireContents(t, entries, openLog(t, fs).OpenGroup(firstGroup))
+}
