@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,88 @@ func TestFullDiskReturnsATwentiethOfItsValues(t *testing.T) {
 	initialBytes := f.valueFiles.Size()
 	f.cleanRepeatedly(makeCleanerHost(0))
 	require.Less(t, f.valueFiles.Size(), initialBytes)
+}
+
+// limitedFS reports availableBytes as its free space.
+type limitedFS struct {
+	vfs.FS
+	availableBytes *atomic.Uint64
+}
+
+func (l limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: l.availableBytes.Load(), TotalBytes: 1 << 30}, nil
+}
+
+// newLimitedLoad returns about 7 MB of compacted tables, on a disk with the given free space.
+func newLimitedLoad(t *testing.T, availableBytes *atomic.Uint64, isFull bool) *overwriteLoad {
+	f := newFixture(t, Options{MemoryBytes: 2 << 20, ManualFlush: true, IsDiskFull: func() bool { return isFull }})
+	require.NoError(t, f.Close())
+	options := f.config
+	options.FS = limitedFS{f.fs, availableBytes}
+	var err error
+	f.Engine, err = Open(testDirectory, options)
+	require.NoError(t, err)
+	load := newOverwriteLoad(f, limitedKeyCount, 200)
+	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
+	require.NoError(t, f.Flush())
+	require.NoError(t, f.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false))
+	return load
+}
+
+const limitedKeyCount = 32_000
+
+// deleteShare deletes and sweeps one in divisor keys of each tenant.
+func (l *overwriteLoad) deleteShare(divisor int) {
+	l.write(func(batch *Batch) {
+		for number := 1; number <= limitedKeyCount; number++ {
+			if number/64%divisor == 0 {
+				l.putVersion(batch, number, true)
+			}
+		}
+	})
+	l.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
+	require.NoError(l.t, l.Flush())
+}
+
+func TestNewTablesEndAtPartitionsOfTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	var availableBytes atomic.Uint64
+	availableBytes.Store(compactionDivisor * minPartitionBytes)
+	load := newLimitedLoad(t, &availableBytes, false)
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	_, concurrency := load.getCompactionConcurrency()
+	require.Equal(t, 1, concurrency)
+	load.deleteShare(500)
+	tables, totalBytes, err := load.listTables()
+	require.NoError(t, err)
+	for _, table := range tables {
+		overlappedBytes, err := load.sumTableBytes(table.keyRange)
+		require.NoError(t, err)
+		require.Less(t, overlappedBytes, totalBytes/3, "a table of level %d", table.level)
+	}
+}
+
+func TestCompactionWaitsForFreeSpace(t *testing.T) {
+	t.Parallel()
+	var availableBytes atomic.Uint64
+	load := newLimitedLoad(t, &availableBytes, true)
+	initialBytes := load.measureFileBytes()
+	load.deleteShare(2)
+	compactionCount := load.Metrics().Compact.Count
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	require.Equal(t, compactionCount, load.Metrics().Compact.Count)
+	availableBytes.Store(1 << 30)
+	load.reclaimUntil(initialBytes * 3 / 4)
+}
+
+func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {
+	t.Parallel()
+	var availableBytes atomic.Uint64
+	availableBytes.Store(1 << 30)
+	load := newLimitedLoad(t, &availableBytes, true)
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	initialBytes := load.Metrics().Table.Local.LiveSize
+	load.deleteShare(20)
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100)
 }
