@@ -7,6 +7,7 @@
 **Cause.** Up to 16 transfers each staged a second copy of a shard. The free space was checked only when one began.
 
 **Fix.** It is checked after each chunk. Only one transfer, for a voter, may enter the reserve, and it stops at half of that.
+One that enlarges its shard stops at a quarter, so that those that free space still fit afterwards.
 Without room for four copies of the shard, the import is differential: it omits each version whose key and value are stored already, and stages deletions for the stored ones that the snapshot lacks.
 Every commit and ingestion marks the imports whose span it changes. The worker closes the replica, checks that mark and only then claims the span, so the result equals the snapshot.
 

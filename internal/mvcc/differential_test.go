@@ -12,7 +12,7 @@ import (
 )
 
 func (f *fixture) stageDifference(shard StoredShard, chunks [][]byte) *Import {
-	staged, err := f.NewDifferentialImport(shard)
+	staged, err := f.NewFittingImport(shard, true)
 	require.NoError(f.t, err)
 	for _, chunk := range chunks {
 		require.NoError(f.t, staged.Write(chunk))

@@ -43,8 +43,15 @@ func (e *Engine) HasHeadroom(byteCount uint64) bool {
 	return e.hasSpaceFor(byteCount+e.options.GetReserveBytes()/8, 1)
 }
 
-// HasHalfOfReserve reports whether an import that may use the reserve can continue.
-func (e *Engine) HasHalfOfReserve() bool { return e.hasSpaceFor(0, 2) }
+// FitsInReserve reports whether an import that may use the reserve can continue. It may take half of that, or a quarter
+// if it enlarges its shard. Such imports keep their space, and could otherwise leave none for those that free some.
+func (i *Import) FitsInReserve() bool {
+	var extraBytes uint64
+	if i.receivedBytes > i.storedBytes {
+		extraBytes = i.engine.options.GetReserveBytes() / 4
+	}
+	return i.engine.hasSpaceFor(extraBytes, 2)
+}
 
 // computePartitionBytes returns the size of the tables that one compaction may rewrite.
 func (e *Engine) computePartitionBytes() uint64 {

@@ -135,3 +135,22 @@ func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {
 	require.NoError(t, load.ReclaimSpace(t.Context()))
 	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100)
 }
+
+func TestGrowingImportLeavesSpaceForShrinkingOnes(t *testing.T) {
+	const reserveBytes = 100 << 20
+	small, large := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
+	small.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+	large.writeSparseFiles()
+	var availableBytes atomic.Uint64
+	for _, f := range []*fixture{small, large} {
+		require.NoError(t, f.Flush())
+		f.options.FS, f.options.GetReserveBytes = limitedFS{f.fs, &availableBytes}, func() uint64 { return reserveBytes }
+	}
+	growing, shrinking := small.stageDifference(large.exportShard(testShard)), large.stageDifference(small.exportShard(testShard))
+	defer growing.Abort()
+	defer shrinking.Abort()
+	for percent, expected := range map[uint64][2]bool{80: {true, true}, 70: {false, true}, 45: {false, false}} {
+		availableBytes.Store(reserveBytes * percent / 100)
+		require.Equal(t, expected, [2]bool{growing.FitsInReserve(), shrinking.FitsInReserve()}, "%d%% of the reserve is free", percent)
+	}
+}

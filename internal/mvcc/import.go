@@ -26,6 +26,8 @@ type Import struct {
 	runs   runFinder
 	// base is nil unless the import is differential.
 	base *importBase
+	// storedBytes estimates the data that the import replaces, and receivedBytes counts its own.
+	storedBytes, receivedBytes uint64
 	// ranges[0] is being staged, and lastKey is the last key staged.
 	ranges         []keyRange
 	lastKey        []byte
@@ -47,14 +49,9 @@ const (
 // NewImport starts to stage a replacement of shard.
 func (e *Engine) NewImport(shard StoredShard) (*Import, error) { return e.startImport(shard, false) }
 
-// NewDifferentialImport is NewImport that needs space only for the versions that are not stored yet.
-func (e *Engine) NewDifferentialImport(shard StoredShard) (*Import, error) {
-	return e.startImport(shard, true)
-}
-
 // NewFittingImport is NewImport if the disk has room for several copies of the stored data, as other imports need some too.
-// Otherwise it is NewDifferentialImport.
-func (e *Engine) NewFittingImport(shard StoredShard) (*Import, error) {
+// Otherwise, or with prefersDifferential, it needs space only for the versions that are not stored yet.
+func (e *Engine) NewFittingImport(shard StoredShard, prefersDifferential bool) (*Import, error) {
 	const copyCount = 4
 	var storedBytes uint64
 	// startImport reports an invalid shard.
@@ -64,7 +61,11 @@ func (e *Engine) NewFittingImport(shard StoredShard) (*Import, error) {
 			return nil, err
 		}
 	}
-	return e.startImport(shard, !e.HasHeadroom(copyCount*storedBytes))
+	staged, err := e.startImport(shard, prefersDifferential || !e.HasHeadroom(copyCount*storedBytes))
+	if err == nil {
+		staged.storedBytes = storedBytes
+	}
+	return staged, err
 }
 
 func (e *Engine) startImport(shard StoredShard, isDifferential bool) (*Import, error) {
@@ -183,6 +184,7 @@ func (i *Import) stageEntry(key, value []byte) error {
 		return err
 	}
 	i.runs.recordEntry(key)
+	i.receivedBytes += uint64(len(key) + len(value))
 	if i.tables.keepsStored {
 		if isStored, err := i.compareVersion(key, value); isStored || err != nil {
 			return err

@@ -68,10 +68,7 @@ func (s *Store) startImport(header *wire.SnapshotHeader) (*mvcc.Import, error) {
 		return nil, fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, mvcc.ErrNoSpace)
 	}
 	shard := mvcc.StoredShard{State: header.State, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)}
-	if hasLackedSpace {
-		return engine.NewDifferentialImport(shard)
-	}
-	return engine.NewFittingImport(shard)
+	return engine.NewFittingImport(shard, hasLackedSpace)
 }
 
 // writeSnapshotChunk stages chunk. It aborts the import on any error, such as a lack of space for more.
@@ -85,7 +82,7 @@ func (s *Store) writeSnapshotChunk(t *transfer, chunk []byte) error {
 	case s.isForLearner(t.header):
 	case !s.receiver.space.acquireReserve(t):
 		delay = reserveRetryDelay
-	case engine.HasHalfOfReserve():
+	case t.staged.FitsInReserve():
 		return nil
 	case !t.staged.IsDifferential():
 		delay = 0
