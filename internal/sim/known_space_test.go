@@ -39,7 +39,7 @@ func TestFullNodeFreesATenantThatWasDeletedInItsAbsence(t *testing.T) {
 		require.True(c, client.DeleteTenant(deleted).IsServed())
 		overwriteUntilTruncated(client, remaining)
 		full.Start()
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(full, deleted, "key", time.Minute), "the full node keeps the deleted tenant")
+		require.True(c, isKeyRemovedWithin(full, deleted, "key", time.Minute), "the full node keeps the deleted tenant")
 	})
 }
 
@@ -86,7 +86,7 @@ func TestCatchUpFitsOnADiskThatIsTwoThirdsFull(t *testing.T) {
 		require.False(c, isExhausted.Load())
 		c.HealNetwork()
 		c.WaitUntil("the node catches up", func() bool { return countStoredVersions(lagging, tenant, "last") == 1 })
-		require.False(knownissue.ExpectFailure(t), isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
+		require.False(c, isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
 		disk.getUsage, disk.runSync = lagging.instance.getDiskUsage, runSync
 	})
 }
