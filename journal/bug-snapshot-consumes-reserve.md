@@ -11,10 +11,13 @@ One that enlarges its shard stops at a quarter, so that those that free space st
 Without room for four copies of the shard, the import is differential: it omits each version whose key and value are stored already, and stages deletions for the stored ones that the snapshot lacks.
 Every commit and ingestion marks the imports whose span it changes. The worker closes the replica, checks that mark and only then claims the span, so the result equals the snapshot.
 
+**Failed attempt.** The first version staged point deletions. With every import made differential, 9 of about 290 simulated runs then missed keys in scans, which take a point tombstone for a swept version.
+It now stages only range deletions, also over the tombstones of earlier sweeps.
+
 **Rejected.** Dropping the old copy first needs less code, but a voter would then lack entries that it has acknowledged. A size in the header would not help a shard that cannot fit twice.
 
 **Tests.** `TestCatchUpFitsOnADiskThatIsTwoThirdsFull`, `TestDifferentialImportEqualsItsSource`, `TestDifferentialImportStagesNoStoredVersion`, `TestDifferentialImportFailsAfterAChangeOfItsBase`, `TestSnapshotThatDoesNotFitLeavesHalfOfTheReserve`.
 
-**Cost.** A differential import reads the stored copy. The protocol is unchanged, so the whole shard is still sent.
+**Cost.** A differential import reads the stored copy, and leaves a range deletion for each run of removed versions until a compaction. The protocol is unchanged, so the whole shard is still sent.
 
 **Limit.** A version that one replica has in a value file and the other in Pebble counts as different. A shard whose difference exceeds the free space stays behind, with a warning.

@@ -17,17 +17,16 @@ import (
 // ErrBaseChanged ends a differential import.
 var ErrBaseChanged = errors.New("the stored versions have changed during the import")
 
-// maxPointDeletions is the number of adjacent keys after which one range deletion removes the rest of a run.
-const maxPointDeletions = 16
-
 // importBase is the stored versions with which an import compares.
 type importBase struct {
 	keys       keyRange
 	hasChanged atomic.Bool
-	// remaining is the part of keys that has not been compared, and excludes its start. While reader is set, its iterator is at the next such key.
+	// remaining is the part of keys that has not been compared, and excludes its start. The key of cursor, if set, is that of the next
+	// such entry, if there is one. Its state is no substitute, since it is exhausted at a last entry that is swept.
 	remaining keyRange
-	// reader lasts for one chunk, so that a transfer pins no garbage.
+	// These last for one chunk, so that a transfer pins no garbage.
 	reader *Reader
+	cursor *versionCursor
 }
 
 // baseRegistry holds the bases of the imports in progress.
@@ -99,59 +98,77 @@ func (i *Import) CheckBase() error {
 	return nil
 }
 
-// deleteStoredBefore stages the deletion of the remaining stored versions below end, and leaves the iterator at the next one.
-func (i *Import) deleteStoredBefore(end []byte) error {
+// deleteStoredBefore stages the deletion of the remaining entries below end, and leaves the cursor at the next one.
+//
+// A scan takes a point tombstone for a swept version, below which the key is absent. So this uses a range deletion,
+// which also hides the tombstones of earlier sweeps, as that of a full import does.
+func (i *Import) deleteStoredBefore(end []byte) (err error) {
 	base := i.base
 	if base.reader == nil {
 		if base.reader = i.engine.NewReader(); base.reader.err != nil {
 			return base.reader.err
 		}
-		base.reader.iterator.SetBounds(base.remaining.start, base.remaining.end)
-		if base.reader.iterator.First() && bytes.Equal(base.reader.iterator.Key(), base.remaining.start) {
-			base.reader.iterator.Next()
+		if base.cursor, err = newVersionCursor(base.reader.iterator, base.remaining); err != nil {
+			return i.engine.fail(err)
+		}
+		if base.isAt(base.remaining.start) {
+			base.advanceCursor()
 		}
 	}
-	iterator := base.reader.iterator
-	for count := 0; iterator.Valid() && bytes.Compare(iterator.Key(), end) < 0; count++ {
-		if count == maxPointDeletions {
-			if err := i.tables.deleteRange(keyRange{bytes.Clone(iterator.Key()), bytes.Clone(end)}); err != nil {
-				return err
-			}
-			iterator.SeekGE(end)
-			break
-		}
-		if err := i.tables.deleteKey(iterator.Key()); err != nil {
+	if cursor := base.cursor; bytes.Compare(base.remaining.start, cursor.key) < 0 && bytes.Compare(cursor.key, end) < 0 {
+		if err := i.tables.deleteRange(keyRange{bytes.Clone(cursor.key), bytes.Clone(end)}); err != nil {
 			return err
 		}
-		iterator.Next()
+		cursor.advanceTo(end)
 	}
-	return base.reader.getError()
+	base.remaining.start = bytes.Clone(end)
+	return i.engine.fail(base.cursor.iterator.Error())
+}
+
+func (b *importBase) isAt(key []byte) bool { return bytes.Equal(b.cursor.key, key) }
+
+func (b *importBase) advanceCursor() {
+	if b.cursor.isPositioned() {
+		b.cursor.state = b.cursor.iterator.NextWithLimit(b.cursor.raiseLimit())
+	}
+}
+
+// readValue requires that the cursor is at a stored version.
+func (b *importBase) readValue() ([]byte, error) {
+	if getSeparatedBytes(b.cursor.key) == 0 {
+		return b.reader.fetchValue(b.cursor.iterator)
+	}
+	pointer, err := readPointer(b.cursor.iterator)
+	if err != nil {
+		return nil, err
+	}
+	return b.reader.readSeparated(pointer)
 }
 
 // compareVersion takes the received versions in key order, and reports whether the same one is stored.
 func (i *Import) compareVersion(key, value []byte) (isStored bool, err error) {
 	i.engine.options.Pace(0)
-	if err := i.deleteStoredBefore(key); err != nil {
+	if err := i.deleteStoredBefore(key); err != nil || !i.base.isAt(key) {
 		return false, err
 	}
-	reader := i.base.reader
-	if !reader.iterator.Valid() || !bytes.Equal(reader.iterator.Key(), key) {
+	defer i.base.advanceCursor()
+	if i.base.cursor.state != pebble.IterValid {
 		return false, nil
 	}
-	stored, err := reader.copyValue()
-	reader.iterator.Next()
-	return err == nil && bytes.Equal(stored, value), err
+	stored, err := i.base.readValue()
+	return err == nil && bytes.Equal(stored, value), i.engine.fail(err)
 }
 
-// closeBaseReader follows each chunk, which has ended with i.lastKey.
-func (i *Import) closeBaseReader() error {
-	if i.base == nil || i.base.reader == nil {
+// closeBaseReader follows each chunk.
+func (i *Import) closeBaseReader() (err error) {
+	base := i.base
+	if base == nil || base.reader == nil {
 		return nil
 	}
-	reader := i.base.reader
-	i.base.reader = nil
-	if i.base.keys.contains(i.lastKey) {
-		i.base.remaining.start = bytes.Clone(i.lastKey)
+	if base.cursor != nil {
+		err = i.engine.fail(base.cursor.iterator.Close())
 	}
-	return reader.Close()
+	err = errors.Join(err, base.reader.Close())
+	base.reader, base.cursor = nil, nil
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -19,6 +20,15 @@ func (f *fixture) stageDifference(shard StoredShard, chunks [][]byte) *Import {
 	}
 	require.NoError(f.t, staged.Finish())
 	return staged
+}
+
+func (f *fixture) computeChecksum(at hlc.Timestamp) (checksum uint64) {
+	f.read(func(reader *Reader) {
+		var err error
+		checksum, _, err = reader.Checksum(keyspace.FullSpan(), at)
+		require.NoError(f.t, err)
+	})
+	return checksum
 }
 
 // splitChunks returns the same entries in chunks of random lengths.
@@ -49,17 +59,21 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 		// Runs of versions are in both engines, in one, or in both with different values or forms.
 		for index, kind := 0, 0; index < 200; index++ {
 			if random.IntN(1+int(seed)) == 0 {
-				kind = random.IntN(8)
+				kind = random.IntN(9)
 			}
 			key, timestamp := formatTestKey(index/5), hlc.Timestamp(index+1)
 			putInline := func(f *fixture) { f.put(key, timestamp, makeNoise(timestamp, testValueBytes)) }
 			putSeparated := func(f *fixture) { f.putLogged(key, timestamp) }
 			putOther := func(f *fixture) { f.put(key, timestamp, []byte("other")) }
 			putTombstone := func(f *fixture) { f.put(key, timestamp, nil) }
+			putSwept := func(f *fixture) {
+				swept := suffix{timestamp: timestamp, kind: kindDeleted}.appendTo(appendPrefix(nil, tagVersion, testTenant, []byte(key)))
+				require.NoError(t, f.db.Delete(swept, pebble.NoSync))
+			}
 			skip := func(*fixture) {}
 			writes := [][2]func(*fixture){
 				{putInline, putInline}, {putSeparated, putSeparated}, {putTombstone, putTombstone}, {putSeparated, skip},
-				{skip, putSeparated}, {skip, putTombstone}, {putInline, putSeparated}, {putInline, putOther},
+				{skip, putSeparated}, {skip, putTombstone}, {putInline, putSeparated}, {putInline, putOther}, {putInline, putSwept},
 			}[kind]
 			writes[0](source)
 			writes[1](target)
@@ -73,6 +87,10 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 		target.crash()
 		_, actual := target.exportShard(testShard)
 		require.Equal(t, expected, actual, "seed %d", seed)
+		// Unlike an export, a scan also sees Pebble's tombstones.
+		for at := hlc.Timestamp(200); at > 195; at-- {
+			require.Equal(t, source.computeChecksum(at), target.computeChecksum(at), "seed %d, timestamp %d", seed, at)
+		}
 	}
 }
 

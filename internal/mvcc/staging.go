@@ -56,15 +56,7 @@ func (s *tableStager) add(key, value []byte) error {
 	return s.writer.Set(key, value)
 }
 
-// deleteKey is add for a deletion. It requires keepsStored.
-func (s *tableStager) deleteKey(key []byte) error {
-	if err := s.prepareEntry(key, 0); err != nil {
-		return err
-	}
-	return s.writer.Delete(key)
-}
-
-// deleteRange is deleteKey for keys. No later entry may be below keys.end.
+// deleteRange is add for the deletion of keys. It requires keepsStored, and no later entry may be below keys.end.
 func (s *tableStager) deleteRange(keys keyRange) error {
 	if err := s.prepareEntry(keys.start, len(keys.end)); err != nil {
 		return err
