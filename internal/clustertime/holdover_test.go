@@ -256,3 +256,16 @@ func TestSmallStepAfterAPartitionDoesNotAddToTheErrorAtStart(t *testing.T) {
 	require.Empty(t, c.listUnverified())
 	require.Zero(t, node.Read().Correction, "the node is in a holdover")
 }
+
+func TestSlowNodeContestsTheClockOfStartedNodes(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	c.run(time.Second)
+	setWallOffsets(c.nodes[1:], time.Hour)
+	for _, node := range c.nodes[1:] {
+		node.restart()
+	}
+	c.nodes[0].partition = 1
+	c.runChecked(t, 4*time.Second)
+	c.nodes[0].partition = 0
+	c.runChecked(t, holdoverDuration/2)
+}

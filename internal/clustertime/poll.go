@@ -10,6 +10,9 @@ const (
 	minDecidingCount = 3
 	// joinTimeout is how long a starting node waits for a contradiction of a time that is in use. It cannot vote yet anyway.
 	joinTimeout = 300 * time.Millisecond
+	// startTimeout is how long nodes without a time wait for a silent one, which may have kept running. It covers
+	// the handshakes and the query at the round trip of 1 s that ends a stream, and a peer that delays its answer by 3 s.
+	startTimeout = 5 * time.Second
 	// weightTolerance is above the rounding error of a sum of zone weights, and below any node's weight.
 	weightTolerance = 1e-9
 )
@@ -102,7 +105,7 @@ func (p *poll) isWallUncontested() bool {
 		return false // The silence of the contradicting node does not make this clock right.
 	}
 	if contradicting == 0 {
-		return p.isFinal() || (following > 0 && p.waitDuration >= joinTimeout)
+		return len(p.answers) == len(p.nodes) || p.waitDuration >= startTimeout || (following > 0 && p.waitDuration >= joinTimeout)
 	}
 	return p.isFinal() && following > contradicting
 }
