@@ -349,7 +349,7 @@ Each row is one short round with six kinds of faults. `key_group` is shown to fa
 | `G3-held-tombstone` | 269 `exact_read`, 1 `keys_only` |
 | `S1-split-carries-holds` | 417 `exact_snapshot` |
 | `S5-snapshot-carries-holds` | 58 `exact_snapshot` |
-| `S2-merge-adds-holds` | **None** |
+| `S2-merge-adds-holds` | **None**. `TestExactSnapshotSurvivesAMergeWithAShardThatLacksItsHold` in `test/e2e` now covers it with real processes |
 | `G4-both-timestamps-held` and `G1-renewal-is-exact` | 34 `exact_only` |
 | `cleaner-copies-live-values` | No wrong answer. A node exited, which fails the run |
 | Checks are ignored, a repeat names item 0, and renewals are refused | 177 `atomic_condition`, 19 `atomic_repeat`, 23 `exact_renewal` |

@@ -47,4 +47,4 @@ between the two reads of its preparation. 1,500 seeds missed this, and one of `T
 
 Each creation and deletion stores its result for retries. Those records expired ten minutes behind the safe point, so one snapshot of the cluster, or a long retention,
 kept all of them, and the controller loaded them all every minute. They now expire by their own age, after at most 70 minutes, one page at a time.
-A loop of creations and deletions still holds that many minutes of records: no limit applies to its rate.
+A loop of creations and deletions holds that many minutes of records, so [its rate is limited](bug-snapshot-result-growth.md).

@@ -56,8 +56,9 @@ type Catalog struct {
 	lastInitialShard keyspace.ShardID
 	queue            updateQueue
 	// highWater is a timestamp that the catalog's shard has reached. Later transactions read and commit above it.
-	highWater    atomic.Uint64
-	runningClock runningClock
+	highWater     atomic.Uint64
+	runningClock  runningClock
+	snapshotRates snapshotRates
 	// snapshots is nil until a transaction has listed them.
 	snapshots atomic.Pointer[snapshotCache]
 	// clusterVersion is that of the root after the last successful commit.

@@ -3,9 +3,11 @@ package catalog_test
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/catalog"
@@ -130,5 +132,39 @@ func TestExactSnapshotsHaveATotalLimit(t *testing.T) {
 		safePoint := f.advanceFor(retention + 5*tick)
 		require.Len(f, safePoint.ExactHolds, limit+1)
 		require.Empty(f, safePoint.Holds)
+	})
+}
+
+func TestTokenLoopOfSnapshotsStoresBoundedResults(t *testing.T) {
+	const burst = 4096
+	runWithFixture(t, func(f *fixture) {
+		looping, other := f.createTenant("looping").Id, f.createTenant("other").Id
+		newTokenOrigin := func() catalog.Origin {
+			origin := f.newOrigin()
+			origin.IsTenantToken = true
+			return origin
+		}
+		createAndDelete := func(origin catalog.Origin, tenant uint64) error {
+			snapshot, err := f.catalog.CreateSnapshot(f.ctx, origin, &wire.CreateSnapshotRequest{TenantId: tenant, TtlMs: 60_000})
+			if err == nil {
+				_, err = f.catalog.DeleteSnapshot(f.ctx, origin, &wire.DeleteSnapshotRequest{Id: snapshot.Id, TenantId: tenant})
+			}
+			return err
+		}
+		first, startedAt := newTokenOrigin(), time.Now()
+		require.NoError(f, createAndDelete(first, looping))
+		var acceptedCount atomic.Int64
+		task.RunParallel(task.System{}, 2*burst, 512, func(int) {
+			if err := createAndDelete(newTokenOrigin(), looping); wire.CodeOf(err) != wire.Code_CODE_OVERLOADED {
+				assert.NoError(f, err)
+				acceptedCount.Add(1)
+			}
+		})
+		require.InDelta(f, burst, acceptedCount.Load(), 1+10*time.Since(startedAt).Seconds())
+		require.NoError(f, createAndDelete(first, looping), "a repeat gets its first result")
+		require.NoError(f, createAndDelete(f.newOrigin(), looping), "an administrator is not limited")
+		require.NoError(f, createAndDelete(newTokenOrigin(), other))
+		time.Sleep(time.Second)
+		require.NoError(f, createAndDelete(newTokenOrigin(), looping))
 	})
 }

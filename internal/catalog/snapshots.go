@@ -60,6 +60,11 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 
 // prepareSnapshot returns the timestamp that the snapshot's transaction must read above. It refuses a tenant that did not exist at request.At.
 func (c *Catalog) prepareSnapshot(ctx context.Context, origin Origin, request *wire.CreateSnapshotRequest) (lowerBound hlc.Timestamp, err error) {
+	if origin.IsTenantToken {
+		if err := c.snapshotRates.admitCreation(request.TenantId, c.config.Runtime.Now()); err != nil {
+			return 0, err
+		}
+	}
 	at, after := hlc.Timestamp(request.At), origin.After
 	if request.TenantId == 0 {
 		if at == 0 && !request.AfterIsFresh {

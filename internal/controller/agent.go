@@ -21,6 +21,9 @@ const (
 	// Each consecutive failure adds as much again, or a slow controller's safe point would reach no node.
 	reportTimeout    = time.Second
 	maxReportTimeout = 3 * time.Second
+	// The report after each longReportPeriod consecutive failures has longReportTimeout, for a controller that is slower still.
+	longReportPeriod  = 8
+	longReportTimeout = 10 * time.Second
 	// retrySpacing times the node count is the longest interval after failed reports.
 	retrySpacing = 3 * reportSpacing / 2
 	// newsInterval separates the checks for an early report.
@@ -191,7 +194,11 @@ func (a *Agent) hasPlacementChange() bool {
 }
 
 func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
-	ctx, cancel := a.config.Runtime.WithTimeout(ctx, min(time.Duration(a.failureCount+1)*reportTimeout, maxReportTimeout))
+	timeout := min(time.Duration(a.failureCount+1)*reportTimeout, maxReportTimeout)
+	if a.failureCount > 0 && a.failureCount%longReportPeriod == 0 {
+		timeout = longReportTimeout
+	}
+	ctx, cancel := a.config.Runtime.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := a.buildReport()
 	a.baseSequence = 0

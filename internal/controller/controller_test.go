@@ -401,3 +401,22 @@ func TestSafePointAdvancesOnASlowLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestSafePointArrivesAlthoughEveryAnswerTakesSeconds(t *testing.T) {
+	const delay = 4 * time.Second
+	runWithCluster(t, func(c *testCluster) {
+		time.Sleep(2 * time.Second)
+		c.shards.Intercept(func(ctx context.Context, address string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			if err := (task.System{}).Sleep(ctx, delay); err != nil {
+				return nil, err
+			}
+			return c.deliverCall(ctx, address, request, execute)
+		})
+		for range 3 {
+			time.Sleep(3 * time.Minute)
+			lag := c.clock.Read().Timestamp().Sub(hlc.Timestamp(c.getNode(1).safePoint.Load()))
+			require.GreaterOrEqual(c, lag, testRetention)
+			require.Less(c, lag, testRetention+90*time.Second)
+		}
+	})
+}

@@ -3,12 +3,15 @@ package e2e
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
@@ -68,4 +71,33 @@ func TestDiskSpaceReturnsAfterDeletesAndTenantPurge(t *testing.T) {
 
 	maps.Copy(keptData, emptied.PutKeys(t, node, "later-", 10, 64))
 	emptied.RequireContents(t, node, 0, keptData)
+}
+
+func TestExactSnapshotSurvivesAMergeWithAShardThatLacksItsHold(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{
+		ShardCount: 1, Retention: harness.ShortRetention, GCInterval: harness.ShortGCInterval, ExtraFlags: []string{"--merge-delay", "1s"},
+	})
+	node := cluster.Nodes[0]
+	// The keys of tenant ID 2 precede those of ID 1.
+	right, left := harness.CreateTenant(t, node, "right"), harness.CreateTenant(t, node, "left")
+	require.Equal(t, []string{"1", "2"}, []string{right.ID, left.ID})
+	expected := left.PutKeys(t, node, "key-", 10, 64)
+	create := left.MakeRequest(http.MethodPost, "/snapshots")
+	create.Body = `{"ttl": "1h", "exact": true}`
+	snapshot := harness.DecodeBody[struct{ Timestamp hlc.Timestamp }](t, create.RequireSuccess(t, node)).Timestamp
+	left.DeleteKeys(t, node, expected)
+	left.WaitForWatermark(t, node, left.MakeDelete("absent").RequireSuccess(t, node).Timestamp)
+
+	connection, err := client.Connect(t.Context(), cluster.Endpoints())
+	require.NoError(t, err)
+	defer connection.Close()
+	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
+		"cluster", "split", "--tenant", right.Name, "--endpoints", node.Address, "--timeout", harness.WaitTimeout.String()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	harness.WaitUntil(t, "the halves have merged", func() bool {
+		status, err := connection.Status(t.Context())
+		return err == nil && status.ShardCount == 1
+	})
+	left.RequireContents(t, node, snapshot, expected)
 }
