@@ -37,6 +37,12 @@ func (c *Client) GetCatalogInfo(ctx context.Context, options ...ReadOption) (Cat
 	}, wrapError(ctx, err)
 }
 
+// GetRestoreState serves the restore command. Its result is internal and may change.
+func (c *Client) GetRestoreState(ctx context.Context) (*wire.RestoreState, error) {
+	info, err := c.session.GetCatalogInfo(ctx, kv.OptionalTimestamp{})
+	return info.GetRestore(), wrapError(ctx, err)
+}
+
 // CommitRestoreStep serves the restore command. Its argument is internal and may change.
 func (c *Client) CommitRestoreStep(ctx context.Context, step *wire.RestoreRequest) error {
 	return wrapError(ctx, c.session.CommitRestoreStep(ctx, step))

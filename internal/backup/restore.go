@@ -3,7 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,10 +15,9 @@ import (
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/bulk"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
-
-const newClusterHint = "Restore into a new cluster: stop the nodes, empty their data directories, start them and run 'driftproof init'"
 
 // Source is one backup of a directory, with the earlier ones that it depends on.
 type Source struct {
@@ -89,38 +88,66 @@ func (s *Source) verifyWithProgress(ctx context.Context, progress *bulk.Progress
 	return s.Verify(ctx)
 }
 
-// Restore verifies the backup and writes it to a cluster that has never had a tenant.
+// Restore verifies the backup and writes it to a cluster that has never had a tenant, or continues an incomplete restore of it.
 // The tenants get their names after all data is written.
 func (s *Source) Restore(ctx context.Context, job bulk.Job) error {
-	names, err := s.prepareRestore(ctx, job)
+	run := restoreRun{job: job}
+	names, err := s.prepareRestore(ctx, &run)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing was written", err)
 	}
-	run := restoreRun{job: job, id: []byte(rand.Text())}
-	err = run.commitStep(ctx, &wire.RestoreRequest{BackupTimestamp: uint64(s.Timestamp), LastTenantId: uint64(s.getEntry().LastTenantID)})
-	if err != nil {
+	if err := run.reserveCluster(ctx, s); err != nil {
 		return err
 	}
-	targets := make(map[client.TenantID]*client.Tenant, len(names))
-	for _, tenant := range names {
-		id := client.TenantID(tenant.TenantId)
-		targets[id] = job.Cluster.OpenTenant(client.TenantInfo{ID: id, Name: tenant.Name})
+	if err := s.loadTenants(ctx, &run, names); err != nil {
+		return run.describeInterruption(err)
 	}
-	if err = s.loadData(ctx, job, targets); err == nil {
-		err = run.publishNames(ctx, names)
+	// The settings precede the last step, after which the command cannot be repeated.
+	settingsError := s.applySettings(ctx, job, names)
+	if err := run.commitStep(ctx, &wire.RestoreRequest{IsLast: true}); err != nil {
+		return run.describeInterruption(err)
 	}
-	if err != nil {
-		return fmt.Errorf("%w\nThe restore did not complete. %s", err, newClusterHint)
-	}
-	if err := s.applySettings(ctx, job, names); err != nil {
+	if settingsError != nil {
 		return fmt.Errorf("%w\nAll data is restored, but not all settings. Set retention_ns and tenant_limits of backup %d in %s with "+
-			"'driftproof cluster set-retention' and 'driftproof tenant set-limit'", err, s.Number, manifestName)
+			"'driftproof cluster set-retention' and 'driftproof tenant set-limit'", settingsError, s.Number, manifestName)
 	}
 	return nil
 }
 
+// loadTenants writes the data, unless an earlier command has committed the step after that, and publishes the names.
+func (s *Source) loadTenants(ctx context.Context, run *restoreRun, names []*wire.RestoreRequest_Name) error {
+	if run.state.GetNextStep() <= run.nextStep {
+		targets := make(map[client.TenantID]*client.Tenant, len(names))
+		for _, tenant := range names {
+			id := client.TenantID(tenant.TenantId)
+			targets[id] = run.job.Cluster.OpenTenant(client.TenantInfo{ID: id, Name: tenant.Name})
+		}
+		startedAt := client.Timestamp(run.state.GetStartedAt())
+		if err := s.loadData(router.WithFirstAttempt(ctx, startedAt), run.job, targets, run.isRepeatable()); err != nil {
+			return err
+		}
+	}
+	return run.publishNames(ctx, names)
+}
+
+// computeID identifies the writes and steps of a restore of s.
+func (s *Source) computeID() []byte {
+	digest := sha256.New()
+	for _, backup := range s.chain {
+		fmt.Fprintln(digest, backup.ClusterID, backup.Number, uint64(backup.Timestamp))
+	}
+	for _, file := range listFiles(s.chain) {
+		fmt.Fprintln(digest, file.SHA256)
+	}
+	return digest.Sum(nil)
+}
+
 // applySettings follows publishNames, because only a named tenant can have a limit.
 func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.RestoreRequest_Name) error {
+	// A command that was paused must not undo what the operator has set since another one completed the run.
+	if info, err := job.GetCatalogInfo(ctx, 0); err != nil || !info.IsRestoring {
+		return err
+	}
 	backup := s.getEntry()
 	if backup.Retention != 0 {
 		if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetRetention(ctx, backup.Retention) }); err != nil {
@@ -129,7 +156,7 @@ func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.
 	}
 	for _, tenant := range names {
 		id := client.TenantID(tenant.TenantId)
-		if err := s.applyLimit(ctx, job, id, id); err != nil {
+		if err := s.applyLimit(ctx, job, id, id); err != nil && !errors.Is(err, client.ErrTenantNotFound) { // A named tenant can be deleted.
 			return fmt.Errorf("tenant %s: %w", tenant.Name, err)
 		}
 	}
@@ -145,13 +172,16 @@ func (s *Source) applyLimit(ctx context.Context, job bulk.Job, storedID, targetI
 	return job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, targetID, rate) })
 }
 
-// prepareRestore makes every check that writes nothing, and returns the tenants.
-func (s *Source) prepareRestore(ctx context.Context, job bulk.Job) (names []*wire.RestoreRequest_Name, err error) {
+// prepareRestore makes every check that writes nothing, and returns the tenants. It sets the state of a run that is continued.
+func (s *Source) prepareRestore(ctx context.Context, run *restoreRun) (names []*wire.RestoreRequest_Name, err error) {
+	job := run.job
 	switch info, err := job.GetCatalogInfo(ctx, 0); {
 	case err != nil:
 		return nil, err
 	case info.IsRestoring:
-		return nil, errors.New("another restore into this cluster is running or was interrupted. " + newClusterHint)
+		if err := run.adoptState(ctx, s.computeID()); err != nil {
+			return nil, err
+		}
 	case info.LastTenantID != 0:
 		return nil, fmt.Errorf("the cluster is not empty: it has issued tenant IDs up to %d. "+
 			"Restore into a new cluster that has never had a tenant, or select one tenant with --tenant", info.LastTenantID)
@@ -194,13 +224,18 @@ func (s *Source) findReusedIDs(ctx context.Context, progress *bulk.Progress) (ma
 }
 
 // loadData applies each backup of the chain after the one before it. It writes the tenants whose ID in the backup is a key of targets.
-func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.TenantID]*client.Tenant) error {
+// If isRepeatable is set, every command gives a write the same idempotency key. One backup writes a key at most once.
+func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.TenantID]*client.Tenant, isRepeatable bool) error {
 	reusedIDs, err := s.findReusedIDs(ctx, job.Progress)
 	if err != nil {
 		return err
 	}
 	for _, backup := range s.chain {
 		job.Progress.Printf("Writing backup %d, which has %s in all", backup.Number, backup.Totals)
+		template := bulk.Write{PutOption: client.IgnoreGroupLimit()}
+		if isRepeatable {
+			template.IdempotencyKey = fmt.Sprintf("restore %x %d", s.computeID(), backup.Number)
+		}
 		writer := job.StartWriter(ctx)
 		err := s.readFiles(ctx, backup.DataFiles, func(page *wire.BackupPage) error {
 			id := client.TenantID(page.TenantId)
@@ -209,7 +244,8 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 				return nil
 			}
 			for _, item := range page.Items {
-				write := bulk.Write{Tenant: tenant, Key: item.Key, Value: item.Value, IsDelete: item.Deleted, PutOption: client.IgnoreGroupLimit()}
+				write := template
+				write.Tenant, write.Key, write.Value, write.IsDelete = tenant, item.Key, item.Value, item.Deleted
 				if err := writer.Submit(write); err != nil {
 					return err
 				}
@@ -221,26 +257,4 @@ func (s *Source) loadData(ctx context.Context, job bulk.Job, targets map[client.
 		}
 	}
 	return nil
-}
-
-// restoreRun numbers the catalog steps of one restore.
-type restoreRun struct {
-	job      bulk.Job
-	id       []byte
-	nextStep uint64
-}
-
-func (r *restoreRun) commitStep(ctx context.Context, step *wire.RestoreRequest) error {
-	step.RunId, step.Step = r.id, r.nextStep
-	r.nextStep++
-	return r.job.Call(ctx, func(ctx context.Context) error { return r.job.Cluster.CommitRestoreStep(ctx, step) })
-}
-
-func (r *restoreRun) publishNames(ctx context.Context, names []*wire.RestoreRequest_Name) error {
-	for chunk := range slices.Chunk(names, wire.MaxRestoreNames) {
-		if err := r.commitStep(ctx, &wire.RestoreRequest{Names: chunk}); err != nil {
-			return err
-		}
-	}
-	return r.commitStep(ctx, &wire.RestoreRequest{IsLast: true})
 }

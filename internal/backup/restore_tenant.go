@@ -114,7 +114,7 @@ func (s *TenantSource) loadReserved(ctx context.Context, job bulk.Job, reserved 
 			}
 		})
 	})
-	return s.loadData(ctx, job, map[client.TenantID]*client.Tenant{s.TenantID: job.Cluster.OpenTenant(reserved)})
+	return s.loadData(ctx, job, map[client.TenantID]*client.Tenant{s.TenantID: job.Cluster.OpenTenant(reserved)}, false)
 }
 
 func changeReservation(ctx context.Context, job bulk.Job, request *wire.TenantReservationRequest) (client.TenantInfo, error) {

@@ -99,6 +99,10 @@ func (j Job) bindManifest(ctx context.Context, directory exportDirectory, manife
 	if err != nil {
 		return err
 	}
+	if info.IsRestoring {
+		return fmt.Errorf("the cluster has an incomplete restore at timestamp %d, so its data is partial; "+
+			"wait for 'driftproof restore' or repeat it, and then export at a later timestamp", manifest.Timestamp)
+	}
 	if manifest.ClusterID != "" && (manifest.ClusterID != info.ClusterID || manifest.CatalogChecksum != info.Checksum) {
 		return fmt.Errorf("the incomplete export in %s is of cluster %s, but this is cluster %s or has been rolled back since; choose a new directory",
 			directory.Name(), manifest.ClusterID, info.ClusterID)

@@ -25,6 +25,8 @@ type Write struct {
 	Key, Value []byte
 	IsDelete   bool
 	PutOption  client.WriteOption
+	// IdempotencyKey may be empty.
+	IdempotencyKey string
 	// Line is the write's position in the input. It identifies the write in a WriteError.
 	Line int64
 }
@@ -102,9 +104,9 @@ func (w *Writer) send(ctx context.Context, write *Write) {
 	}
 	err := w.job.Call(ctx, func(ctx context.Context) (err error) {
 		if write.IsDelete {
-			_, err = write.Tenant.Delete(ctx, write.Key)
+			_, err = write.Tenant.Delete(ctx, write.Key, client.IdempotencyKey(write.IdempotencyKey))
 		} else {
-			_, err = write.Tenant.Put(ctx, write.Key, write.Value, write.PutOption)
+			_, err = write.Tenant.Put(ctx, write.Key, write.Value, write.PutOption, client.IdempotencyKey(write.IdempotencyKey))
 		}
 		return err
 	})

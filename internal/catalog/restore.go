@@ -6,7 +6,9 @@ package catalog
 //  2. Load: the client writes the data under those IDs. They have no names, so no other client reaches them.
 //  3. Publish: the tenants get their names, above all those writes.
 //
-// Only one run ever passes phase 1. A second could not exclude the delayed writes of the first.
+// Only one run ever passes phase 1. A second could not exclude the delayed writes of the first. A repeated command
+// continues that run instead: it sends the same writes, with the same request IDs and first_attempt. Each is
+// therefore applied once, however late another command's attempt arrives (T11).
 
 import (
 	"bytes"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -25,7 +28,9 @@ func (c *Catalog) ReadInfo(ctx context.Context, at hlc.Timestamp) (*wire.Catalog
 	root, item, err := c.readRoot(ctx, at)
 	// Every transaction rewrites the root, with its running time in nanoseconds.
 	checksum := xxhash.Sum64(item.GetValue()) + item.GetTimestamp()
-	return &wire.CatalogInfo{ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root), Checksum: checksum}, err
+	return &wire.CatalogInfo{
+		ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root), Checksum: checksum, Restore: root.GetRestore(),
+	}, err
 }
 
 // Restore commits one step of phase 1 or 3 above after, and returns the transaction's timestamp.
@@ -70,14 +75,29 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 			return wire.InvalidArgumentf("tenant ID %d is outside the reserved range 1 to %d", entry.TenantId, t.root.LastTenantId)
 		}
 	}
+	next := &wire.RestoreState{
+		RunId: request.RunId, NextStep: request.Step + 1, IsComplete: request.IsLast, BackupId: state.GetBackupId(), StartedAt: state.GetStartedAt(),
+	}
 	if request.Step == 0 {
 		t.root.LastTenantId = request.LastTenantId
+		// A controller of an earlier version would not hold the safe point.
+		if len(request.BackupId) > 0 && t.catalog.GetClusterVersion().Active >= clusterversion.Fenced {
+			next.BackupId, next.StartedAt = request.BackupId, uint64(t.readAt)
+		}
 	}
 	for _, entry := range request.Names {
 		t.putTenant(&wire.Tenant{Id: entry.TenantId, Name: entry.Name})
 	}
-	t.root.Restore, t.isDirty = &wire.RestoreState{RunId: request.RunId, NextStep: request.Step + 1, IsComplete: request.IsLast}, true
+	t.root.Restore, t.isDirty = next, true
 	return nil
+}
+
+// limitToRestore lowers a target of the safe point, so that shards recognize the repeated writes of an incomplete restore.
+func (t *transaction) limitToRestore(target hlc.Timestamp) hlc.Timestamp {
+	if startedAt := t.root.Restore.GetStartedAt(); startedAt != 0 && isRestoring(t.root) {
+		return min(target, hlc.Timestamp(startedAt))
+	}
+	return target
 }
 
 // checkAfterRestore refuses a timestamp from before the end of a restore. The old cluster may have had tenants and
@@ -113,4 +133,4 @@ func isRestoring(root *wire.CatalogRoot) bool {
 }
 
 var errRestoring = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,
-	"no tenant can be created during a restore; if the restore was interrupted, restore into a new cluster")
+	"no tenant can be created during a restore; if the restore was interrupted, repeat its command")

@@ -67,6 +67,8 @@ type delivery struct {
 	backoff  time.Duration
 	// ownsRequestID is set if the ID was drawn here, so no other sender can have used it.
 	ownsRequestID bool
+	// isFirstAttemptFixed is set by WithFirstAttempt. The request's FirstAttempt is then at most its After.
+	isFirstAttemptFixed bool
 	// isUnresolved is set permanently once an attempt may have been executed without a definitive response.
 	isUnresolved bool
 	// refusal is the most informative response that was retried, and callError the last transport error.
@@ -93,6 +95,8 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 		d.ownsRequestID = len(request.RequestId) == 0
 		if d.ownsRequestID {
 			request.RequestId = r.NewRequestID()
+		} else {
+			d.fixFirstAttempt(ctx)
 		}
 	}
 	return d
@@ -172,6 +176,7 @@ func (d *delivery) evaluateResponse(response *wire.Response) bool {
 		return true
 	case wire.Code_CODE_STALE_ATTEMPT:
 		response.Message = fmt.Sprintf("the first attempt, at timestamp %d, is below the watermark", d.request.FirstAttempt)
+		d.isUnresolved = d.isUnresolved || d.isFirstAttemptFixed // Another process may have sent the write.
 		if d.isUnresolved {
 			return true
 		}

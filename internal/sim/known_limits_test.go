@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/knownissue"
-	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestRateLimitHoldsWhenLoadStartsOnSeveralNodes(t *testing.T) {
@@ -35,19 +34,5 @@ func TestRateLimitHoldsWhenLoadStartsOnSeveralNodes(t *testing.T) {
 		c.Sleep(10 * time.Second)
 		require.LessOrEqual(knownissue.ExpectFailure(t), admittedCount, 2*rate, "puts in one second, at a limit of %d and a burst of as many", rate)
 		setTenantLimit(client, tenant, 0)
-	})
-}
-
-func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
-	runScenario(t, Config{}, func(c *Cluster) {
-		client := c.NewClient()
-		makeFirstStep := func(runID string) *wire.RestoreRequest {
-			return &wire.RestoreRequest{RunId: []byte(runID), BackupTimestamp: uint64(c.Now().Timestamp()), LastTenantId: 1}
-		}
-		interrupted := makeFirstStep("interrupted run.")
-		require.NoError(c, client.session.CommitRestoreStep(t.Context(), interrupted))
-		c.Sleep(time.Minute)
-		require.NoError(knownissue.ExpectFailure(t), client.session.CommitRestoreStep(t.Context(), makeFirstStep("the repeated run")))
-		require.NoError(c, client.session.CommitRestoreStep(t.Context(), &wire.RestoreRequest{RunId: interrupted.RunId, Step: 1, IsLast: true}))
 	})
 }

@@ -9,6 +9,9 @@ func (r *RestoreRequest) Validate() error {
 		return Errorf(Code_CODE_INVALID_ARGUMENT,
 			"the restore step has a run_id of %d bytes and %d names, expected 1 to 64 and at most %d", len(r.RunId), len(r.Names), MaxRestoreNames)
 	}
+	if len(r.BackupId) > 64 {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "the restore step has a backup_id of %d bytes, expected at most 64", len(r.BackupId))
+	}
 	for _, entry := range r.Names {
 		if err := ValidateTenantName(entry.Name); err != nil {
 			return err

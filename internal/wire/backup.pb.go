@@ -138,7 +138,9 @@ type CatalogInfo struct {
 	// A restore has begun and has not completed.
 	Restoring bool `protobuf:"varint,3,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Identifies the last catalog transaction at or below the read timestamp.
-	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Unset if the cluster has had no restore.
+	Restore       *RestoreState `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *CatalogInfo) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *CatalogInfo) GetRestore() *RestoreState {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 // RestoreRequest is one idempotent step of a restore. The first reserves the cluster for run_id, and later ones name the tenants.
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -213,8 +222,10 @@ type RestoreRequest struct {
 	LastTenantId    uint64                 `protobuf:"varint,4,opt,name=last_tenant_id,json=lastTenantId,proto3" json:"last_tenant_id,omitempty"`
 	Names           []*RestoreRequest_Name `protobuf:"bytes,5,rep,name=names,proto3" json:"names,omitempty"`
 	IsLast          bool                   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Step 0 only: identifies the data. A command that finds it in RestoreState continues that run.
+	BackupId      []byte `protobuf:"bytes,7,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -289,12 +300,23 @@ func (x *RestoreRequest) GetIsLast() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetBackupId() []byte {
+	if x != nil {
+		return x.BackupId
+	}
+	return nil
+}
+
 // RestoreState is the progress of the one restore that a cluster can have.
 type RestoreState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         []byte                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	NextStep      uint64                 `protobuf:"varint,2,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
-	IsComplete    bool                   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RunId      []byte                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	NextStep   uint64                 `protobuf:"varint,2,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	IsComplete bool                   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Both are unset unless the run can be continued. Every write of such a run has started_at as its
+	// first_attempt, and the safe point does not pass it until the run is complete.
+	BackupId      []byte `protobuf:"bytes,4,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	StartedAt     uint64 `protobuf:"fixed64,5,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +370,20 @@ func (x *RestoreState) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *RestoreState) GetBackupId() []byte {
+	if x != nil {
+		return x.BackupId
+	}
+	return nil
+}
+
+func (x *RestoreState) GetStartedAt() uint64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
 }
 
 // TenantReservationRequest reserves, renews, ends or publishes a tenant ID that has no name.
@@ -486,28 +522,33 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05items\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\x05items\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"'\n" +
 	"\x15GetCatalogInfoRequest\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x06R\x02at\"\x8c\x01\n" +
+	"\x02at\x18\x01 \x01(\x06R\x02at\"\xcc\x01\n" +
 	"\vCatalogInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
 	"\x0elast_tenant_id\x18\x02 \x01(\x04R\flastTenantId\x12\x1c\n" +
 	"\trestoring\x18\x03 \x01(\bR\trestoring\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa1\x02\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12>\n" +
+	"\arestore\x18\x05 \x01(\v2$.driftproof.internal.v1.RestoreStateR\arestore\"\xbe\x02\n" +
 	"\x0eRestoreRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12)\n" +
 	"\x10backup_timestamp\x18\x03 \x01(\x06R\x0fbackupTimestamp\x12$\n" +
 	"\x0elast_tenant_id\x18\x04 \x01(\x04R\flastTenantId\x12A\n" +
 	"\x05names\x18\x05 \x03(\v2+.driftproof.internal.v1.RestoreRequest.NameR\x05names\x12\x17\n" +
-	"\ais_last\x18\x06 \x01(\bR\x06isLast\x1a7\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\x12\x1b\n" +
+	"\tbackup_id\x18\a \x01(\fR\bbackupId\x1a7\n" +
 	"\x04Name\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"c\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x9f\x01\n" +
 	"\fRestoreState\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\fR\x05runId\x12\x1b\n" +
 	"\tnext_step\x18\x02 \x01(\x04R\bnextStep\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\x8c\x01\n" +
+	"isComplete\x12\x1b\n" +
+	"\tbackup_id\x18\x04 \x01(\fR\bbackupId\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x05 \x01(\x06R\tstartedAt\"\x8c\x01\n" +
 	"\x18TenantReservationRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x12\n" +
@@ -539,12 +580,13 @@ var file_internal_wire_backup_proto_goTypes = []any{
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
 	7, // 0: driftproof.internal.v1.BackupPage.items:type_name -> driftproof.internal.v1.Item
-	6, // 1: driftproof.internal.v1.RestoreRequest.names:type_name -> driftproof.internal.v1.RestoreRequest.Name
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: driftproof.internal.v1.CatalogInfo.restore:type_name -> driftproof.internal.v1.RestoreState
+	6, // 2: driftproof.internal.v1.RestoreRequest.names:type_name -> driftproof.internal.v1.RestoreRequest.Name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }
