@@ -139,10 +139,11 @@ func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
 	}
 	require.NoError(t, splits.Wait())
 	connection, err := client.Connect(makeContext(t, 10*time.Second), f.Endpoints())
-	if err == nil {
-		connection.Close()
-	}
-	require.NoError(knownissue.ExpectFailure(t), err)
+	require.NoError(t, err)
+	defer connection.Close()
+	shards, err := connection.ListShards(makeContext(t, time.Minute))
+	require.NoError(t, err)
+	require.Greater(t, len(shards), 32*265)
 }
 
 func TestNodeWith4000ShardsCatchesUpWithinTwoMinutes(t *testing.T) {
