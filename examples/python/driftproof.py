@@ -12,6 +12,8 @@ import uuid
 # The request was not applied, and a repeat may succeed.
 RETRYABLE_CODES = {"overloaded", "unavailable", "ceiling_exhausted", "clock_skew"}
 ATTEMPT_TIMEOUT_SECONDS = 5
+# The default of if_match. None is the version of an absent key, and must not make a write unconditional.
+_NO_CONDITION = object()
 
 
 class DriftproofError(Exception):
@@ -51,18 +53,22 @@ class Session:
             raise
         return value, int(headers["ETag"].strip('"'))
 
-    def put(self, key, value, *, if_match=None, if_absent=False):
+    def put(self, key, value, *, if_match=_NO_CONDITION, if_absent=False):
         """Write the bytes value at most once, and return its timestamp."""
+        if not isinstance(value, (bytes, bytearray)):
+            raise TypeError(f"value has type {type(value).__name__}, expected bytes")
         return self._send_write("PUT", key, value, if_match, if_absent)
 
-    def delete(self, key, *, if_match=None):
+    def delete(self, key, *, if_match=_NO_CONDITION):
         """Delete key at most once, and return the timestamp."""
         return self._send_write("DELETE", key, None, if_match, False)
 
     def _send_write(self, method, key, value, if_match, if_absent):
         # Every attempt has the same key, so a repeat returns the first result.
         headers = {"Idempotency-Key": uuid.uuid4().hex}
-        if if_match is not None:
+        if if_match is None:
+            raise TypeError("if_match is None, expected a version; for an absent key, pass if_absent=True")
+        if if_match is not _NO_CONDITION:
             headers["If-Match"] = f'"{if_match}"'
         if if_absent:
             headers["If-None-Match"] = "*"

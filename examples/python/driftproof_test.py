@@ -81,5 +81,14 @@ class SessionTest(unittest.TestCase):
             self.session.put("d", b"v", if_absent=True)
         self.assertGreater(self.session.timestamp, written_at)
 
+    def test_results_for_an_absent_key_and_text_are_refused(self):
+        written_at = self.session.put("e", b"v")
+        value, version = self.session.get("absent")
+        self.assertRaises(TypeError, self.session.put, "e", value)
+        self.assertRaises(TypeError, self.session.put, "e", "Zürich")
+        self.assertRaises(TypeError, self.session.put, "e", b"new", if_match=version)
+        self.assertRaises(TypeError, self.session.delete, "e", if_match=version)
+        self.assertEqual(self.session.get("e"), (b"v", written_at))
+
 
 unittest.main()

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -65,6 +66,10 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 		complete.ResumeSnapshotID, complete.ResumeEndSnapshotID = 0, 0
 		err = directory.commitManifest(&complete)
 	}
+	if errors.Is(err, errRolledBack) {
+		j.releaseResumeSnapshots(ctx, manifest)
+		return nil, err
+	}
 	if err != nil {
 		return nil, manifest.describeResumption(err)
 	}
@@ -120,6 +125,11 @@ func (j Job) exportTenants(ctx context.Context, directory exportDirectory, manif
 	if err != nil {
 		return err
 	}
+	log, err := directory.openChecksumLog()
+	if err != nil {
+		return err
+	}
+	defer log.file.Close()
 	recordedSizes := make(map[string]int64, len(manifest.Tenants))
 	for _, file := range manifest.Tenants {
 		recordedSizes[file.Path] = file.ByteCount
@@ -132,14 +142,16 @@ func (j Job) exportTenants(ctx context.Context, directory exportDirectory, manif
 	group.SetLimit(concurrency)
 	for index := 0; index < len(tenants) && !hasFailed.Load(); index++ {
 		group.Go(func() (err error) {
-			if manifest.Tenants[index], err = j.exportFile(ctx, directory, manifest, tenants[index], recordedSizes, &checksum); err != nil {
+			if manifest.Tenants[index], err = j.exportFile(ctx, directory, manifest, tenants[index], recordedSizes, log, &checksum); err != nil {
 				hasFailed.Store(true)
 				return fmt.Errorf("tenant %s: %w", tenants[index].Name, err)
 			}
 			return nil
 		})
 	}
-	err = group.Wait()
+	if err = group.Wait(); err == nil && manifest.Checksum != nil {
+		err = compareChecksums(*manifest.Checksum, checksum.getSum())
+	}
 	manifest.Checksum = new(checksum.getSum())
 	return err
 }
@@ -160,9 +172,9 @@ func (j Job) listDeletedTenants(ctx context.Context, since client.Timestamp, rem
 }
 
 // exportFile writes the tenant's file unless it is complete, and adds the tenant to checksum.
-// recordedSizes is empty unless the export was complete before.
+// recordedSizes is empty, and the manifest has no Checksum, unless the export was complete before.
 func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest *Manifest, info client.TenantInfo,
-	recordedSizes map[string]int64, checksum *clusterChecksum,
+	recordedSizes map[string]int64, log *checksumLog, checksum *clusterChecksum,
 ) (TenantFile, error) {
 	// The ID keeps names apart that differ only in case, and no file starts with a dot or a hyphen.
 	file := TenantFile{TenantIdentity: TenantIdentity{info.Name, info.ID}, Path: fmt.Sprintf("%d-%s.jsonl", info.ID, info.Name)}
@@ -171,13 +183,17 @@ func (j Job) exportFile(ctx context.Context, directory exportDirectory, manifest
 	}
 	var scanned ScanSummary
 	var err error
-	if directory.checkFile(file.Path, recordedSizes) == nil {
+	// Only a recorded checksum shows that a file is from the cluster's present history.
+	if (manifest.Checksum != nil || log.hasEntry(file.Path)) && directory.checkFile(file.Path, recordedSizes) == nil {
 		scanned, err = j.readChecksum(ctx, info, manifest.Timestamp)
 	} else {
 		err = directory.writeFile(file.Path, func(output io.Writer) (err error) {
 			scanned, err = j.writeRecords(ctx, j.Cluster.OpenTenant(info), Interval{At: manifest.Timestamp, Since: file.Since}, output, client.AllowFollower())
 			return err
 		})
+	}
+	if err == nil {
+		err = log.recordScan(file.Path, Checksum(scanned.Checksum))
 	}
 	if err != nil {
 		return file, err

@@ -162,5 +162,8 @@ func (d exportDirectory) commitManifest(manifest *Manifest) error {
 	if err := d.writeIncompleteManifest(manifest); err != nil {
 		return err
 	}
+	if err := os.Remove(d.getPath(checksumLogName)); err != nil {
+		return err
+	}
 	return errors.Join(os.Rename(d.getPath(incompleteManifestName), d.getPath(manifestName)), d.Sync())
 }

@@ -42,6 +42,9 @@ func requireValues(writes []*pb.Write) error {
 		if write.Value == nil && !write.Delete {
 			return wire.InvalidArgumentf("writes[%d] has neither value nor delete; %s", index, emptyValueHint)
 		}
+		if write.Value != nil && len(write.Value) == 0 && write.Delete { // Package kv refuses a longer value.
+			return wire.InvalidArgumentf("writes[%d] has both an empty value and delete", index)
+		}
 	}
 	return nil
 }

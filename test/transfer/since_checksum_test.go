@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/bulk"
 	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 )
@@ -63,4 +65,37 @@ func TestScanSinceDetectsARollback(t *testing.T) {
 	page, err := tenant.ScanPage(ctx, client.ScanQuery{Since: since})
 	require.NotErrorIs(t, err, client.ErrUnavailable)
 	require.True(knownissue.ExpectFailure(t), err != nil || len(page.Items) > 0, "the scan reports no change")
+}
+
+func TestResumedExportOfAllTenantsDetectsARollback(t *testing.T) {
+	t.Parallel()
+	f, complete, incomplete := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir(), t.TempDir()
+	tenant := f.createTenant("acme", "key", "old")
+	f.createTenant("second", "key", "old")
+	rollBack := f.copyDataDirectories()
+	at := f.put(tenant, "key", "new")
+	manifest, paths := f.runExportAll(complete, "--at", at.String())
+	require.NoError(t, os.Remove(filepath.Join(complete, paths[1])))
+	// Without a cluster ID the catalog's checksum is not compared. That equals a copy made after the catalog's last transaction.
+	manifest.ClusterID = ""
+	writeManifest := func(path string, manifest any) {
+		encoded, err := json.Marshal(manifest)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, encoded, 0o600))
+	}
+	writeManifest(filepath.Join(complete, "export.json"), manifest)
+	started, blocked := bulk.Manifest{FormatVersion: bulk.FormatVersion, Timestamp: at}, filepath.Join(incomplete, paths[1]+".partial")
+	writeManifest(filepath.Join(incomplete, "incomplete.json"), started)
+	require.NoError(t, os.Mkdir(blocked, 0o700))
+	require.Contains(t, f.requireFailure("", "export-all", incomplete), "to resume it")
+	require.FileExists(t, filepath.Join(incomplete, paths[0]))
+	require.NoError(t, os.Remove(blocked))
+	writeManifest(filepath.Join(incomplete, "incomplete.json"), started)
+
+	rollBack()
+	for _, directory := range []string{incomplete, complete} {
+		require.Contains(t, f.requireFailure("", "export-all", directory, "--at", at.String()), "rolled back since an earlier run")
+		require.NoFileExists(t, filepath.Join(directory, "export.json"))
+	}
+	require.Empty(t, f.listSnapshots())
 }
