@@ -210,6 +210,9 @@ func (t *Tenant) scanRange(ctx context.Context, view readView, query *ScanQuery,
 		for count := 1; count < maxRequestsPerPage && len(response.Items) == 0 && len(response.ResumeKey) > 0; count++ {
 			skipped := response
 			response = scanNextShard(ctx, view, query.computeRemainder(keys, skipped.ResumeKey))
+			if response.Code == wire.Code_CODE_OVERLOADED { // Under a rate limit, a repeat of the whole page might never pass.
+				return skipped
+			}
 			response.Checksum += skipped.Checksum
 			response.SinceChecksum += skipped.SinceChecksum
 		}

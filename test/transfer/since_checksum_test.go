@@ -69,7 +69,7 @@ func TestScanSinceDetectsARollback(t *testing.T) {
 
 func TestResumedExportOfAllTenantsDetectsARollback(t *testing.T) {
 	t.Parallel()
-	f, complete, incomplete := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir(), t.TempDir()
+	f, complete, incomplete := startFixture(t, localcluster.Config{}), t.TempDir(), t.TempDir()
 	tenant := f.createTenant("acme", "key", "old")
 	f.createTenant("second", "key", "old")
 	rollBack := f.copyDataDirectories()
