@@ -10,6 +10,9 @@
 
 **Test.** `TestNodeThatMissedADecommissionCompletesAMajority` fails without the fix.
 
-**Limit.** If the retired node was already dead and the controller fails before any report, the survivors still count it until the controller's node returns, or `declare-lost` names one of the two.
+**Recurrence.** Another independent model stopped the retired node and the controller as soon as the command had returned, before any survivor had the list.
+The command now completes only once most live nodes have acknowledged it, which takes up to two report intervals. See `TestDecommissionIsCompleteOnlyOnceTheSurvivorsKnowIt`.
+
+**Limit.** If the retired node is dead and the controller fails before the command completes, the survivors still count it until the controller's node returns, or `declare-lost` names one of the two.
 
 **Cost.** Each change of a node's record costs every node one more small synced file.

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -36,7 +37,24 @@ func (c *cluster) updateInactivity(entry *nodeEntry) {
 	if isInactive := entry.isRetired || (entry.silentFor >= c.repairDelay && c.replicaCounts[id] == 0); isInactive != entry.isInactive {
 		entry.isInactive = isInactive
 		c.feed.nodeChanges.record(id)
+		entry.inactivitySequence = c.feed.nodeChanges.sequence
 	}
+}
+
+// isRetirementKnown reports whether most live nodes have acknowledged a wire.AbsentNodes with the retired node.
+// A node that still counts it may fail its clock check, and learns better only from a controller or from one of those.
+func (c *cluster) isRetirementKnown(retired *nodeEntry, now time.Time) bool {
+	c.updateInactivity(retired)
+	liveCount, informedCount := 0, 0
+	for _, entry := range c.nodes {
+		if entry.isLive(now) {
+			liveCount++
+			if version := entry.report.DirectoryVersion; version.GetEpoch() == c.feed.epoch && version.GetNodeSequence() >= retired.inactivitySequence {
+				informedCount++
+			}
+		}
+	}
+	return 2*informedCount > liveCount
 }
 
 func (c *cluster) listAbsentNodes() *wire.AbsentNodes {

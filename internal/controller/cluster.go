@@ -64,6 +64,8 @@ type nodeEntry struct {
 	version                        uint64
 	// isInactive puts the node in wire.AbsentNodes.
 	isInactive bool
+	// inactivitySequence is that of the directoryFeed's node changes after the last change of isInactive.
+	inactivitySequence uint64
 	// report is the last accepted one, without its lists, or nil.
 	report    *wire.NodeReport
 	liveUntil time.Time

@@ -147,6 +147,10 @@ func (p *placer) getProgress(id keyspace.NodeID, now time.Time) (*wire.NodeProgr
 	switch {
 	case entry.isRetired:
 		progress.Mode, progress.Complete = wire.NodeMode_NODE_MODE_DECOMMISSIONED, progress.ReplicaCount == 0
+		if progress.Complete && !c.isRetirementKnown(entry, now) {
+			progress.Complete, progress.WaitCause = false, "waiting for the other nodes to learn that its ID is retired"
+			return progress, nil
+		}
 	case entry.mode == wire.NodeMode_NODE_MODE_DRAINED:
 		progress.Complete = progress.LeaderCount == 0
 	default:

@@ -101,7 +101,7 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 		NeedsSeedsToGrow: report.NeedsSeedsToGrow, WaitingReplicas: report.WaitingReplicas,
 		Metrics: report.Metrics, ClusterVersion: report.ClusterVersion,
 	}
-	entry.report.VacatedVersion = report.VacatedVersion
+	entry.report.VacatedVersion, entry.report.DirectoryVersion = report.VacatedVersion, report.DirectoryVersion
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	if report.BaseSequence == 0 {
 		entry.servedTerms = make(map[keyspace.ShardID]uint64, len(report.Serving))

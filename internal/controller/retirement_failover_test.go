@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,4 +35,25 @@ func TestSilentNodeIsNotRetiredBeforeAnEarlierControllersRequestsExpire(t *testi
 			require.Equal(t, test.expectedIDs == nil, strings.Contains(progress.WaitCause, "previous leader"), progress.WaitCause)
 		})
 	}
+}
+
+func TestDecommissionIsCompleteOnlyOnceTheSurvivorsKnowIt(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	leaving := &wire.Node{Id: 4, Address: "leaving", DiskToken: "leaving"}
+	c.mergeNode(&wire.NodeRecord{Node: leaving, Mode: wire.NodeMode_NODE_MODE_DECOMMISSIONED, Version: 1}, startTime)
+	sendReports(t, c, startTime, slices.Repeat(reports, 2)...)
+	c.mergeNode(&wire.NodeRecord{Node: leaving, Mode: wire.NodeMode_NODE_MODE_DECOMMISSIONED, Retired: true, Version: 2}, startTime)
+	isComplete := func() bool {
+		progress, err := newPlacer(c).getProgress(4, startTime)
+		require.NoError(t, err)
+		return progress.Complete
+	}
+	require.False(t, isComplete())
+	response, _ := sendReports(t, c, startTime, reports...)
+	require.Equal(t, []uint64{4}, response.AbsentNodes.GetInactiveNodeIds())
+	sendReports(t, c, startTime, reports[0])
+	require.False(t, isComplete(), "one of three nodes has acknowledged the list")
+	sendReports(t, c, startTime, reports[1])
+	require.True(t, isComplete())
 }
