@@ -23,24 +23,30 @@ const (
 	batchConcurrency = 256
 	// minBatchConcurrency needs no reservation.
 	minBatchConcurrency = 4
+	// maxParallelWriteBytes bounds a batch's values in progress on a node, which copies each several times.
+	maxParallelWriteBytes = 16 << 20
 	// maxShedDuration is how long a MultiGet repeats shed keys without reading any. The lowest rate limit admits one a second.
 	maxShedDuration = 2 * time.Second
 	// shedRetryDelay exceeds a round trip, and lets a rate limit admit many keys in each round.
 	shedRetryDelay = 200 * time.Millisecond
 )
 
-// runParallel uses fewer goroutines while the Reservation of ctx has no memory for them. It keeps asking,
-// because a large batch on few goroutines would time out behind the requests of other calls.
 func (db *DB) runParallel(ctx context.Context, count int, function func(index int)) {
+	db.runParallelWrites(ctx, count, 0, function)
+}
+
+// runParallelWrites uses fewer goroutines while the Reservation of ctx has no memory for them. It keeps asking,
+// because a large batch on few goroutines would time out behind the requests of other calls. valueBytes is the total of the values to send.
+func (db *DB) runParallelWrites(ctx context.Context, count, valueBytes int, function func(index int)) {
 	reservation := GetReservation(ctx)
 	if reservation == nil {
 		task.RunParallel(db.runtime, count, batchConcurrency, function)
 		return
 	}
 	var releases []func()
-	concurrency := minBatchConcurrency
+	concurrency, maxConcurrency := minBatchConcurrency, min(batchConcurrency, count*maxParallelWriteBytes/max(valueBytes, 1))
 	task.RunParallelGrowing(db.runtime, count, func(remainingCount int) int {
-		if missingCount := min(remainingCount, batchConcurrency) - concurrency; missingCount > 0 {
+		if missingCount := min(remainingCount, maxConcurrency) - concurrency; missingCount > 0 {
 			grantedCount, release := reservation.AcquireWorkers(missingCount)
 			concurrency, releases = concurrency+grantedCount, append(releases, release)
 		}
@@ -208,7 +214,11 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 	}
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
-	t.session.db.runParallel(ctx, len(chains), func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
+	valueBytes := 0
+	for _, write := range writes {
+		valueBytes += len(write.Value)
+	}
+	t.session.db.runParallelWrites(ctx, len(chains), valueBytes, func(chainIndex int) { t.writeChain(ctx, writes, chains[chainIndex], results) })
 	if t.absence != nil && !slices.ContainsFunc(results, func(result WriteResult) bool { return !t.isPinAbsent(result.Err) }) {
 		return nil, t.absence
 	}

@@ -33,6 +33,9 @@ var heapGate struct {
 // such values allocate hundreds of megabytes during one concurrent collection. The heap also holds what no Budget counts,
 // such as the entries from other leaders and the buffers of compactions.
 func AwaitHeap(byteCount int64) {
+	if byteCount > headroomBytes/2 && isHeapFull(byteCount) { // The previous batch is probably garbage by now.
+		runtime.GC()
+	}
 	if collectUntilAdmitted(byteCount) {
 		heapGate.delayedAt.Store(new(time.Now()))
 	}
@@ -52,7 +55,7 @@ func collectUntilAdmitted(byteCount int64) (wasDelayed bool) {
 	credit := min(time.Since(heapGate.admittedUntil), burstDuration)
 	deadline := time.Now().Add(time.Duration(byteCount)*time.Second/minAdmittedBytesPerSecond - credit)
 	for delay := time.Duration(0); time.Now().Before(deadline); delay = 2*delay + heapPollInterval {
-		if !isHeapFull() {
+		if !isHeapFull(0) {
 			deadline = time.Now()
 			break
 		}
@@ -64,9 +67,10 @@ func collectUntilAdmitted(byteCount int64) (wasDelayed bool) {
 	return wasDelayed
 }
 
-func isHeapFull() bool {
+// isHeapFull reports whether the heap would lack headroom with addedBytes more.
+func isHeapFull(addedBytes int64) bool {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
 	metrics.Read(samples)
 	heapBytes, limit := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	return heapBytes+min(headroomBytes, limit/2) > limit
+	return heapBytes+uint64(addedBytes)+min(headroomBytes, limit/2) > limit
 }

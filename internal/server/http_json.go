@@ -21,6 +21,7 @@ var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.Par
 
 // decodeBody decodes the body, whatever its content type, into the struct that target points to.
 func (in *input) decodeBody(target any) {
+	defer func() { in.body = nil }() // target has copies, and a batch would hold both until its last write.
 	fieldNames := listFieldNames(reflect.TypeOf(target).Elem())
 	if jsontext.Value(in.body).Kind() != '{' {
 		in.failf("request body: expected a JSON object with the fields %s, got %.32q", fieldNames, in.body)

@@ -16,7 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
@@ -122,7 +125,23 @@ func TestLargestBatchesStayWithinMemory(t *testing.T) {
 	peakMiB := f.measurePeakMiB(16, func(ctx context.Context, _ int) {
 		harness.Request{Method: http.MethodPost, Path: "/v1/tenants/acme/write-batch", Body: body}.Send(ctx, f.Nodes[0])
 	})
-	require.LessOrEqual(knownissue.ExpectFailure(t), peakMiB, maxResidentMiB)
+	require.LessOrEqual(t, peakMiB, maxResidentMiB)
+}
+
+func TestLargestGRPCBatchesStayWithinMemory(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startFixture(t, localcluster.Config{})
+	request := &pb.WriteBatchRequest{Tenant: "acme"}
+	for index := range 15 {
+		request.Writes = append(request.Writes, &pb.Write{Key: fmt.Append(nil, index), Value: makeRandomBytes(4 << 20)})
+	}
+	connection, err := grpc.NewClient(f.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	runCallers(makeContext(t, 5*time.Minute), 16, func(ctx context.Context, _ int) {
+		_, _ = pb.NewDriftproofClient(connection).WriteBatch(ctx, request)
+	}, func() bool { return f.readPeakMiB() > maxResidentMiB })
+	require.LessOrEqual(knownissue.ExpectFailure(t), f.readPeakMiB(), maxResidentMiB)
 }
 
 func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
