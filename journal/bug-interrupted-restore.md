@@ -18,3 +18,4 @@ its record was swept, while the newer backup's write still counted as a duplicat
 They replace a simulator test that expected the catalog to admit a second run ID beside the first, which would have permitted a mixture.
 
 **Cost.** Each restored key needs a lookup and a retry record, and no garbage is collected until the restore is complete.
+For 268,570 records of about 100 bytes, a single node used twice the CPU time: 7.4 s against 3.7 s, in two runs each on a loaded machine.

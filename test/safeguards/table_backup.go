@@ -20,6 +20,14 @@ var backupSafeguards = []safeguard{
 		edits: []edit{{"internal/catalog/restore.go", "root.GetRestore() == nil", "true"}},
 	},
 	{
+		name: "S7-repeated-writes", guard: inTransfer("TestInterruptedRestoreCanBeRepeated"), expected: `overwrote later writes`,
+		edits: []edit{{"internal/backup/restore.go", "if isRepeatable {", "if false {"}},
+	},
+	{
+		name: "S7-first-attempt", guard: inTransfer("TestRestoreIsRepeatedAndResumedAfterTheRetention"), expected: missingFailure,
+		edits: []edit{{"internal/backup/restore.go", "WithFirstAttempt(ctx, startedAt)", "WithFirstAttempt(ctx, 0*startedAt)"}},
+	},
+	{
 		name: "export-end-marker", guard: test{"internal/bulk", "TestMarkersSpanInputBuffers"}, expected: missingFailure,
 		edits: []edit{{"internal/bulk/decode.go", "d.markers.checkEnded()", "nil"}},
 	},
