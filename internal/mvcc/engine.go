@@ -67,6 +67,8 @@ type Engine struct {
 	failed  chan struct{}
 	// rewriteCount counts the blob file rewrites in progress.
 	rewriteCount atomic.Int32
+	// isOpening is set during Pebble's Open, if that can start background work.
+	isOpening atomic.Bool
 	// suspended is closed after failed, by suspendBackgroundWork.
 	suspended   chan struct{}
 	suspendOnce sync.Once
@@ -83,6 +85,8 @@ func Open(directory string, options Options) (*Engine, error) {
 	e.pebbleOptions = e.makePebbleOptions()
 	// Pebble starts its background work within Open, and waits for that.
 	err := e.runUnlessSuspended(func() (err error) {
+		e.isOpening.Store(!e.options.ManualFlush)
+		defer e.isOpening.Store(false)
 		e.db, err = pebble.Open(directory, e.pebbleOptions)
 		return err
 	})
@@ -166,7 +170,7 @@ func (e *Engine) runUnlessSuspended(operation func() error) error {
 	}
 }
 
-// suspendBackgroundWork never returns. Its caller is a goroutine of Pebble that holds no lock, and the engine has failed.
+// suspendBackgroundWork never returns. The engine has failed, and the caller is Pebble's Open, or a goroutine of Pebble that holds no lock.
 func (e *Engine) suspendBackgroundWork() {
 	e.suspendOnce.Do(func() { close(e.suspended) })
 	select {}

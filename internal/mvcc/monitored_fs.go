@@ -48,9 +48,10 @@ func (m monitoredFS) monitorFile(operation, path string, file vfs.File, err erro
 }
 
 // Create creates nothing after a failure. It then suspends a flush or a compaction, which Pebble would retry at once.
+// It also suspends Pebble's Open, whose error path panics if a compaction still has a file open.
 func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := m.engine.getFailure(); err != nil {
-		if isTableOrBlobFile(path) && category != vfs.WriteCategoryUnspecified {
+		if m.engine.isOpening.Load() || (isTableOrBlobFile(path) && category != vfs.WriteCategoryUnspecified) {
 			m.engine.suspendBackgroundWork()
 		}
 		return nil, err

@@ -25,8 +25,14 @@ func TestFailedRewriteDuringOpenIsReturned(t *testing.T) {
 	require.NoError(t, f.compactRanges(t.Context(), makeTagRange(tagVersion)))
 	require.NoError(t, f.Close())
 
+	// Pebble's Open can outlast the test, so its files must not be removed.
+	memory := vfs.NewMem()
+	require.NoError(t, memory.MkdirAll(directory, 0o755))
+	_, err = vfs.Clone(vfs.Default, memory, directory, directory)
+	require.NoError(t, err)
+
 	opened := make(chan error, 1)
-	fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fileSystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, blobFileSuffix) {
 			return errorfs.ErrInjected
 		}
