@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func (f *fixture) stageDifference(shard StoredShard, chunks [][]byte) *Import {
@@ -120,4 +121,14 @@ func TestDifferentialImportFailsAfterAChangeOfItsBase(t *testing.T) {
 			require.Empty(t, f.imports.bases)
 		})
 	}
+}
+
+func TestDifferentialImportOmitsAValueStoredInAnotherForm(t *testing.T) {
+	source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
+	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+	source.putLogged("key", 2)
+	target.put("key", 2, makeNoise(2, testValueBytes))
+	staged := target.stageDifference(source.exportShard(testShard))
+	defer staged.Abort()
+	require.Less(knownissue.ExpectFailure(t), staged.GetStagedBytes(), uint64(testValueBytes))
 }
