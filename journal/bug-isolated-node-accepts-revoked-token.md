@@ -18,3 +18,4 @@ They must serve their shards in the first case, so they accept the token in the 
 
 **Cost.** The last running node of a cluster gives its metrics and its list of waiting shards only to a node certificate.
 After a partition, a node refuses tokens until its next read of the log succeeds.
+The script of [the batch goroutines' bug](bug-batch-goroutines.md) sends tokens to such a lone survivor, so it no longer applies.

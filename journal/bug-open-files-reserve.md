@@ -12,3 +12,4 @@
 `TestIdleConnectionsBeyondTheDescriptorLimitStopNoService` has 512 files instead of 384, which gives nearly the same connection limits, and as many connections.
 
 **Cost.** A node with a limit between 256 and 511 no longer starts.
+The original script starts its nodes with 256, so it no longer applies.

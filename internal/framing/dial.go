@@ -20,6 +20,8 @@ const (
 type hello struct {
 	Service string      `json:"service"`
 	Headers metadata.MD `json:"headers"`
+	// AcceptsRevision asks for the server's revision. A released dialer omits it, and gets an empty acceptance.
+	AcceptsRevision bool `json:"accepts_revision"`
 }
 
 // Dialer opens streams. The zero value dials TCP, in plaintext.
@@ -84,7 +86,7 @@ func (d Dialer) runHandshake(ctx context.Context, address string, connection net
 // exchangeHello returns nil once the server has accepted the stream, whose writes then no longer block.
 func (d Dialer) exchangeHello(stream *Stream, address, service string) error {
 	headers, _ := metadata.FromOutgoingContext(stream.ctx)
-	encoded, err := json.Marshal(hello{Service: service, Headers: metadata.Join(d.Headers, headers)})
+	encoded, err := json.Marshal(hello{Service: service, Headers: metadata.Join(d.Headers, headers), AcceptsRevision: true})
 	if err != nil {
 		return err
 	}

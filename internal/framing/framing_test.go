@@ -209,3 +209,24 @@ func TestSegmentCountsCoverOneStreamOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyADialerThatAsksGetsTheRevision(t *testing.T) {
+	runWithBothCredentials(t, framingtest.AcceptAll(framingtest.Echo), func(t *testing.T, f fixture) {
+		stream, err := f.dialer.Open(t.Context(), f.address, serviceName)
+		require.NoError(t, err)
+		defer stream.Close()
+		require.EqualValues(t, framing.ProgressRevision, stream.GetServerRevision())
+
+		socket, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
+		defer socket.Close()
+		connection, _, err := f.dialer.Credentials.ClientHandshake(t.Context(), f.address, socket)
+		require.NoError(t, err)
+		_, err = connection.Write(framing.AppendFrame([]byte("DRIFTP1\n"), []byte(`{"service":"`+serviceName+`"}`)))
+		require.NoError(t, err)
+		header := make([]byte, framing.HeaderBytes)
+		_, err = io.ReadFull(connection, header)
+		require.NoError(t, err)
+		require.Equal(t, framing.AppendHeader(nil, 0), header)
+	})
+}

@@ -115,7 +115,11 @@ func (s *Server) serveStream(stream *Stream, encodedHello []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := stream.connection.Write(AppendFrame(nil, []byte{ProgressRevision})); err != nil {
+	var acceptance []byte
+	if received.AcceptsRevision {
+		acceptance = []byte{ProgressRevision}
+	}
+	if _, err := stream.connection.Write(AppendFrame(nil, acceptance)); err != nil {
 		return err
 	}
 	stream.socket.Socket, stream.socket.isBuffering = wrapped, true

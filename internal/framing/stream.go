@@ -5,7 +5,7 @@
 // produced a message. Flow control is TCP's. journal/peer-transport.md has the measurements.
 //
 // After the TLS handshake, if any, the dialer sends the preface and a frame that holds a hello. The
-// server accepts it with a frame that holds its revision, or nothing for 0. A frame is a 32-bit big-endian length and that many bytes.
+// server accepts it with a frame that holds its revision if the hello asks for that. A frame is a 32-bit big-endian length and that many bytes.
 // With errorFlag in its length, it holds a gRPC status code and a message, and ends the stream.
 package framing
 
