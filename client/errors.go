@@ -39,7 +39,7 @@ var (
 	ErrLimitExceeded = newSentinel(wire.Code_CODE_LIMIT_EXCEEDED, "count limit exceeded")
 	// ErrOverloaded means that the node shed the request. The client does not retry it: back off first.
 	ErrOverloaded = newSentinel(wire.Code_CODE_OVERLOADED, "node is overloaded")
-	// ErrDiskFull means that the leader's disk has no room for puts.
+	// ErrDiskFull means that the disk of one of the shard's replicas has no room for puts.
 	ErrDiskFull = newSentinel(wire.Code_CODE_DISK_FULL, "disk is full")
 	// ErrUnavailable means that no leader answered in time.
 	ErrUnavailable = newSentinel(wire.Code_CODE_UNAVAILABLE, "unavailable")

@@ -48,7 +48,8 @@ func convertToken(token *wire.Token) TokenInfo {
 	}}
 }
 
-// CreateToken returns a new secret for [WithToken], which every node accepts at once. The cluster receives
+// CreateToken returns a new secret for [WithToken], which every node that reaches the catalog accepts at once.
+// Another node returns [ErrUnavailable] until it has learned the token from a peer. The cluster receives
 // only its hash, so it cannot be shown again. Managing tokens requires a secured cluster and [RoleAdmin].
 // It fails with [ErrLimitExceeded] if the tenant, or a role without a tenant, has 1,000 tokens that are not revoked.
 func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (secret string, info TokenInfo, err error) {
