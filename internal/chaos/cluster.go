@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/client"
@@ -20,6 +21,8 @@ const (
 	// recoveryTimeout bounds the wait for a healed cluster.
 	recoveryTimeout = 2 * time.Minute
 	checksumTimeout = 30 * time.Second
+	// repairRequestTimeout covers a survey of the nodes, which a status without the catalog and a declaration need.
+	repairRequestTimeout = 10 * time.Second
 )
 
 // cluster is the cluster under test. It is safe for concurrent use.
@@ -34,8 +37,10 @@ type cluster struct {
 	// witnessMutex keeps a kill of all nodes apart from a rollback, which is detected
 	// only by a peer that remembers the newer disk (S4).
 	witnessMutex sync.Mutex
-	// lossMutex is locked before witnessMutex. It keeps a reboot apart from a disk loss. Together they make a shard wait for an operator.
+	// lossMutex is locked before witnessMutex. A disk loss holds it until its repair, and a reboot only until the node has started.
 	lossMutex sync.Mutex
+	// lostNodeID is the node ID of the disk loss that is not repaired yet, or 0.
+	lostNodeID atomic.Uint64
 	// hasSingleFaults is set if an impairment cannot overlap a fault that makes a second replica unavailable.
 	hasSingleFaults bool
 }
@@ -101,18 +106,23 @@ func (c *cluster) checkReplication(status client.Status) error {
 func (c *cluster) waitForRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	err := c.WaitUntilServing(ctx)
+	checkStatus := func(ctx context.Context) error {
+		status, err := c.readRepairStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(status.Nodes, func(listed client.NodeStatus) bool { return listed.IsLive && !listed.IsClockHealthy }); index >= 0 {
+			return fmt.Errorf("node %d reports an unhealthy clock", status.Nodes[index].ID)
+		}
+		return c.checkReplication(status)
+	}
+	// The first poll ends a wait for the last disk loss, during which its shards do not serve.
+	err := localcluster.PollUntilNil(ctx, checkStatus)
 	if err == nil {
-		err = localcluster.PollUntilNil(ctx, func(ctx context.Context) error {
-			status, err := c.readStatus(ctx)
-			if err != nil {
-				return err
-			}
-			if index := slices.IndexFunc(status.Nodes, func(listed client.NodeStatus) bool { return listed.IsLive && !listed.IsClockHealthy }); index >= 0 {
-				return fmt.Errorf("node %d reports an unhealthy clock", status.Nodes[index].ID)
-			}
-			return c.checkReplication(status)
-		})
+		err = c.WaitUntilServing(ctx)
+	}
+	if err == nil {
+		err = localcluster.PollUntilNil(ctx, checkStatus)
 	}
 	if err != nil {
 		return fmt.Errorf("%s after the last fault: %w", recoveryTimeout, err)

@@ -25,23 +25,38 @@ func (c *cluster) rebootNode(ctx context.Context, e *event) bool {
 		c.recorder.logf(e.name, "%s for %s", n.Name, downtime)
 		return n.PowerOff()
 	})
-	c.waitForConfirmation(ctx, n.Name)
 	return true
 }
 
 func (c *cluster) rebootAll(ctx context.Context, e *event) bool {
-	c.interruptAll(ctx, e, func(n *node) { c.recorder.fail(n.PowerOff()) })
-	c.waitForConfirmation(ctx, "all nodes")
-	return true
+	return c.interruptAll(ctx, e, func(n *node) { c.recorder.fail(n.PowerOff()) })
 }
 
-// waitForConfirmation delays the next disk loss until every rebooted replica is confirmed (R3), which its checksum of a new entry shows.
-// An unconfirmed replica would wait for the lost disk until an operator declares it lost.
-func (c *cluster) waitForConfirmation(ctx context.Context, rebooted string) {
-	c.waitForRepair(ctx, "the reboot of "+rebooted, func(ctx context.Context, _ client.Status) error {
-		_, err := c.compareReplicas(ctx, requestTimeout)
-		return err
-	})
+// readRepairStatus reads the status, also if the catalog itself waits, and ends a wait for the lost disk.
+func (c *cluster) readRepairStatus(ctx context.Context) (client.Status, error) {
+	reading, cancel := context.WithTimeout(ctx, repairRequestTimeout)
+	defer cancel()
+	status, err := c.client.Status(reading)
+	if err == nil {
+		c.declareLostDisk(ctx, status)
+	}
+	return status, err
+}
+
+// declareLostDisk takes the runbook's step if a rebooted replica waits for the node ID whose disk was wiped or rolled back.
+// A refusal is no failure: that ID may still answer, or another fault may leave too few nodes.
+func (c *cluster) declareLostDisk(ctx context.Context, status client.Status) {
+	id := c.lostNodeID.Load()
+	if !slices.ContainsFunc(status.RecoveryWaits, func(wait client.RecoveryWait) bool { return wait.NodeID == id && wait.Command != "" }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, repairRequestTimeout)
+	defer cancel()
+	if _, err := c.client.DeclareNodesLost(ctx, id); err != nil {
+		c.recorder.logf("declare-lost", "node ID %d: %v", id, err)
+	} else {
+		c.recorder.logf("declare-lost", "node ID %d", id)
+	}
 }
 
 // rollBackWithoutWitness lets two replicas of a shard acknowledge writes that the third misses. One of

@@ -95,7 +95,7 @@ func (c *cluster) wipeDisk(ctx context.Context, e *event) bool {
 		c.recorder.logf(e.name, "%s, node ID %d", n.Name, id)
 		return n.Wipe()
 	})
-	c.waitForRepair(ctx, "the disk loss of "+n.Name, func(_ context.Context, status client.Status) error { return checkUnlisted(status, id) })
+	c.waitForRepair(ctx, n, id, func(_ context.Context, status client.Status) error { return checkUnlisted(status, id) })
 	return true
 }
 
@@ -123,7 +123,7 @@ func (c *cluster) rollBackNode(ctx context.Context, e *event, n *node, runSteps 
 			return errors.Join(n.RestoreData(oldCopy), os.RemoveAll(oldCopy))
 		})
 	})
-	c.waitForRepair(ctx, "the disk loss of "+n.Name, func(ctx context.Context, status client.Status) error {
+	c.waitForRepair(ctx, n, id, func(ctx context.Context, status client.Status) error {
 		if checkUnlisted(status, id) == nil {
 			return nil
 		}
@@ -160,12 +160,13 @@ func checkUnlisted(status client.Status, id uint64) error {
 
 // waitForRepair delays the next disk loss until every shard has all its copies again. checkReplaced
 // rules out a status that predates the loss. A repair that outlasts ctx is left to waitForRecovery.
-func (c *cluster) waitForRepair(ctx context.Context, damage string, checkReplaced func(context.Context, client.Status) error) {
+func (c *cluster) waitForRepair(ctx context.Context, n *node, id uint64, checkReplaced func(context.Context, client.Status) error) {
+	c.lostNodeID.Store(id)
 	start := time.Now()
 	repairing, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	err := localcluster.PollUntilNil(repairing, func(ctx context.Context) error {
-		status, err := c.readStatus(ctx)
+		status, err := c.readRepairStatus(ctx)
 		if err == nil {
 			err = c.checkReplication(status)
 		}
@@ -175,8 +176,9 @@ func (c *cluster) waitForRepair(ctx context.Context, damage string, checkReplace
 		return err
 	})
 	if err == nil {
-		c.recorder.logf("repaired", "%s after %s", damage, time.Since(start).Round(time.Millisecond))
+		c.lostNodeID.Store(0)
+		c.recorder.logf("repaired", "%s after %s", n.Name, time.Since(start).Round(time.Millisecond))
 	} else if ctx.Err() == nil {
-		c.recorder.fail(fmt.Errorf("%s was not repaired within %s: %w", damage, repairTimeout, err))
+		c.recorder.fail(fmt.Errorf("the disk loss of %s was not repaired within %s: %w", n.Name, repairTimeout, err))
 	}
 }
