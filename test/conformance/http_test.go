@@ -308,7 +308,9 @@ func testHTTPCluster(t *testing.T, api *httpClient) {
 	require.ElementsMatch(t, api.cluster.Endpoints(), location["replicas"])
 	require.Contains(t, location["replicas"], location["leader"])
 
-	var status object
+	// The counts include the shards that balancing is handing over, and the health does not.
+	status := api.send(t, "GET", "/v1/status", "").requireJSON(t, 200)
+	require.NotEqual(t, "unavailable", status["health"], status["health_summary"])
 	harness.WaitUntil(t, "no shard is changing its leader", func() bool {
 		status = api.send(t, "GET", "/v1/status", "").requireJSON(t, 200)
 		return status["unavailable_shard_count"] == 0.0

@@ -106,6 +106,7 @@ func TestColdClientsDoNotOverloadTheCatalog(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d cold clients took %v", clientCount, time.Since(startedAt))
-	// The count includes shards that are changing their leader.
+	// The count includes the shards that balancing is handing over, and the summary does not.
+	require.NotContains(t, f.getStatus().Health.Summary, "unavailable")
 	f.waitUntil("no shard is unavailable", func() bool { return f.getStatus().UnavailableShardCount == 0 })
 }
