@@ -72,24 +72,30 @@ func TestRow14StalledMajorityRefusesWritesAtCeiling(t *testing.T) {
 func TestRow14StalledLeaderHandsOverBusyAndIdleShards(t *testing.T) {
 	const longStall, idleKey = time.Minute, "z-idle"
 	t.Parallel()
-	f := startFixture(t, localcluster.Config{})
+	f := startFixture(t, localcluster.Config{ExtraFlags: []string{"--merge-delay", "1h"}})
 	stalled, healthy := f.Nodes[0], f.Nodes[1]
-	f.split("z")
-	load := harness.StartLoad(t, f.owner, f.Nodes, 300*time.Millisecond)
-	transferLeaders := func() {
-		f.transferLeader("node", stalled)
-		f.transferLeader(idleKey, stalled)
+	// Each node leads two shards, so balancing has no reason to move the busy or the idle one.
+	keysByLeader := [][]string{{"node", idleKey}, {"z1", "z2"}, {"z3", "z4"}}
+	for _, key := range []string{"z", "z1", "z2", "z3", "z4"} {
+		f.split(key)
 	}
+	load := harness.StartLoad(t, f.owner, f.Nodes, 300*time.Millisecond)
 	for _, duration := range []time.Duration{stallDuration, longStall} {
-		transferLeaders()
-		changeCount := countLeaderChanges(t, f.Nodes...)
-		time.Sleep(3 * harness.MaxCeilingLead) // The idle shard's last ceiling expires.
-		load.WaitForPuts(t, 20)
-		// Balancing often moves one of the two. Looking up the idle shard would wake it, so that is done only after a move.
-		if countLeaderChanges(t, f.Nodes...) != changeCount {
-			transferLeaders()
+		// Looking up the idle shard would wake it, so the metrics show that its leader has not changed.
+		harness.WaitUntil(t, "the idle shard's last ceiling has expired under "+stalled.Name, func() bool {
+			changeCount := countLeaderChanges(t, f.Nodes...)
+			for index, keys := range keysByLeader {
+				for _, key := range keys {
+					f.transferLeader(key, f.Nodes[index])
+				}
+			}
+			if countLeaderChanges(t, f.Nodes...) != changeCount {
+				return false
+			}
+			time.Sleep(3 * harness.MaxCeilingLead)
 			load.WaitForPuts(t, 20)
-		}
+			return countLeaderChanges(t, f.Nodes...) == changeCount
+		})
 
 		start := time.Now()
 		harness.SetDiskStall(t, time.Hour, stalled)
