@@ -28,6 +28,12 @@ func TestDeadNodeIsInactiveOnlyWithoutReplicas(t *testing.T) {
 }
 
 func TestPausedNodeTakesItsAddressBackOnlyFromASilentSuccessor(t *testing.T) {
+	t.Run("later start", func(t *testing.T) { testAddressClaimAgainstSuccessor(t, 2, time.Second) })
+	// Without a higher start count than the original's, the successor's registration first waits for the original's silence.
+	t.Run("equal start count", func(t *testing.T) { testAddressClaimAgainstSuccessor(t, 1, 10*time.Second) })
+}
+
+func testAddressClaimAgainstSuccessor(t *testing.T, successorStartCount uint64, registrationTimeout time.Duration) {
 	runWithCluster(t, func(c *testCluster) {
 		const id = 6
 		c.getStatus()
@@ -44,9 +50,9 @@ func TestPausedNodeTakesItsAddressBackOnlyFromASilentSuccessor(t *testing.T) {
 		require.False(c, status.Nodes[id-1].Retired)
 		require.True(c, status.Nodes[id].Retired)
 
-		successor.Id, successor.StartCount = joined.NodeId, original.StartCount+1
+		successor.Id, successor.StartCount = joined.NodeId, successorStartCount
 		c.startNode(successor, nil)
-		time.Sleep(time.Second)
+		time.Sleep(registrationTimeout)
 		_, err = c.join(original)
 		require.Equal(c, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(err))
 	})

@@ -100,17 +100,25 @@ func TestSplitInsideAKeyGroupIsRefused(t *testing.T) {
 }
 
 func TestAutomaticSplitsFallBetweenKeyGroups(t *testing.T) {
-	for name, policy := range map[string]controller.Policy{"size": {SplitBytes: 8 << 10}, "load": {SplitRate: 15}} {
+	for name, test := range map[string]struct {
+		policy        controller.Policy
+		readsPerWrite int
+		timeout       time.Duration
+	}{
+		"size": {controller.Policy{SplitBytes: 8 << 10}, 0, 15 * time.Second},
+		// A node that is not busy confirms a split key for 20 s.
+		"load": {controller.Policy{SplitRate: 15}, 4, 30 * time.Second},
+		// The writes alone take 8 s to give the fewest samples for a split key, and among so few, noise can restart the 20 s.
+		"load of writes only": {controller.Policy{SplitRate: 15}, 0, 3 * time.Minute},
+	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, Config{Placement: policy, FlushInterval: time.Second}, func(c *Cluster) {
+			runScenario(t, Config{Placement: test.policy, FlushInterval: time.Second}, func(c *Cluster) {
 				client, tenant, _ := createGroup(c)
 				drawKey := func() string { return drawElement(c.random, "g/", "g/", "h/") + strconv.Itoa(c.random.IntN(1000)) }
-				// A node that is not busy confirms a split key for 20 s.
-				for deadline := c.now + 30*time.Second; ; {
+				for deadline := c.now + test.timeout; ; {
 					require.Less(c, c.now, deadline, "no split has separated the groups")
 					client.Write(tenant, drawKey(), Write{PaddingBytes: 100})
-					// The writes alone take 8 s to give the fewest samples for a split key, and among so few, noise can restart the 20 s.
-					for range 4 {
+					for range test.readsPerWrite {
 						c.Go(func() { client.clone().Get(tenant, drawKey(), Read{}) })
 					}
 					c.Sleep(5 * time.Millisecond)

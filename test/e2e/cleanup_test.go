@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,42 @@ func TestSnapshotKeepsItsVersionsThroughCleanup(t *testing.T) {
 	held.RequireContents(t, node, snapshot, expected)
 	held.RequireContents(t, node, 0, nil)
 	held.MakeGet("key-000000").AddParameter("at", overwritten["key-000000"].Timestamp).RequireCode(t, node, "below_watermark")
+}
+
+// A follower can apply the last puts and the first deletes together. It then sweeps those puts' predecessors only after the release.
+func TestSnapshotKeepsItsVersionsWhenDeletesFollowAtOnce(t *testing.T) {
+	const keyCount = 100
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{Retention: harness.ShortRetention, GCInterval: harness.ShortGCInterval})
+	node := cluster.Nodes[0]
+	held, other := harness.CreateTenant(t, node, "held"), harness.CreateTenant(t, node, "other")
+	overwritten := held.PutKeys(t, node, "key-", keyCount, 64)
+	expected := held.PutKeys(t, node, "key-", keyCount, 64)
+	create := held.MakeRequest(http.MethodPost, "/snapshots")
+	create.Body = `{"ttl": "1h"}`
+	snapshot := harness.DecodeBody[struct {
+		ID        string
+		Timestamp hlc.Timestamp
+	}](t, create.RequireSuccess(t, node))
+	held.DeleteKeys(t, node, expected)
+
+	other.WaitForWatermark(t, node, other.MakeDelete("absent").RequireSuccess(t, node).Timestamp)
+	// The leader has applied every put that it has acknowledged.
+	harness.WaitUntil(t, "a replica has swept", func() bool {
+		return slices.ContainsFunc(cluster.Nodes, func(replica *localcluster.Node) bool {
+			return harness.SumMetric(t, harness.VersionsRemovedMetric, replica) >= keyCount
+		})
+	})
+	held.RequireContents(t, node, snapshot.Timestamp, expected)
+	held.RequireContents(t, node, 0, nil)
+	held.MakeGet("key-000000").AddParameter("at", overwritten["key-000000"].Timestamp).RequireCode(t, node, "below_watermark")
+
+	held.MakeRequest(http.MethodDelete, "/snapshots/"+snapshot.ID).RequireSuccess(t, node)
+	for _, replica := range cluster.Nodes {
+		harness.WaitUntil(t, replica.Name+" has swept every version", func() bool {
+			return harness.SumMetric(t, harness.VersionsRemovedMetric, replica) >= 3*keyCount
+		})
+	}
 }
 
 func TestDiskSpaceReturnsAfterDeletesAndTenantPurge(t *testing.T) {

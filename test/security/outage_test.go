@@ -29,12 +29,13 @@ func TestNodeRestartedWithoutTheCatalogKnowsTheTokens(t *testing.T) {
 	}
 	require.NoError(t, survivor.Stop())
 	require.NoError(t, survivor.Restart())
-	require.NoError(t, peer.Restart())
 
 	require.Eventually(t, func() bool {
 		response, err := f.anonymous.SendHTTP(f.ctx, "GET", survivor.HTTPAddress, "/healthz", nil)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == 200
 	}, testTimeout, pollInterval)
+	require.NotEqual(t, "ok", f.probeToken(survivor, revoked), "the only running node accepts the revoked token")
+	require.NoError(t, peer.Restart())
 	// A node without its peers is not ready, so the wait is for the valid token. The revoked one must fail throughout.
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(pollInterval) {
 		code, body := f.sendHTTP(survivor, revoked, "GET /metrics")
