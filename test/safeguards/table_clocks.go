@@ -72,6 +72,14 @@ var clockSafeguards = []safeguard{
 		},
 	},
 	{
+		name: "time-contradiction-tie", guard: test{"internal/clustertime", "TestStartedNodeNeedsMoreFollowingThanContradictingNodes"}, expected: `in a tie`,
+		edits: []edit{{clockPollFile, "return p.isFinal() && following > contradicting", "return true"}},
+	},
+	{
+		name: "time-contradiction-memory", guard: test{"internal/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
+		edits: []edit{{clockPollFile, "following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew", "false"}},
+	},
+	{
 		name: "time-grant-limit", guard: test{"internal/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
 		edits: []edit{skipGrantLimit},
 	},
