@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -13,8 +14,10 @@ import (
 
 // A full disk must still take the snapshots of its voters, since only they bring the deletions that free it (S6).
 const (
-	// uncheckedSnapshotBytes are staged whatever the free space is.
-	uncheckedSnapshotBytes = 1 << 20
+	// A transfer of up to smallSnapshotBytes need not wait for another one that uses the reserve.
+	smallSnapshotBytes = 1 << 20
+	// Transfers of up to uncheckedSnapshotBytes are staged whatever the free space is, until they total maxUncheckedBytes.
+	uncheckedSnapshotBytes, maxUncheckedBytes = 64 << 10, 8 << 20
 	// A shard waits reserveRetryDelay if another one was using the reserve, and spaceRetryDelay if its snapshot did not fit.
 	reserveRetryDelay, spaceRetryDelay = time.Second, 20 * time.Second
 	// spaceRetryTimeout is how long after that delay the shard's imports stay differential.
@@ -26,6 +29,8 @@ type snapshotSpace struct {
 	mutex sync.Mutex
 	// holder, if not nil, may use the reserve.
 	holder *transfer
+	// uncheckedBytes <= maxUncheckedBytes were staged since the disk last had headroom.
+	uncheckedBytes atomic.Uint64
 	// retryTimes has the shards whose last transfer lacked space.
 	retryTimes map[keyspace.ShardID]time.Duration
 }
@@ -37,6 +42,20 @@ func (s *snapshotSpace) acquireReserve(t *transfer) bool {
 		s.holder = t
 	}
 	return s.holder == t
+}
+
+// admitSmall reports whether a transfer with stagedBytes may continue without holding the reserve.
+func (s *snapshotSpace) admitSmall(stagedBytes uint64, fitsInReserve bool) bool {
+	if fitsInReserve {
+		return stagedBytes <= smallSnapshotBytes
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stagedBytes > uncheckedSnapshotBytes || s.uncheckedBytes.Load()+stagedBytes > maxUncheckedBytes {
+		return false
+	}
+	s.uncheckedBytes.Add(stagedBytes)
+	return true
 }
 
 func (s *snapshotSpace) setRetryTime(id keyspace.ShardID, retryAt time.Duration) {
@@ -74,11 +93,16 @@ func (s *Store) startImport(header *wire.SnapshotHeader) (*mvcc.Import, error) {
 // writeSnapshotChunk stages chunk. It aborts the import on any error, such as a lack of space for more.
 func (s *Store) writeSnapshotChunk(t *transfer, chunk []byte) error {
 	engine, id := s.config.Engine, t.header.State.Shard.ID()
-	if err := t.staged.Write(chunk); err != nil || t.staged.GetStagedBytes() <= uncheckedSnapshotBytes || engine.HasHeadroom(0) {
+	if err := t.staged.Write(chunk); err != nil {
 		return err
 	}
 	delay := spaceRetryDelay
 	switch {
+	case engine.HasHeadroom(0):
+		s.receiver.space.uncheckedBytes.Store(0)
+		return nil
+	case s.receiver.space.admitSmall(t.staged.GetStagedBytes(), t.staged.FitsInReserve()):
+		return nil
 	case s.isForLearner(t.header):
 	case !s.receiver.space.acquireReserve(t):
 		delay = reserveRetryDelay
