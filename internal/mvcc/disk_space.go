@@ -154,8 +154,7 @@ func (e *Engine) compactPartitions(ctx context.Context, keys keyRange) (isComple
 	ends := slices.DeleteFunc(choosePartitionKeys(tables, partitionBytes), func(key []byte) bool { return !keys.contains(key) })
 	isComplete, start := true, keys.start
 	for _, end := range append(ends, keys.end) {
-		// Compact includes its end. Only the length of the suffix is cut off, so no stored key lies between the two.
-		partition := keyRange{start, end[:len(end)-1]}
+		partition := keyRange{start, makeInclusiveEnd(end)} // Compact includes its end.
 		if start = end; partition.isEmpty() {
 			continue
 		}
@@ -170,6 +169,24 @@ func (e *Engine) compactPartitions(ctx context.Context, keys keyRange) (isComple
 		}
 	}
 	return isComplete, nil
+}
+
+// makeInclusiveEnd returns a key just below end. Its last byte is still the length of its suffix, as the comparer requires.
+func makeInclusiveEnd(end []byte) []byte {
+	const paddingBytes = 32
+	key, suffixBytes := slices.Clone(end[:len(end)-1]), end[len(end)-1]
+	if suffixBytes == 0 && bytes.HasSuffix(key, []byte{0}) {
+		return key
+	}
+	for index := len(key) - 1; index >= 0; index-- {
+		if key[index]--; key[index] != 0xff {
+			break
+		}
+	}
+	if suffixBytes == 0 { // Longer keys start with the decremented bytes.
+		key = append(key, bytes.Repeat([]byte{0xff}, paddingBytes)...)
+	}
+	return append(key, suffixBytes)
 }
 
 func (e *Engine) sumTableBytes(keys keyRange) (totalBytes uint64, err error) {

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+	"cmp"
 	"sync/atomic"
 	"testing"
 
@@ -108,6 +110,30 @@ func TestNewTablesEndAtPartitionsOfTheFreeSpace(t *testing.T) {
 		overlappedBytes, err := load.sumTableBytes(table.keyRange)
 		require.NoError(t, err)
 		require.Less(t, overlappedBytes, totalBytes/3, "a table of level %d", table.level)
+	}
+}
+
+// With the race detector, one in twenty Pebble instances panics if the order of two keys is not that of their prefixes and suffixes.
+func TestInclusiveEndIsAValidKeyAboveAllLowerKeys(t *testing.T) {
+	t.Parallel()
+	keys := [][]byte{makeMetadataKey(tagHold, 1, 0, 2), makeMetadataKey(tagGarbage, 1, 256), makeShardRange(tagGarbage, 1).end}
+	for _, tag := range []byte{tagRetry, tagVersion} {
+		keys = append(keys, makeTagRange(tag).start, makeTagRange(tag).end)
+		for _, userKey := range []string{"", "a", "a\x00", "a\xff", "b"} {
+			prefix := appendPrefix(nil, tag, 1, []byte(userKey))
+			keys = append(keys, prefix, appendPrefixEnd(nil, prefix))
+			for _, at := range []hlc.Timestamp{1, 255, 1 << 60} {
+				keys = append(keys, appendSeekSuffix(bytes.Clone(prefix), at))
+			}
+		}
+	}
+	for _, end := range keys {
+		last := makeInclusiveEnd(end)
+		for _, key := range keys {
+			order := cmp.Or(bytes.Compare(getPrefix(key), getPrefix(last)), bytes.Compare(key[splitKey(key):], last[splitKey(last):]))
+			require.Equal(t, bytes.Compare(key, last), order, "order of %q and %q", key, last)
+			require.Equal(t, bytes.Compare(key, end) < 0, order <= 0, "key %q, end %q", key, end)
+		}
 	}
 }
 
