@@ -51,7 +51,7 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant
 			s.sendResponse(wire.ErrorResponse(err).WithID(id))
 			return nil, grant, stream.DiscardFrame(size)
 		}
-		defer s.budget.WatchTransfer(int64(size), stream.Close)()
+		defer s.budget.WatchRequest(grant, int64(size), stream.Close)()
 	}
 	if frame, err = stream.ReadFrame(nil); err != nil {
 		grant.Release()

@@ -36,13 +36,17 @@ type Budget struct {
 	large       *semaphore.Weighted
 	smallBytes  atomic.Int64
 	workerCount atomic.Int64
-	waiterCount atomic.Int64
-	// waitCount is the number of waits that have ended.
-	waitCount atomic.Uint64
+	// largeWaits has the waits for large, and shareWaits those for a tenant's share, which abort no transfer.
+	largeWaits, shareWaits waitCounter
 
 	mutex sync.Mutex
 	// shares has the tenants with a large request in progress or waiting.
 	shares map[any]*tenantShare
+}
+
+type waitCounter struct {
+	activeCount atomic.Int64
+	endedCount  atomic.Uint64
 }
 
 // New returns a budget of capacity large bytes, and as many small ones.
@@ -53,8 +57,10 @@ func New(capacity int64) *Budget {
 // GetCapacity returns the most that one call of Acquire can get.
 func (b *Budget) GetCapacity() int64 { return b.capacity }
 
-// GetWaitCount returns how often Acquire has had to wait.
-func (b *Budget) GetWaitCount() uint64 { return b.waitCount.Load() }
+// GetWaitCount returns how often Acquire and AdmitRequest have had to wait.
+func (b *Budget) GetWaitCount() uint64 {
+	return b.largeWaits.endedCount.Load() + b.shareWaits.endedCount.Load()
+}
 
 // TryAcquireSmall reports whether it has taken byteCount small bytes.
 func (b *Budget) TryAcquireSmall(byteCount int64) bool {
@@ -77,18 +83,18 @@ func (b *Budget) TryAcquire(byteCount int64) bool { return b.large.TryAcquire(by
 
 // Acquire takes byteCount large bytes, or fails with CODE_OVERLOADED after timeout or when ctx is done. The caller holds none.
 func (b *Budget) Acquire(ctx context.Context, byteCount int64, timeout time.Duration) error {
-	return b.acquireFrom(ctx, b.large, byteCount, timeout)
+	return b.acquireFrom(ctx, b.large, &b.largeWaits, byteCount, timeout)
 }
 
-func (b *Budget) acquireFrom(ctx context.Context, source *semaphore.Weighted, byteCount int64, timeout time.Duration) error {
+func (b *Budget) acquireFrom(ctx context.Context, source *semaphore.Weighted, waits *waitCounter, byteCount int64, timeout time.Duration) error {
 	if source.TryAcquire(byteCount) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	b.waiterCount.Add(1)
-	defer b.waiterCount.Add(-1)
-	defer b.waitCount.Add(1)
+	waits.activeCount.Add(1)
+	defer waits.activeCount.Add(-1)
+	defer waits.endedCount.Add(1)
 	if source.Acquire(ctx, byteCount) != nil {
 		return b.DescribeShortage(byteCount)
 	}
@@ -112,12 +118,12 @@ func (b *Budget) DescribeShortage(byteCount int64) error {
 // The caller calls stop when the transfer has ended.
 func (b *Budget) WatchTransfer(byteCount int64, abort func()) (stop func()) {
 	var isStopped atomic.Bool
-	waitCount := b.waitCount.Load()
+	waitCount := b.largeWaits.endedCount.Load()
 	var checkWaiters func()
 	checkWaiters = func() {
 		switch {
 		case isStopped.Load():
-		case b.waiterCount.Load() > 0 || b.waitCount.Load() != waitCount:
+		case b.largeWaits.activeCount.Load() > 0 || b.largeWaits.endedCount.Load() != waitCount:
 			abort()
 		default:
 			time.AfterFunc(stallTimeout, checkWaiters)

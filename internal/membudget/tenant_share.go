@@ -25,6 +25,19 @@ type Grant struct {
 	// ByteCount is the number of large bytes.
 	ByteCount int64
 	release   func()
+	hold      *shareHold
+}
+
+// shareHold is one request's part of a tenantShare. heldBytes is 0 or byteCount. Budget.mutex guards it and isReleased.
+type shareHold struct {
+	share                *tenantShare
+	byteCount, heldBytes int64
+	isReleased           bool
+}
+
+func (h *shareHold) releaseBytes() {
+	h.share.bytes.Release(h.heldBytes)
+	h.heldBytes = 0
 }
 
 // Release must be called once.
@@ -40,20 +53,46 @@ func (b *Budget) AdmitRequest(ctx context.Context, tenant any, byteCount int64, 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	heldBytes := min(requestWeight*byteCount, b.capacity)
-	shareBytes, share := min(heldBytes, b.getShareCapacity()), b.joinShare(tenant)
-	if err := b.acquireFrom(ctx, share.bytes, shareBytes, timeout); err != nil {
-		b.leaveShare(tenant, 0)
+	hold := &shareHold{share: b.joinShare(tenant), byteCount: min(heldBytes, b.getShareCapacity())}
+	if err := b.acquireFrom(ctx, hold.share.bytes, &b.shareWaits, hold.byteCount, timeout); err != nil {
+		b.leaveShare(tenant, hold)
 		return Grant{}, err
 	}
+	hold.heldBytes = hold.byteCount
 	if err := b.Acquire(ctx, heldBytes, timeout); err != nil {
-		b.leaveShare(tenant, shareBytes)
+		b.leaveShare(tenant, hold)
 		return Grant{}, err
 	}
 	AwaitHeap(byteCount)
-	return Grant{ByteCount: heldBytes, release: func() {
+	return Grant{ByteCount: heldBytes, hold: hold, release: func() {
 		b.Release(heldBytes)
-		b.leaveShare(tenant, shareBytes)
+		b.leaveShare(tenant, hold)
 	}}, nil
+}
+
+// WatchRequest is WatchTransfer for the request that AdmitRequest returned grant for. After stallTimeout the transfer stops counting
+// toward its tenant, whose other requests would otherwise wait for it. It still yields to any waiter for the budget.
+// stop makes the request count again if the share has room.
+func (b *Budget) WatchRequest(grant Grant, byteCount int64, abort func()) (stop func()) {
+	hold, isStopped := grant.hold, false
+	stopWatch := b.WatchTransfer(byteCount, abort)
+	timer := time.AfterFunc(stallTimeout, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if !isStopped {
+			hold.releaseBytes()
+		}
+	})
+	return func() {
+		stopWatch()
+		timer.Stop()
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		isStopped = true
+		if hold.heldBytes == 0 && !hold.isReleased && hold.share.bytes.TryAcquire(hold.byteCount) {
+			hold.heldBytes = hold.byteCount
+		}
+	}
 }
 
 func (b *Budget) getShareCapacity() int64 { return b.capacity - min(b.capacity/2, maxReservedBytes) }
@@ -68,12 +107,12 @@ func (b *Budget) joinShare(tenant any) *tenantShare {
 	return b.shares[tenant]
 }
 
-func (b *Budget) leaveShare(tenant any, shareBytes int64) {
+func (b *Budget) leaveShare(tenant any, hold *shareHold) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	share := b.shares[tenant]
-	share.bytes.Release(shareBytes)
-	if share.requestCount--; share.requestCount == 0 {
+	hold.releaseBytes()
+	hold.isReleased = true
+	if hold.share.requestCount--; hold.share.requestCount == 0 {
 		delete(b.shares, tenant)
 	}
 }

@@ -66,7 +66,7 @@ func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, 
 		return nil, err
 	}
 	r.requestGrant, r.largeBytes, r.usedBytes, r.hasLargeRequest = grant, grant.ByteCount, byteCount, true
-	defer r.watchTransfer(byteCount)()
+	defer r.budget.WatchRequest(grant, byteCount, r.connection.Abort)()
 	return read()
 }
 
