@@ -61,6 +61,21 @@ func (f *fileSystem) measureUsedBytes() (usedBytes uint64) {
 	return usedBytes
 }
 
+// limitDiskCapacity makes node's disk report capacityBytes. A sync beyond that succeeds, and sets isExhausted.
+func limitDiskCapacity(node *Node, capacityBytes uint64) (isExhausted *atomic.Bool, removeLimit func()) {
+	disk, runSync := node.disk, node.disk.runSync
+	isExhausted = new(atomic.Bool)
+	disk.getUsage = func() vfs.DiskUsage {
+		usedBytes := min(disk.measureUsedBytes(), capacityBytes)
+		return vfs.DiskUsage{TotalBytes: capacityBytes, UsedBytes: usedBytes, AvailBytes: capacityBytes - usedBytes}
+	}
+	disk.runSync = func(name string, makeDurable func()) error {
+		isExhausted.CompareAndSwap(false, disk.measureUsedBytes() > capacityBytes)
+		return runSync(name, makeDurable)
+	}
+	return isExhausted, func() { disk.getUsage, disk.runSync = node.instance.getDiskUsage, runSync }
+}
+
 func TestCatchUpFitsOnADiskThatIsTwoThirdsFull(t *testing.T) {
 	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
 		client, tenant, _ := createTenantWithKey(c)
@@ -69,17 +84,8 @@ func TestCatchUpFitsOnADiskThatIsTwoThirdsFull(t *testing.T) {
 		}
 		c.Sleep(truncationDelay)
 		lagging := c.Nodes[2]
-		disk, runSync := lagging.disk, lagging.disk.runSync
-		capacityBytes := disk.measureUsedBytes() * 3 / 2
-		var isExhausted atomic.Bool
-		disk.getUsage = func() vfs.DiskUsage {
-			usedBytes := min(disk.measureUsedBytes(), capacityBytes)
-			return vfs.DiskUsage{TotalBytes: capacityBytes, UsedBytes: usedBytes, AvailBytes: capacityBytes - usedBytes}
-		}
-		disk.runSync = func(name string, makeDurable func()) error {
-			isExhausted.CompareAndSwap(false, disk.measureUsedBytes() > capacityBytes)
-			return runSync(name, makeDurable)
-		}
+		capacityBytes := lagging.disk.measureUsedBytes() * 3 / 2
+		isExhausted, removeLimit := limitDiskCapacity(lagging, capacityBytes)
 		c.Partition(lagging)
 		overwriteUntilTruncated(client, tenant)
 		client.MustPut(tenant, "last")
@@ -87,7 +93,28 @@ func TestCatchUpFitsOnADiskThatIsTwoThirdsFull(t *testing.T) {
 		c.HealNetwork()
 		c.WaitUntil("the node catches up", func() bool { return countStoredVersions(lagging, tenant, "last") == 1 })
 		require.False(c, isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
-		disk.getUsage, disk.runSync = lagging.instance.getDiskUsage, runSync
+		removeLimit()
+	})
+}
+
+func TestLogBacklogDoesNotExhaustTheDisk(t *testing.T) {
+	const freeBytes, valueBytes = 4 << 20, 64 << 10
+	runScenario(t, Config{SegmentBytes: 4 * freeBytes}, func(c *Cluster) { // The leader keeps the whole backlog in its log.
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustLead(tenant.ID, "key", c.Nodes[0])
+		lagging := c.Nodes[2]
+		capacityBytes := lagging.disk.measureUsedBytes() + freeBytes
+		isExhausted, removeLimit := limitDiskCapacity(lagging, capacityBytes)
+		c.Partition(lagging)
+		for index := range 2 * freeBytes / valueBytes {
+			require.True(c, client.Write(tenant, fmt.Sprint(index), Write{PaddingBytes: valueBytes}).IsServed())
+		}
+		require.False(c, isExhausted.Load())
+		c.HealNetwork()
+		c.Sleep(10 * time.Second)
+		removeLimit()
+		require.Zero(c, lagging.instance.components.Store.Stats().SnapshotsInstalled)
+		require.False(knownissue.ExpectFailure(t), isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
 	})
 }
 
