@@ -4,9 +4,11 @@
 
 **Cause.** The leader checked that the remaining voters had a live majority. A node with a stalled disk sends heartbeats, and so counted.
 
-**Fix.** A removal or a promotion is refused if the new majority would need a disk that its heartbeats call slow, unless the present majority needs one too.
+**Fix.** The removal of a voter without a successor is refused if the new majority would need a disk that its heartbeats call slow, unless the present majority needs one too.
 Refusing every change beside a slow disk would stop repairs in a cluster whose disks are all slow.
 
-**Test.** `TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk`.
+**What failed.** The first version also refused promotions, needlessly, since a learner that has caught up can sync. An independent model that tested it grew a cluster to a node with syncs of 400 ms, and its shards kept one voter for 10 minutes.
+
+**Tests.** `TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk`, `TestLearnerWithASlowDiskBecomesAnAdditionalVoter`.
 
 **Limit.** A stall shows after 300 ms. One that starts later can still stop the shrunken shard.

@@ -89,7 +89,7 @@ func (r *reshaper) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.leader.HasCaughtUp(learner) || !r.keepsQuorum(next) {
+		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.member.IsAlive) {
 			return
 		}
 		memberRuns = r.leader.ListMemberRuns()

@@ -140,6 +140,20 @@ func TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk(t *testing.T) {
 	})
 }
 
+func TestLearnerWithASlowDiskBecomesAnAdditionalVoter(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.lagging)
+		f.lagging.SyncDelay, added.SyncDelay = 400*time.Millisecond, 400*time.Millisecond
+		c.Sleep(2 * time.Second)
+		descriptor, leader := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, 0))
+		require.True(c, isTrueWithin(c, 30*time.Second, func() bool {
+			return f.findDescriptor(leader, "right").FindByNode(added.id).IsVoter()
+		}), "the learner is not promoted")
+	})
+}
+
 func TestNodeWithABlockedWorkerHoldsNoFollowerRead(t *testing.T) {
 	runScenario(t, Config{WorkerCount: 1}, func(c *Cluster) {
 		f := newSettledFixture(c)
