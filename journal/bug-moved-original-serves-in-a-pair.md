@@ -17,5 +17,5 @@ A node whose boot memory confirms its disk also asks its peer once before it ope
 **Cost.** A node of such a cluster starts up to 1 s later if its peer's address drops packets.
 
 **Limit.** An original that has not rebooted and cannot reach the peer serves until it does, because a restart must not depend on other nodes.
-Only a copy from before the last move has a witness against it. A later one is accepted while the node is down, as a move.
+Only a copy from before the [last start](bug-original-evicts-node-that-kept-its-address.md) has a witness against it. A later one is accepted while the node is down, as a move.
 After a deliberate rollback to before the move, the node is accepted only at that address.

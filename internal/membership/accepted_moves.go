@@ -1,11 +1,12 @@
 package membership
 
 // The nodes of a cluster of two share no shard, so they exchange no frames and have no witnesses (S4). Each therefore stores
-// the first sync of a run whose move it accepts. That witness counts only against a run at another address than the accepted
-// one, so an operator can still restore an older directory there.
+// the first sync of the other's latest run, also at an unchanged address, which another machine may have taken over. That witness
+// counts only against a run at another address than the accepted one, so an operator can still restore an older directory there.
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -23,6 +24,37 @@ func (m *Member) saveAcceptedMove(moved *wire.Announcement) error {
 	return m.config.Storage.SaveAcceptedMoves(append(others, &wire.AcceptedMove{Node: node, Witness: runs.MakeStartWitness(keyspace.NodeID(node.Id))}))
 }
 
+// queueRun makes verifyMoves store the run of an admitted sender, unless that is stored. It does not block.
+func (m *Member) queueRun(admitted *wire.Announcement) {
+	if m.isRunUnsaved(admitted) {
+		m.pendingRun.Store(admitted)
+		m.moveQueued.notify()
+	}
+}
+
+func (m *Member) isRunUnsaved(admitted *wire.Announcement) bool {
+	runs, sender := lease.RunHistory(admitted.PeerRecord.GetRuns()), admitted.Sender
+	return len(runs) > 0 && sender.Id != 0 && sender.Id != m.config.Storage.Identity().NodeId && !m.IsReplicated() &&
+		!slices.ContainsFunc(m.config.Storage.GetAcceptedMoves(), func(accepted *wire.AcceptedMove) bool {
+			return accepted.Node.GetId() == sender.Id && accepted.Witness.GetBootId() == uint64(runs.GetBoot())
+		})
+}
+
+// savePendingRun stores pendingRun, unless its node has moved since it was queued.
+func (m *Member) savePendingRun() error {
+	admitted := m.pendingRun.Swap(nil)
+	if admitted == nil || !m.isRunUnsaved(admitted) {
+		return nil
+	}
+	if address, _ := m.config.Router.FindAddress(keyspace.NodeID(admitted.Sender.Id)); address != admitted.Sender.Address {
+		return nil
+	}
+	if err := m.saveAcceptedMove(admitted); err != nil {
+		return fmt.Errorf("save the run of node %d: %w", admitted.Sender.Id, err)
+	}
+	return nil
+}
+
 // applyAcceptedMoves returns the saved address book with the moves that a crash has kept out of it.
 func (m *Member) applyAcceptedMoves(saved []*wire.Node) []*wire.Node {
 	nodes := slices.Clone(saved)
@@ -37,8 +69,12 @@ func (m *Member) applyAcceptedMoves(saved []*wire.Node) []*wire.Node {
 }
 
 // addMoveWitnesses returns record, which may be nil, with the witnesses of the accepted moves that are later than its own.
-func (m *Member) addMoveWitnesses(record *wire.PeerRecord) *wire.PeerRecord {
+// It adds none for omittedID.
+func (m *Member) addMoveWitnesses(record *wire.PeerRecord, omittedID uint64) *wire.PeerRecord {
 	for _, accepted := range m.config.Storage.GetAcceptedMoves() {
+		if accepted.Node.GetId() == omittedID {
+			continue
+		}
 		if earlier := record.FindWitness(accepted.Node.GetId()); earlier.GetSequence() < accepted.Witness.GetSequence() {
 			others := slices.DeleteFunc(slices.Clone(record.GetWitnesses()), func(witness *wire.Witness) bool { return witness == earlier })
 			record = &wire.PeerRecord{Runs: record.GetRuns(), Witnesses: append(others, accepted.Witness)}
@@ -47,7 +83,7 @@ func (m *Member) addMoveWitnesses(record *wire.PeerRecord) *wire.PeerRecord {
 	return record
 }
 
-// CheckOwnHistory asks the known nodes once, and returns an error if one has accepted a move of this node that runs lacks.
+// CheckOwnHistory asks the known nodes once, and returns an error if one lists this node at another address, with a witness that runs lacks.
 func (m *Member) CheckOwnHistory(ctx context.Context, runs []*wire.Run) error {
 	identity := m.config.Storage.Identity()
 	for _, answer := range m.exchangeWith(ctx, slices.DeleteFunc(collectAddresses(m.ListActiveNodes()), func(address string) bool { return address == m.config.Address })) {

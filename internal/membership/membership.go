@@ -94,8 +94,14 @@ type Member struct {
 	isStandalone atomic.Bool
 	// isConfirmedSmall is set permanently by confirmClusterSize.
 	isConfirmedSmall atomic.Bool
-	// moveQueued is notified after a change of pendingMoves or pendingRefusal.
+	// isFoundSmall is set no later than isConfirmedSmall, and does not need an open store.
+	isFoundSmall atomic.Bool
+	// moveQueued is notified after a change of pendingMoves, pendingRun, pendingRefusal or pendingExit.
 	moveQueued notifier
+	// pendingRun awaits verifyMoves. It is from an admitted peer whose run is not stored.
+	pendingRun atomic.Pointer[wire.Announcement]
+	// pendingExit is an error of checkLaterNode, which verifyMoves returns.
+	pendingExit atomic.Pointer[error]
 	// pendingRefusal awaits verifyMoves. It is from a peer that has refused this run, and knows its ID at another address.
 	pendingRefusal atomic.Pointer[wire.Announcement]
 

@@ -70,6 +70,12 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 		if err := m.moveQueued.wait(ctx, timeout); err != nil {
 			return err
 		}
+		if err := m.pendingExit.Load(); err != nil {
+			return *err
+		}
+		if err := m.savePendingRun(); err != nil {
+			return err
+		}
 		if refusal := m.pendingRefusal.Swap(nil); refusal != nil {
 			if err := m.checkRefusal(ctx, refusal); err != nil {
 				return err
@@ -80,12 +86,16 @@ func (m *Member) verifyMoves(ctx context.Context) error {
 		var moves []move
 		m.mutex.Lock()
 		if timeout = time.Hour; hasWitnesses {
-			moves, m.pendingMoves = m.pendingMoves, nil
+			// A move that has just failed stays pending, because its node may not announce itself again.
+			isDue := func(claimed move) bool { return failedAt[claimed].IsZero() }
+			moves = slices.DeleteFunc(slices.Clone(m.pendingMoves), func(claimed move) bool { return !isDue(claimed) })
+			if m.pendingMoves = slices.DeleteFunc(m.pendingMoves, isDue); len(m.pendingMoves) > 0 {
+				timeout = moveRetryInterval
+			}
 		} else if len(m.pendingMoves) > 0 {
 			timeout = storePollInterval
 		}
 		m.mutex.Unlock()
-		moves = slices.DeleteFunc(moves, func(claimed move) bool { return !failedAt[claimed].IsZero() })
 		errs := make([]error, len(moves))
 		isStored, concurrency := !m.IsReplicated(), maxConcurrentExchanges
 		if isStored {

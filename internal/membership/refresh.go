@@ -106,7 +106,10 @@ func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
 	hasAnswer := len(answers) == 0
 	for _, answer := range answers {
 		if peer := answer.announcement; peer.GetClusterId() != "" && peer.Sender.DiskToken != identity.DiskToken {
-			isSameCluster, _ := m.mergeAnnouncement(identity.ClusterId, peer)
+			isSameCluster, isAdmitted := m.mergeAnnouncement(identity.ClusterId, peer)
+			if isAdmitted {
+				m.verifyOwnDirectory(peer)
+			}
 			hasAnswer = hasAnswer || isSameCluster
 		}
 	}

@@ -2,8 +2,10 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -13,6 +15,9 @@ const minReplicatedNodeCount = 3
 // IsUnreplicated reports whether the cluster was too small for a second voter when this process started. Only then may
 // a sole voter trust its disk: that could otherwise be from before the cluster grew. It takes no lock.
 func (m *Member) IsUnreplicated() bool { return m.IsStandalone() || m.isConfirmedSmall.Load() }
+
+// IsFoundSmall is IsUnreplicated without the comparison of this node's history with its peer's witness, which needs an open store.
+func (m *Member) IsFoundSmall() bool { return m.IsStandalone() || m.isFoundSmall.Load() }
 
 // IsReplicated reports whether the address book has enough nodes for a second voter.
 func (m *Member) IsReplicated() bool {
@@ -29,20 +34,57 @@ func (m *Member) listCountedNodes() []*wire.Node {
 func (m *Member) confirmClusterSize(ctx context.Context) error {
 	isUndecided := func() bool { return !m.IsUnreplicated() && !m.IsReplicated() }
 	for interval := minPollInterval; isUndecided(); interval = min(2*interval, maxPollInterval) {
-		nodes, isComplete := m.listCountedNodes(), true
+		nodes, isComplete, isVerified := m.listCountedNodes(), true, true
 		addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.config.Seeds, collectAddresses(nodes)))))
 		for _, answer := range m.exchangeWith(ctx, addresses) {
 			isComplete = isComplete && answer.err == nil
+			if answer.err != nil && interval == maxPollInterval {
+				m.warn("after a reboot, a shard's only replica waits for every known node and --join address: "+
+					"start the node at this address, or remove the address from --join if it is out of use", "address", answer.address)
+			}
 			if peer := answer.announcement; peer.GetClusterId() != "" {
 				// The nodes of an answer that is not admitted are not learned, so it says nothing of the cluster's size.
 				isSameCluster, isAdmitted := m.mergeAnnouncement(m.config.Storage.Identity().ClusterId, peer)
 				isComplete = isComplete && (isAdmitted || !isSameCluster)
+				if isAdmitted && !m.verifyOwnDirectory(peer) {
+					isVerified = false
+				}
 			}
 		}
-		m.isConfirmedSmall.Store(isComplete && slices.EqualFunc(m.listCountedNodes(), nodes, func(a, b *wire.Node) bool { return a.Id == b.Id }))
+		isSmall := isComplete && slices.EqualFunc(m.listCountedNodes(), nodes, func(a, b *wire.Node) bool { return a.Id == b.Id })
+		m.isFoundSmall.Store(isSmall)
+		m.isConfirmedSmall.Store(isSmall && isVerified)
 		if err := m.config.Runtime.Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}
 	return m.config.Runtime.NewSignal().Wait(ctx) // Run ends with the first of its loops.
+}
+
+// isLaterWitness reports whether the sender of admitted has joined this cluster of two after this node, and has a witness of it.
+func (m *Member) isLaterWitness(admitted *wire.Announcement) bool {
+	self := m.config.Storage.Identity().NodeId
+	return !admitted.IsFounder && admitted.Sender.Id > self && admitted.PeerRecord.FindWitness(self) != nil &&
+		!m.IsLost(keyspace.NodeID(admitted.Sender.Id)) && !m.IsReplicated()
+}
+
+// checkLaterNode returns an error if ownRecord lacks a sync that a later node has witnessed. Replicas may have moved to
+// that node since, so both would hold the only voter of a shard.
+func (m *Member) checkLaterNode(admitted *wire.Announcement, ownRecord *wire.PeerRecord) error {
+	if !isOutdated(m.config.Storage.Identity().NodeId, ownRecord, admitted.PeerRecord) || !m.isLaterWitness(admitted) {
+		return nil
+	}
+	return fmt.Errorf("the data directory is from before replicas moved between this node and node %d at %s: restore the newest directory, "+
+		"or accept the loss of the later writes and of that node's data by stopping that node and emptying its directory", admitted.Sender.Id, admitted.Sender.Address)
+}
+
+// verifyOwnDirectory reports whether an admitted response lets this node's sole voters serve. It ends Run if checkLaterNode fails.
+func (m *Member) verifyOwnDirectory(response *wire.Announcement) bool {
+	ownRecord := m.config.MakePeerRecord()
+	if err := m.checkLaterNode(response, ownRecord); err != nil {
+		m.pendingExit.Store(&err)
+		m.moveQueued.notify()
+		return false
+	}
+	return ownRecord != nil || !m.isLaterWitness(response)
 }

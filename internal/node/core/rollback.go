@@ -43,7 +43,7 @@ func (c *incarnation) checkSoleVoterDisk(ctx context.Context) error {
 		"restore the newest directory, or accept the loss of the later writes by deleting %s", c.node.config.DataDirectory, witness.Sequence, c.bootMemory.GetPath())
 	// The disk may be from before the cluster grew. The later voters then refuse it, and the node rejoins (S4).
 	c.logger.Warn("checking whether the cluster has grown since this data directory was current", "cause", refusal)
-	for member := c.node.member; !member.IsUnreplicated(); {
+	for member := c.node.member; !member.IsFoundSmall(); {
 		if member.IsReplicated() {
 			return nil
 		}
