@@ -48,6 +48,11 @@ func (c *Client) CommitRestoreStep(ctx context.Context, step *wire.RestoreReques
 	return wrapError(ctx, c.session.CommitRestoreStep(ctx, step))
 }
 
+// CommitRestoredSetting serves the restore command. Its argument is internal and may change.
+func (c *Client) CommitRestoredSetting(ctx context.Context, change *wire.ChangeSettingsRequest) error {
+	return wrapError(ctx, c.session.ChangeSettings(ctx, change))
+}
+
 // ChangeTenantReservation serves the restore of one tenant. Its argument is internal and may change.
 func (c *Client) ChangeTenantReservation(ctx context.Context, request *wire.TenantReservationRequest) (TenantInfo, error) {
 	info, err := c.session.ChangeTenantReservation(ctx, request)

@@ -144,32 +144,29 @@ func (s *Source) computeID() []byte {
 
 // applySettings follows publishNames, because only a named tenant can have a limit.
 func (s *Source) applySettings(ctx context.Context, job bulk.Job, names []*wire.RestoreRequest_Name) error {
-	// A command that was paused must not undo what the operator has set since another one completed the run.
-	if info, err := job.GetCatalogInfo(ctx, 0); err != nil || !info.IsRestoring {
-		return err
+	commitChange := func(change *wire.ChangeSettingsRequest) error {
+		change.IsFromRestore = true
+		return job.Call(ctx, func(ctx context.Context) error { return job.Cluster.CommitRestoredSetting(ctx, change) })
 	}
 	backup := s.getEntry()
 	if backup.Retention != 0 {
-		if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetRetention(ctx, backup.Retention) }); err != nil {
+		retention := &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(backup.Retention)}
+		if err := commitChange(&wire.ChangeSettingsRequest{Change: retention}); err != nil {
 			return err
 		}
 	}
 	for _, tenant := range names {
-		id := client.TenantID(tenant.TenantId)
-		if err := s.applyLimit(ctx, job, id, id); err != nil && !errors.Is(err, client.ErrTenantNotFound) { // A named tenant can be deleted.
+		rate, isLimited := backup.TenantLimits[client.TenantID(tenant.TenantId)]
+		if !isLimited {
+			continue
+		}
+		limit := &wire.ChangeSettingsRequest_Limit{Limit: &wire.TenantRate{TenantId: tenant.TenantId, Rate: rate}}
+		err := commitChange(&wire.ChangeSettingsRequest{Change: limit})
+		if err != nil && !errors.Is(err, client.ErrTenantNotFound) { // A named tenant can be deleted.
 			return fmt.Errorf("tenant %s: %w", tenant.Name, err)
 		}
 	}
 	return nil
-}
-
-// applyLimit gives tenant targetID the rate limit that storedID has in the backup, if any.
-func (s *Source) applyLimit(ctx context.Context, job bulk.Job, storedID, targetID client.TenantID) error {
-	rate, isLimited := s.getEntry().TenantLimits[storedID]
-	if !isLimited {
-		return nil
-	}
-	return job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, targetID, rate) })
 }
 
 // prepareRestore makes every check that writes nothing, and returns the tenants. It sets the state of a run that is continued.

@@ -80,9 +80,13 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 	if err != nil {
 		return client.TenantInfo{}, abortReservation(ctx, job, reserved.ID, err)
 	}
-	if err := s.applyLimit(ctx, job, s.TenantID, published.ID); err != nil {
+	rate, isLimited := s.getEntry().TenantLimits[s.TenantID]
+	if !isLimited {
+		return published, nil
+	}
+	if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, published.ID, rate) }); err != nil {
 		return client.TenantInfo{}, fmt.Errorf("%w\nAll data is restored, but not the rate limit. Run 'driftproof tenant set-limit %s %v'",
-			err, name, s.getEntry().TenantLimits[s.TenantID])
+			err, name, rate)
 	}
 	return published, nil
 }

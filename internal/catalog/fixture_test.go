@@ -65,7 +65,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 	return catalog.Acquire(f.ctx, catalog.Config{
 		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
-		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew,
+		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, CoverTimestamp: func(hlc.Timestamp) {},
 	}, term, f.plan)
 }
 

@@ -36,7 +36,8 @@ func (c *Catalog) ReadSettings(ctx context.Context) (*wire.Settings, error) {
 func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wire.ChangeSettingsRequest) error {
 	resultKey := makeResultKey(resultChangeSettings, origin.Request)
 	_, err := c.submit(ctx, origin.After, func(t *transaction) (err error) {
-		if t.getItem(resultKey) != nil {
+		// A restore command that was paused must not undo what the operator has set since another one completed the run.
+		if t.getItem(resultKey) != nil || (request.IsFromRestore && !isRestoring(t.root)) {
 			return nil
 		}
 		switch change := request.Change.(type) {

@@ -29,6 +29,26 @@ func (f *fixture) readSettings() *wire.Settings {
 	return settings
 }
 
+func TestRestoredSettingAppliesOnlyUntilTheRestoreIsComplete(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		commitStep := func(step *wire.RestoreRequest) {
+			step.RunId = []byte("run")
+			_, err := f.catalog.Restore(f.ctx, 0, step)
+			require.NoError(f, err)
+		}
+		restoreRetention := func() time.Duration {
+			change := &wire.ChangeSettingsRequest_RetentionNs{RetentionNs: int64(time.Hour)}
+			require.NoError(f, f.catalog.ChangeSettings(f.ctx, f.newOrigin(), &wire.ChangeSettingsRequest{Change: change, IsFromRestore: true}))
+			return time.Duration(f.readSettings().RetentionNs)
+		}
+		commitStep(&wire.RestoreRequest{BackupTimestamp: uint64(f.now())})
+		require.Equal(f, time.Hour, restoreRetention())
+		commitStep(&wire.RestoreRequest{Step: 1, IsLast: true})
+		require.NoError(f, f.setRetention(f.newOrigin(), 48*time.Hour))
+		require.Equal(f, 48*time.Hour, restoreRetention(), "a delayed restore command lowered the retention")
+	})
+}
+
 func TestRaisedRetentionPausesSafePoint(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		before := f.advanceFor(2 * retention).Timestamp

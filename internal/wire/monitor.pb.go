@@ -349,7 +349,10 @@ type ChangeSettingsRequest struct {
 	//
 	//	*ChangeSettingsRequest_RetentionNs
 	//	*ChangeSettingsRequest_Limit
-	Change        isChangeSettingsRequest_Change `protobuf_oneof:"change"`
+	Change isChangeSettingsRequest_Change `protobuf_oneof:"change"`
+	// The change is skipped unless a restore of the cluster is incomplete.
+	// Cluster version 2 ignores this field, and lets only one command work on a restore.
+	IsFromRestore bool `protobuf:"varint,3,opt,name=is_from_restore,json=isFromRestore,proto3" json:"is_from_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +410,13 @@ func (x *ChangeSettingsRequest) GetLimit() *TenantRate {
 		}
 	}
 	return nil
+}
+
+func (x *ChangeSettingsRequest) GetIsFromRestore() bool {
+	if x != nil {
+		return x.IsFromRestore
+	}
+	return false
 }
 
 type isChangeSettingsRequest_Change interface {
@@ -1216,10 +1226,11 @@ const file_internal_wire_monitor_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12:\n" +
 	"\x06limits\x18\x03 \x03(\v2\".driftproof.internal.v1.TenantRateR\x06limits\"\x14\n" +
-	"\x12GetSettingsRequest\"\x82\x01\n" +
+	"\x12GetSettingsRequest\"\xaa\x01\n" +
 	"\x15ChangeSettingsRequest\x12#\n" +
 	"\fretention_ns\x18\x01 \x01(\x03H\x00R\vretentionNs\x12:\n" +
-	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limitB\b\n" +
+	"\x05limit\x18\x02 \x01(\v2\".driftproof.internal.v1.TenantRateH\x00R\x05limit\x12&\n" +
+	"\x0fis_from_restore\x18\x03 \x01(\bR\risFromRestoreB\b\n" +
 	"\x06change\"\xce\x06\n" +
 	"\vNodeMetrics\x12)\n" +
 	"\x11max_clock_skew_ms\x18\x01 \x01(\x03R\x0emaxClockSkewMs\x12.\n" +

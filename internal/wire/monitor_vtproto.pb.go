@@ -123,6 +123,7 @@ func (m *ChangeSettingsRequest) CloneVT() *ChangeSettingsRequest {
 		return (*ChangeSettingsRequest)(nil)
 	}
 	r := new(ChangeSettingsRequest)
+	r.IsFromRestore = m.IsFromRestore
 	if m.Change != nil {
 		r.Change = m.Change.(interface {
 			CloneVT() isChangeSettingsRequest_Change
@@ -652,6 +653,16 @@ func (m *ChangeSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsFromRestore {
+		i--
+		if m.IsFromRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	return len(dAtA) - i, nil
 }
@@ -1504,6 +1515,9 @@ func (m *ChangeSettingsRequest) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IsFromRestore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2366,6 +2380,26 @@ func (m *ChangeSettingsRequest) UnmarshalVT(dAtA []byte) error {
 				m.Change = &ChangeSettingsRequest_Limit{Limit: v}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4691,6 +4725,26 @@ func (m *ChangeSettingsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &ChangeSettingsRequest_Limit{Limit: v}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
