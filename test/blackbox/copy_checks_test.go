@@ -15,16 +15,30 @@ func (m *model) listChanges(tenant string, since, at uint64) (changes []item) {
 	return changes
 }
 
+// isUndetermined reports whether a write with an unknown outcome may add or remove change. k is nil for a key that no client has used.
+func (k *keyState) isUndetermined(change item) bool {
+	switch {
+	case k == nil:
+		return false
+	case change.Deleted: // A deletion is listed only if the key had a value before, so either kind of write matters.
+		return len(k.listUnresolvedStarts(kindPut))+len(k.listUnresolvedStarts(kindDelete)) > 0
+	default:
+		isKnown := slices.ContainsFunc(k.versions, func(v version) bool { return v.Timestamp == change.Timestamp && !v.isInferred })
+		return !isKnown && len(k.listUnresolvedStarts(kindPut)) > 0
+	}
+}
+
 // checkCopy compares a scan of changes or an export with the known versions.
 func (m *model) checkCopy(p promise, o *operation) {
+	expected, actual := m.listChanges(o.Tenant, o.Since, o.At), o.Copy
 	if o.IsUnscanned {
-		return
+		isUndetermined := func(change item) bool { return m.keys[keyID{o.Tenant, change.Key}].isUndetermined(change) }
+		expected, actual = slices.DeleteFunc(expected, isUndetermined), slices.DeleteFunc(slices.Clone(actual), isUndetermined)
 	}
-	expected := m.listChanges(o.Tenant, o.Since, o.At)
 	if o.IsReverse {
 		slices.Reverse(expected)
 	}
-	isEqual := slices.EqualFunc(expected, o.Copy, func(a, b item) bool {
+	isEqual := slices.EqualFunc(expected, actual, func(a, b item) bool {
 		if o.IsKeysOnly {
 			a.Value = ""
 		}

@@ -111,7 +111,7 @@ type operation struct {
 	TTL            time.Duration `json:",omitzero"`
 	IsExact        bool          `json:",omitzero"`
 	LocateRound    int           `json:",omitzero"`
-	IsUnscanned    bool          `json:",omitzero"` // a copy without complete scans at its timestamps, whose content is therefore open
+	IsUnscanned    bool          `json:",omitzero"` // a copy without complete scans at its timestamps, so writes with unknown outcomes are unresolved
 	IsFinal        bool          `json:",omitzero"` // sent after the last fault
 
 	Code          string

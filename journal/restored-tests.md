@@ -1,0 +1,33 @@
+# Tests that were made easier, and what became of them
+
+A model that had written none of these changes read each one beside today's test. Each restored test passed five runs and one with the race detector, at a load average of 90 to 200 on 32 cores.
+The simulator's scenarios skip the race detector. The black-box test failed its first run with the race detector, for [a fault in the product](bug-invalid-compaction-bound.md), and passed after the fix.
+
+## Made easier after a failure
+
+| Commit | Change | Outcome |
+| --- | --- | --- |
+| `d4e1961` | `chaos` kept a disk loss apart from a reboot | Restored. `chaos` declares the lost disk if a shard waits for it. A schedule rarely hits that window, so `TestDiskLossDuringARebootIsDeclaredAndRepaired` forces it |
+| `e4dfac8` | Two tests waited for no unavailable shard | The old assertion was wrong, because the count includes planned handovers. Both now assert the first status again, by its health, which omits only those. The wait for a count of 0 follows |
+| `c170d2c` | The simulator does not check a response at its relay | As strict. The relay clears `relay_to_node_id`, so the same response is checked at the leader |
+| `c170d2c`, `8c3cadc` | The test of splits between key groups got 30 s, and reads | The split by size has its writes alone again, and 15 s: 40 seeds took at most 4.1 s. For a split by load the old limit was wrong: 3,000 writes take 26 s, but 8 s of samples and the documented 20 s of confirmation take 28. The writes alone are now a third case, with 3 minutes: 40 seeds took 28 to 44 s |
+| `74ccd07` | A hot shard has 256 writers instead of 32 | Kept, by reading. At 58 ms a write, 32 writers stay below the documented rate for a split, so the product was right. The maximum rate and the assertions are the same |
+| `dfc29c0` | The snapshot test waits for all replicas before it deletes | The old count was wrong for a follower: one index record can hold puts and deletes, and waits for the last. `TestSnapshotKeepsItsVersionsWhenDeletesFollowAtOnce` has the old order. It requires the old count on one replica, and all 300 versions on each after the release |
+| `2c901e5` | The black-box test skipped the content of a scan of changes if the scans at its timestamps had failed | The old check guessed the timestamps of writes with unknown outcomes. Such a scan is compared again, except for the items that one of those writes could add or remove |
+| `eb8e3a7` | The idle shard of known failure 14 was woken if balancing had moved it | Restored. Each node leads two shards, and a stall begins only after 4.5 s without a request to the idle shard or a change of leader |
+
+Seed 922 of the black-box test passed with the restored check, on 5 nodes with `-duration 5m`: 784,925 operations, among them 317 scans of changes. A seed fixes only the order of the faults.
+
+## Changed along with a fix
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `ccd3ca9` | A successor's start count is above the original's | The assertion is the same, but the case of an equal count was lost. It is back, with the wait for the original's silence that the fix has introduced |
+| `e0c4e6e` | A script expects a leader where it expected a wait | As strict. The wait was the bug. The case of two silent members is unchanged, and the model has six more cases |
+| `5e7a8e0` | Tests and checker rules for a snapshot that held another tenant | Stricter. What they accepted is now refused, and the checker reports it |
+| `6dccf86` | Three rows expect other messages, and two also remove the remainder | As strict. No test changed, and each message names an effect of the removal. The remainder kept the keys that those two removals would lose |
+| `d21f0df` | A snapshot holds the missed write's timestamp; a row also removes the remainder | Stricter, since only the rebuild can now refuse the read. The row is as above |
+| `2bc0acd` | Three rows follow the code | As strict. The export's test still requires the record count's own message, so it fails without that check alone |
+| `8298225` | net/http no longer repeats a test's request | As strict. A hidden repeat made the record wrong: it could report a refusal for an applied write |
+| `e0baf20` | A row removes two checks of a contradicted clock | **Weaker.** The tests of contradicted clocks passed without the first check. It has a test now, and each check has a row of its own |
+| `0d98265`, `cbe386b`, `c3f183c` | The token test waits for the valid token, and has a second node | A lone node now refuses all tokens and is not ready, so the old form cannot hold. The revoked token is tried throughout the wait, and again while only one node runs |
