@@ -99,6 +99,7 @@ func (a *Authenticator) Run(ctx context.Context) error {
 			a.refreshedAt.Store(&startedAt)
 			a.revocation.hasLeaderLog.Store(true)
 			a.table.isLoaded.Store(true)
+			a.table.suspendedIDs.Store(nil)
 			a.replicator.failedPullCount = 0
 		} else if wasCurrent && ctx.Err() == nil {
 			a.config.Logger.Warn("cannot read the tokens from the catalog; creations and revocations reach this node only through its peers",

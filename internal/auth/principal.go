@@ -7,6 +7,7 @@ package auth
 
 import (
 	"context"
+	"math/big"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -45,6 +46,8 @@ type Principal struct {
 	revocationSequence atomic.Uint64
 	// isNodeIsolated is table.isIsolated, or nil for a node.
 	isNodeIsolated *atomic.Bool
+	// suspendedIDs is table.suspendedIDs, or nil for a node.
+	suspendedIDs *atomic.Pointer[big.Int]
 }
 
 var nodePrincipal = &Principal{}
@@ -86,10 +89,21 @@ func (p *Principal) IsNode() bool { return p == nodePrincipal }
 
 func (p *Principal) isRevoked() bool { return p.revocationSequence.Load() != 0 }
 
+func (p *Principal) isSuspended() bool {
+	if p.suspendedIDs == nil {
+		return false
+	}
+	ids := p.suspendedIDs.Load()
+	return ids != nil && ids.Bit(int(p.token.Id)) == 1
+}
+
 // CheckRevocation fails once the principal's token is revoked, and while no revocation can reach this node.
 func (p *Principal) CheckRevocation() error {
 	if p.isRevoked() {
 		return wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "token %d has been revoked", p.token.Id)
+	}
+	if p.isSuspended() {
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "another node reports token %d as revoked, and this node cannot read the catalog", p.token.Id)
 	}
 	if p.isNodeIsolated != nil && p.isNodeIsolated.Load() {
 		return wire.Errorf(wire.Code_CODE_UNAVAILABLE,

@@ -215,6 +215,34 @@ func TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens(t *testing.T) 
 	}
 }
 
+func TestRestartedNodePassesOnASavedRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRevocationFixture(t, 4)
+		restarted, direct, indirect := f.nodes[1], f.nodes[2], f.nodes[3]
+		streamPrincipal, err := direct.authenticator.Load().Authenticate(t.Context(), nil, []string{"Bearer " + f.revokedSecret})
+		require.NoError(t, err)
+		for _, node := range f.nodes[1:] {
+			node.isCatalogUnreachable.Store(true)
+		}
+		f.blockLinks(func(from, to uint64) bool { return (from >= direct.id) != (to >= direct.id) })
+		require.Equal(t, []uint64{direct.id, indirect.id}, f.revokeToken())
+		f.blockLinks(func(uint64, uint64) bool { return true })
+		restarted.restart(t)
+		f.blockLinks(func(from, to uint64) bool { return from == 1 || to == 1 || (from != direct.id && to != direct.id) })
+		time.Sleep(20 * time.Second)
+		for _, node := range f.nodes[1:] {
+			f.requireCode(node, f.revokedSecret, wire.Code_CODE_UNAVAILABLE)
+			f.requireCode(node, f.validSecret, wire.Code_CODE_OK)
+		}
+		require.Error(t, streamPrincipal.CheckRevocation())
+
+		direct.isCatalogUnreachable.Store(false)
+		time.Sleep(20 * time.Second)
+		f.requireCode(direct, f.revokedSecret, wire.Code_CODE_UNAUTHENTICATED)
+		require.Nil(t, direct.authenticator.Load().table.suspendedIDs.Load(), "the catalog's log overrides the neighbors")
+	})
+}
+
 func TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers(t *testing.T) {
 	for _, nodeCount := range []int{3, 30} {
 		synctest.Test(t, func(t *testing.T) {

@@ -59,6 +59,23 @@ func (r *savedRevocation) isRevokedInStorage(id uint64) bool {
 	return !r.hasLeaderLog.Load() && revokedIDs != nil && revokedIDs.Bit(int(id)) == 1
 }
 
+// encodeSuspendedIDs returns TokenSyncResponse.suspended_ids. A restart keeps the revoked IDs, but not their entries.
+func (r *savedRevocation) encodeSuspendedIDs() []byte {
+	ids := new(big.Int).Set(loadBitSet(&r.table.suspendedIDs))
+	if !r.hasLeaderLog.Load() {
+		ids.Or(ids, loadBitSet(&r.revokedIDs))
+	}
+	_, loggedIDs := r.table.copyRevocations()
+	return ids.AndNot(ids, loggedIDs).Bytes()
+}
+
+// adoptSuspendedIDs suspends the tokens of a neighbor's encodeSuspendedIDs, except those that this node has saved as revoked.
+func (r *savedRevocation) adoptSuspendedIDs(encoded []byte) {
+	if ids := new(big.Int).SetBytes(encoded); ids.AndNot(ids, loadBitSet(&r.revokedIDs)).Sign() != 0 {
+		r.table.suspendTokens(ids)
+	}
+}
+
 // isUnsaved reports whether storage must change. Only the log of the catalog's leader lowers the saved number.
 func (r *savedRevocation) isUnsaved() bool {
 	hasLeaderLog, saved := r.hasLeaderLog.Load(), r.sequence.Load()

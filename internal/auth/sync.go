@@ -114,6 +114,7 @@ func (r *replicator) pullLog(ctx context.Context, neighbor *wire.Node) (isLoaded
 		if err != nil {
 			return false, err
 		}
+		r.revocation.adoptSuspendedIDs(response.SuspendedIds)
 		if r.table.countEntries() >= response.EntryCount {
 			return response.IsLoaded, nil
 		}
@@ -153,6 +154,7 @@ func (r *replicator) handleSync(ctx context.Context, value []byte) *wire.Respons
 	// The flag is read first, so that the count covers the log that was loaded.
 	response := &wire.TokenSyncResponse{IsLoaded: r.table.isLoaded.Load(), EntryCount: r.table.countEntries()}
 	response.Entries = r.table.listItems(request.EntryCount, syncPageLength)
+	response.SuspendedIds = r.revocation.encodeSuspendedIDs()
 	if sequence := request.RevocationSequence; sequence != 0 && sequence <= response.EntryCount {
 		response.ConfirmedNodeIds = r.collectConfirmations(ctx, sequence, request.ForwardTo)
 	}

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -58,6 +59,8 @@ type table struct {
 	isLoaded atomic.Bool
 	// isIsolated suspends every token while no revocation can reach the node.
 	isIsolated atomic.Bool
+	// suspendedIDs is nil, or an immutable bit set of the tokens that neighbors have reported as revoked without sending that entry.
+	suspendedIDs atomic.Pointer[big.Int]
 	// revokedIDs has a bit for each revoked token.
 	revokedIDs big.Int
 	// lastRevocation is the sequence number of the last entry that revokes a token, or 0.
@@ -94,7 +97,7 @@ func (t *table) findByID(id uint64) *Principal {
 	}
 	entry := &t.entries[id-1]
 	if entry.principal == nil {
-		entry.principal = &Principal{token: token, isNodeIsolated: &t.isIsolated}
+		entry.principal = &Principal{token: token, isNodeIsolated: &t.isIsolated, suspendedIDs: &t.suspendedIDs}
 		entry.principal.revocationSequence.Store(entry.revocationSequence)
 	}
 	return entry.principal
@@ -125,6 +128,18 @@ func (t *table) copyRevocations() (sequence uint64, revokedIDs *big.Int) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.lastRevocation.Load(), new(big.Int).Set(&t.revokedIDs)
+}
+
+// suspendTokens adds the bit set ids to suspendedIDs.
+func (t *table) suspendTokens(ids *big.Int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.suspendedIDs.Store(new(big.Int).Or(ids, loadBitSet(&t.suspendedIDs)))
+}
+
+// loadBitSet returns the empty set for nil.
+func loadBitSet(pointer *atomic.Pointer[big.Int]) *big.Int {
+	return cmp.Or(pointer.Load(), new(big.Int))
 }
 
 func (t *table) countActive(owner tokenOwner) int {

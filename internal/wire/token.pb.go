@@ -577,8 +577,10 @@ type TokenSyncResponse struct {
 	IsLoaded bool `protobuf:"varint,3,opt,name=is_loaded,json=isLoaded,proto3" json:"is_loaded,omitempty"`
 	// The nodes that refuse the revoked token, and will after a restart.
 	ConfirmedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=confirmed_node_ids,json=confirmedNodeIds,proto3" json:"confirmed_node_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A big-endian bit set of the tokens that are known to be revoked, but not by the receiver's copy of the log.
+	SuspendedIds  []byte `protobuf:"bytes,5,opt,name=suspended_ids,json=suspendedIds,proto3" json:"suspended_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenSyncResponse) Reset() {
@@ -639,6 +641,13 @@ func (x *TokenSyncResponse) GetConfirmedNodeIds() []uint64 {
 	return nil
 }
 
+func (x *TokenSyncResponse) GetSuspendedIds() []byte {
+	if x != nil {
+		return x.SuspendedIds
+	}
+	return nil
+}
+
 var File_internal_wire_token_proto protoreflect.FileDescriptor
 
 const file_internal_wire_token_proto_rawDesc = "" +
@@ -677,13 +686,14 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12/\n" +
 	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\x12;\n" +
 	"\n" +
-	"forward_to\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.NodeR\tforwardTo\"\xb7\x01\n" +
+	"forward_to\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.NodeR\tforwardTo\"\xdc\x01\n" +
 	"\x11TokenSyncResponse\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x126\n" +
 	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12\x1b\n" +
 	"\tis_loaded\x18\x03 \x01(\bR\bisLoaded\x12,\n" +
-	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds*\xa3\x01\n" +
+	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds\x12#\n" +
+	"\rsuspended_ids\x18\x05 \x01(\fR\fsuspendedIds*\xa3\x01\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10TOKEN_ROLE_ADMIN\x10\x01\x12\x19\n" +
