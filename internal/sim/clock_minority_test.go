@@ -99,7 +99,7 @@ func TestClockThatOnlyItsOwnNodeVerifiedMovesNoTimestamp(t *testing.T) {
 		wrong.SetClockOffset(time.Hour)
 		wrong.Kill()
 		wrong.Start()
-		c.Sleep(3 * time.Second)
+		c.Sleep(8 * time.Second)
 		wrong.SetClockOffset(0)
 		c.Sleep(2 * time.Second)
 		c.HealNetwork()

@@ -83,6 +83,6 @@ func TestLostReleaseDoesNotLeaveAShardWithoutALeader(t *testing.T) {
 		leader.SetClockOffset(time.Minute)
 		c.Sleep(2 * time.Second)
 		c.visitCrossingLinks([]*Node{leader}, func(out, _ *Link) { out.BulkDelay, out.lastArrival = 0, 0 })
-		c.WaitUntil("a successor takes a put", func() bool { return client.Write(tenant, "key", Write{}).IsServed() })
+		require.True(c, isWritableWithin(client, tenant, "key", 10*time.Second), "no successor takes a put")
 	})
 }

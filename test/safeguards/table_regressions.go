@@ -22,7 +22,7 @@ var regressionSafeguards = []safeguard{
 		edits: []edit{{"internal/connlimit/limiter.go", "&l.classes[Unauthenticated]; state.OpenCount == state.Limit", "&l.classes[Unauthenticated]; false"}},
 	},
 	{
-		name: "fix-lost-release", guard: inSimulation("TestLostReleaseDoesNotLeaveAShardWithoutALeader"), expected: `expected within .* a successor takes a put`,
+		name: "fix-lost-release", guard: inSimulation("TestLostReleaseDoesNotLeaveAShardWithoutALeader"), expected: `no successor takes a put`,
 		edits: []edit{
 			{"internal/consensus/election.go", "m.binding.ledTerm != 0 && m.binding.ledTerm >= e.leaderTerm", "false"},
 			{"internal/consensus/election.go", "m.now() >= e.nextInquiryAt && m.binding.isBound()", "false"},
