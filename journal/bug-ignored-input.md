@@ -12,4 +12,4 @@ Found by an independent model that tested the clients.
 
 **Cost.** One search of the body for `null`, and a second parse if it has those letters.
 
-**Not fixable.** gRPC's `Put` and `WriteBatch` store an unset value as 0 bytes. Released stubs encode an empty value and an unset one as the same bytes, so refusing one would refuse the other.
+**gRPC.** `Put` and `WriteBatch` also stored an unset value as 0 bytes. Released stubs encode an empty value and an unset one as the same bytes, so [that fix](bug-grpc-unset-value.md) refuses both from them.

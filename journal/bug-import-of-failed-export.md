@@ -4,7 +4,7 @@ A known limit: an export that failed at its start, or was truncated to nothing, 
 
 **Cause.** An empty export has no record that could carry a marker.
 
-**Fix.** `import` refuses an input without records unless it gets `--allow-empty`. A file without markers, and one with a line removed and another added, are still accepted, because edited files are valid input.
+**Fix.** `import` refuses an input without records unless it gets `--allow-empty`. A file without markers is still accepted, because edited files are valid input. A replaced line has [a check of its own](bug-import-of-replaced-line.md).
 
 **Test.** `TestImportRefusesEmptyInput`.
 

@@ -10,7 +10,7 @@ The manual stated this limit. An independent model that ran stress tests showed 
 
 **Tests.** `TestEveryInterfaceNamesTheUnconfirmedNodes` and `TestRevocationReachesNodeThatIsCutOffFromTheCatalog`. Both had required success.
 
-**What remains.** A node that no message reaches accepts the token until one does, or until it is stopped. It cannot tell its isolation from an outage of the catalog, during which known tokens must keep working.
+**What remains.** A single isolated node [refuses all tokens](bug-isolated-node-accepts-revoked-token.md). A group of nodes accepts the token until a message reaches it, or until it is stopped. It cannot tell its isolation from an outage of the catalog, during which known tokens must keep working.
 A maximum age of its copy of the tokens would turn each long outage of the catalog into an outage of every tenant, and of the monitoring.
 
 **Cost.** The command fails while any node is down.

@@ -1,0 +1,89 @@
+# Verdicts on the problems known at commit `457dfda`
+
+Entries 1 to 32 are from the journal, the manual's limits and the Git history. Entries 33 to 43 are leads, which independent models had seen once or only read.
+An entry with several problems has a row for each. A model compiled the table from the journal and the code, and ran none of the tests.
+
+A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not examined" means that no run is recorded and that reading did not settle it.
+
+| | Problem | Verdict | Test, argument or attempts |
+| --- | --- | --- | --- |
+| 1 | A cluster of one or two nodes serves an old copy of its disk | [Fixed](bug-sole-voter-serves-old-disk.md) | `TestSoleVoterRefusesOlderDisk` |
+| | The same after a reboot | Impossible | The boot memory is gone and the shard has no other replica, so the node's state is that of one that was stopped at the copy's time |
+| | The original of a moved one-node cluster serves alone after the cluster has grown | Open | Without `--join` it knows no peer. [A cluster of two](bug-moved-original-serves-in-a-pair.md) is fixed. Marked: `TestOriginalOfAMovedNodeDoesNotServeAlone` |
+| 2 | An idle shard answers a read that it has refused as below the watermark | [Fixed](bug-refused-read-is-answered-later.md) | `TestRefusedReadIsNeverAnsweredLater` |
+| 3 | One simulated write was stamped an hour ahead | [Fixed](bug-brief-clock-error-reaches-timestamps.md) | `TestRequestFarAheadOfTheClusterTimeIsRefused`, `TestClockSeeds`. They cover every known cause. The seed is lost, so that run cannot be repeated |
+| | Timestamps lead by 2.2 and 5.7 s after slow links | [Fixed](cluster-time.md#the-lead-of-57-s) | `TestSlowLinkMovesNoTimestampBeyondTheBound`, `TestSuccessiveFloorsDoNotAddUpRoundTrips`. Neither uses real processes |
+| 4 | A brief error of most clocks reaches the timestamps if a node starts meanwhile | [Fixed](bug-brief-clock-error-reaches-timestamps.md) | `TestBriefErrorOfMostClocksIsIgnoredWhateverCameBefore`, `TestSlowNodeContestsTheClockOfStartedNodes` |
+| | An error of most clocks for over 64 s, or of all nodes that start, reaches the timestamps, which then stay ahead | [Impossible](bug-brief-clock-error-reaches-timestamps.md#what-no-node-can-detect) | The nodes see the same as after a correction or a downtime, and timestamps cannot go back. That a lead lasts ten times its size is [a choice](cluster-time.md) |
+| 5 | A rebuild creates a shard empty although its plan named a survivor | [Fixed](bug-erased-survivor.md) | `TestRebuildUsesTheKeysOfAMissedSplit`, `TestRebuildRefusesAPlanThatHasBecomeWorse` |
+| | Two rebuilds run at once | [Fixed](bug-concurrent-declarations.md) | `TestOnlyOneOfTwoConcurrentRebuildsRuns` |
+| | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
+| | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](bug-live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
+| 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](bug-export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |
+| | So is a scan with `since` | [Open](bug-scan-since-after-rollback.md) | It needs a new field that every consumer stores. Three other options were rejected by reasoning. Marked: `TestScanSinceDetectsARollback` |
+| 7 | `import` accepts an export that was cut to nothing | [Fixed](bug-import-of-failed-export.md) | `TestImportRefusesEmptyInput` |
+| | It accepts one with a line missing and another added | [Fixed](bug-import-of-replaced-line.md) | `TestReplacedRecordIsRefused` |
+| | It accepts a cut file without markers | [Impossible](bug-import-of-replaced-line.md) | Its bytes are those of a complete, shorter file |
+| 8 | A repeat with another condition reports success | [Fixed](bug-repeat-with-another-condition.md) | `TestRepeatSucceedsOnlyIfItsConditionHeld` |
+| | A repeat by name writes to a re-created tenant | [Open](bug-repeat-after-deletion.md) | Without `tenant_id`, it has the bytes of the new tenant's first write. With it, the repeat is fixed. Marked: `TestRepeatByNameDoesNotWriteToARecreatedTenant` |
+| | gRPC stores an unset value as empty | [Fixed](bug-grpc-unset-value.md) | `TestGRPC`, case `bad_input` |
+| 9 | A current read is stale if the monotonic clock freezes | [Fixed](bug-stale-read-after-frozen-clock.md) | `TestLeaderWithAFrozenClockServesNoStaleReadByDefault`. A caller can still ask for `consistency=lease` |
+| 10 | A deposed controller gives an outdated status and shard list | [Fixed](bug-deposed-controller-status.md) | `TestDeposedControllerGivesNoStatusOrShardList` |
+| | Under load on 252 and 600 machines, the status briefly counted shards as unavailable | Open, not examined | The status now [asks the nodes](bug-status-after-emptied-node.md). No run of that size has followed |
+| 11 | A stale cached name fails a request to the successor | [Fixed](bug-stale-name.md) | `TestStaleNameReachesTheSuccessorWithoutTheCatalog`, `TestUnavailablePredecessorsDoNotBlockManyNames` |
+| 12 | Two wrong clocks give `overloaded` | [Fixed](bug-wrong-clocks-reported-as-overload.md) | `TestTwoWrongClocksAreNotReportedAsOverload` |
+| 13 | Shards wait with one node missing and another rebooted | [Impossible](restart-recovery.md) | If the rebooted disk is an old copy, only the missing node has an acknowledged write, and neither running node can tell. `TestDiskLossDuringARebootIsDeclaredAndRepaired` has the operator's step |
+| | Shards wait with one disk hung and another node rebooted | Open | No attempt is recorded. Marked: `TestRebootedNodeServesBesideAPeerWhoseDiskHangs` |
+| 14 | A shard does not split while a member is down | [Fixed](bug-split-waits-for-a-member-that-is-down.md) | `TestShardSplitsWhileItsFormerLeaderIsDown`, `TestRightHalvesSplitWhileAMemberIsDown` |
+| | A hot shard does not move while a member is down | [Open](placement-hot-ranges.md) | No attempt is recorded, and no marked test |
+| 15 | A range of new keys gains load faster than its shards spread | Open | The [attempts](placement-hot-ranges.md) precede `457dfda`. No marked test |
+| | A degraded node hands its leaderships to saturated peers | Refuted | `457dfda` keeps them while the peers refuse requests, unless the node adds over half a second: `TestSlowNodeKeepsItsLeadershipsBesideAPeerThatRefusesRequests` |
+| 16 | A shard has no leader after a lost release | [Fixed](bug-lost-release-of-a-destroyed-leader.md) | The script `internal/consensus/testdata/lost_release` |
+| 17 | Merges abort without end on slow disks | [Fixed](bug-merges-abort-with-slow-flushes.md) | `TestMergeCompletesWhenEveryFlushIsSlow` |
+| 18 | A split once waited 61 s beside an isolated node | [Open](bug-split-waits-for-a-member-that-is-down.md) | Not reproduced, so no marked test. It fits the fixed cause of entry 14. `TestShardSplitsBesideAnIsolatedLearner` refutes the earlier guess |
+| 19 | 4,000 shards restart slowly on starved cores | Open | No attempt is recorded, and no marked test |
+| 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
+| | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded, and no marked test. A full node now [frees its space](bug-full-node-refuses-snapshots.md), but a [log backlog](bug-log-backlog-exhausts-reserve.md) can exhaust it |
+| | A Raft snapshot pins all value files | Open | No attempt is recorded, and no marked test. The cleaner does not fill the disk meanwhile: `TestCleanerDoesNotFillTheDiskWhileAReaderPinsItsVictims` |
+| 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
+| | Large batches of Go clients never finish under contention for memory | Open, not examined | [That load](memory-limit.md) was not run again |
+| 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds`. A leader that needs over 10 s for every answer still stops it |
+| 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
+| 24 | Two returning volumes hide a shard's replicas | [Open](bug-volumes-hide-replicas.md) | Balancing no longer causes it, but repairs must use such nodes. Marked: `TestShardServesAfterTwoVolumesHideItsReplicas` |
+| | A delayed registration retires a rejoined node | [Fixed](bug-delayed-registration.md) | `TestDelayedRegistrationDoesNotDisplaceTheRejoinedNode` |
+| 25 | A node that restarts beside outdated token logs refuses every token | [Fixed](bug-outdated-token-log-refuses-all.md) | `TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens` |
+| 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
+| | So do handshakes with a valid token | [Open](bug-handshake-flood.md) | They have no limit. The test of that flood failed with its original deadlines, and keeps the longer ones. No marked test |
+| 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
+| | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
+| | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
+| 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
+| 29 | The token log grows without a bound | Open | No attempt is recorded. Marked: `TestRevokedTokensLeaveTheLog` |
+| | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
+| | So do the results of a token's loop of snapshots | [Fixed](bug-snapshot-result-growth.md) | `TestTokenLoopOfSnapshotsStoresBoundedResults` |
+| 30 | A token detects an earlier tenant of its name | [Fixed](bug-token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
+| 31 | A failed write of the manifest panics | [Fixed](bug-disk-error-panics.md) | `TestAbortPrecedesPebblesPanic` |
+| 32 | Nodes together exceed a rate limit when load starts | [Open](bug-rate-limit-overshoot.md) | Two designs, neither built. Marked: `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` |
+| | A key group exceeds its size limit | [Open](bug-key-group-overshoot.md) | Two designs, neither built. Marked: `TestKeyGroupStaysWithinItsSizeLimit` |
+| 33 | Two concurrent `declare-lost` commands both succeed | [Fixed](bug-concurrent-declarations.md) | `TestDeclarationDoesNotCountTheNodeOfAReservedOne`, `TestReservationSurvivesARestart`. Neither has an asymmetric partition |
+| | A retired node receives a replica of a shard with three | [Fixed](bug-retired-node-received-replicas.md) | `TestLeavingNodeReceivesNoReplica`, on nine nodes |
+| | A clone of all disks takes over a secured or larger cluster | Open, not examined | [The fix](bug-copy-takes-over-address.md) applies to any cluster, but `TestCloneOfAllNodesLeavesTheClusterUnchanged` has only three nodes |
+| 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
+| | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
+| | A full node returns, needs Raft snapshots, and has little garbage, all at once | Open, not examined | Each is fixed alone: `TestFullNodeFreesATenantThatWasDeletedInItsAbsence`, `TestCatchUpFitsOnADiskThatIsTwoThirdsFull`, `TestFullDiskReturnsATwentiethOfItsValues` |
+| 35 | A minority of clocks steps backwards for over 64 s | [Fixed](bug-minority-of-wrong-clocks-verified.md) | `TestClockSeeds` draws steps of a minority by minus an hour or 10 s, for 80 s and longer |
+| | A node starts with a wrong wall clock | [Fixed](bug-contested-boot-clock-is-followed.md) | `TestStartedNodesRememberThatTheirClockWasContested`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
+| | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](bug-missed-decommission-blocks-clock.md) |
+| 36 | A follower answers a read that an idle leader refuses | Refuted | By reading: a follower needs the catalog's confirmation from the last 2 s, and a leader refuses by a safe point that is 3 s old. `TestIsolatedFollowerAnswersNoReadBelowTheWatermark` |
+| 37 | A reboot just after a repair adds its learner stops the shard | [Fixed](bug-reboot-during-repair-waits.md) | The script `internal/consensus/testdata/checkpoint_before_learner` |
+| 38 | A node lost 900 leaderships at once while another caught up with 4,000 shards | Open, not examined | Seen once. Backlogs now [have a budget](bug-catch-up-memory.md). Only the slow catch-up has a marked test: `TestNodeWith4000ShardsCatchesUpWithinTwoMinutes` |
+| 39 | A multi-get above the rate limit never succeeds | [Fixed](bug-multi-get-above-rate-limit.md) | `TestMultiGetAboveTheRateLimitContinuesWhileItProgresses` |
+| | A gRPC request above 64 MiB gets no code | [Fixed](bug-transient-failure-codes.md) | `TestOversizedGRPCRequestIsTooLarge` |
+| 40 | `Idempotency-Key` is ignored when a tenant or a snapshot is created | [Fixed](bug-ignored-input.md) | `TestIdempotencyKeyIsRefusedWhereItHasNoEffect` |
+| 41 | The Node.js example [drops a misspelled condition](bug-nodejs-dropped-condition.md), and reads no timestamp from an error | [Fixed](bug-refusal-without-timestamp.md) | `TestNodeJSSessionCarriesTimestamp` |
+| 42 | An `admin` token can put to a tenant ID that has not been issued | Open | By reading, `authorizeRequest` permits it in a hand-made frame of the Go client's protocol. Not run, no attempt, and no marked test |
+| | An `admin` token can shrink a shard below three voters | [Fixed](bug-admin-shard-operations.md) | `TestEveryEndpointWithEveryCredential`, `TestWireProtocolIsClassified` |
+| | A relayed frame of 64 MiB closes the stream between two nodes | Open, not examined | `relayRequest` checks no size. Whether a frame can grow beyond the limit there was not tried |
+| 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
+| | `cluster shards` names a dead node as a leader | Open | By reading, it shows the last known leader, as the manual now says. No attempt, and no marked test |
+| | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Open | By reading, `listNodeEnvironment` removes only credentials. No attempt, and no marked test |
