@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -221,6 +222,17 @@ func (a *Authenticator) readAppliedLog(ctx context.Context) bool {
 
 // HasTokens reports whether the node has read the tokens since its start, and can enforce every revocation that it knew before.
 func (a *Authenticator) HasTokens() bool { return a.table.isLoaded.Load() }
+
+// CheckAcceptsTokens returns why the node refuses all tokens, or nil.
+func (a *Authenticator) CheckAcceptsTokens() error {
+	switch {
+	case !a.HasTokens():
+		return errors.New("the node has not read the tokens from the catalog yet")
+	case a.table.isIsolated.Load():
+		return errors.New("the node reaches no other node, so it refuses all tokens")
+	}
+	return nil
+}
 
 // GetRefreshTime returns when the tokens were last known to be current, or the zero time.
 func (a *Authenticator) GetRefreshTime() time.Time {

@@ -255,12 +255,14 @@ func TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			f.requireCode(isolated, f.revokedSecret, wire.Code_CODE_UNAVAILABLE)
 			require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(streamPrincipal.CheckRevocation()))
+			require.ErrorContains(t, isolated.authenticator.Load().CheckAcceptsTokens(), "reaches no other node")
 			require.Equal(t, []uint64{isolated.id}, f.revokeToken())
 
 			f.catalog.setDown(true)
 			f.blockLinks(func(from, to uint64) bool { return from == isolated.id && to != 2 })
 			time.Sleep(10 * time.Second)
 			for range 60 {
+				require.NoError(t, isolated.authenticator.Load().CheckAcceptsTokens())
 				f.requireCode(isolated, f.revokedSecret, wire.Code_CODE_UNAUTHENTICATED)
 				f.requireCode(isolated, f.validSecret, wire.Code_CODE_OK)
 				time.Sleep(time.Second)

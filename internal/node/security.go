@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -62,10 +61,10 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 	})
 	checkReady := api.CheckReady
 	api.Authenticator, api.CheckReady = p.authenticator, func() error {
-		if err := checkReady(); err != nil || p.authenticator.HasTokens() {
+		if err := checkReady(); err != nil {
 			return err
 		}
-		return errors.New("the node has not read the tokens from the catalog yet")
+		return p.authenticator.CheckAcceptsTokens()
 	}
 	registry.MustRegister(
 		newTimeGauge("driftproof_certificate_expiry_timestamp_seconds", "When the node certificate in use or one of its issuers expires.", p.certificates.GetExpiry),

@@ -184,6 +184,8 @@ func TestIsolatedNodeStopsAcceptingARevokedToken(t *testing.T) {
 	f.revokeUntilConfirmed(id, isolated)
 	f.waitForCode(isolated, revoked, "unavailable")
 	require.Equal(t, "ok", f.probeToken(isolated, f.GetNodeCredentials()))
+	_, readiness := f.sendHTTP(isolated, f.GetNodeCredentials(), "GET /readyz")
+	require.Contains(t, readiness, "refuses all tokens")
 }
 
 func TestNodeRestartedBesideAnOutdatedTokenLogAcceptsValidTokens(t *testing.T) {
