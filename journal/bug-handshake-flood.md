@@ -18,3 +18,4 @@ first-in, first-out alone makes every client behind a shared address time out. A
 
 **Left.** A caller with a valid token can still repeat handshakes without limit. So can the flood of `TestIdleConnectionsBeyondTheDescriptorLimitStopNoService/with_token`,
 which keeps its long deadlines: with the original ones it failed on that machine.
+`TestHandshakesOfOneTokenAreLimited` shows the open bug. No fix was tried: it needs a rate for each token, which is unknown until the handshake has been paid for.

@@ -12,3 +12,6 @@ keys, and learns no other. The timeout of a directory page doubles after a live 
 `TestListOfShardsJoinsItsPagesAcrossAMerge` and `TestFeedPagesAreBoundedInBytes`.
 
 **Cost.** `Connect` makes one round trip for each MiB. A list of shards above 16 MiB is not from one instant. A client of `457dfda` still asks for a single page.
+
+**Left.** A node's complete report and its inventory for a rebuild have no pages. With 8,400 such shards on one node, each has 69 MB.
+`TestReportOfShardsWithLongBoundsFitsAMessage` and `TestInventoryOfShardsWithLongBoundsFitsAMessage` show those sizes. The effect on a running cluster was not tested.

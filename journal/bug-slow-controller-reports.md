@@ -19,3 +19,4 @@ That is kept, because such a gap cannot be told from a pause.
 **Test.** `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds`. The run with starved processes was not repeated.
 
 **Cost.** After an outage of more than 20 s, a node can need 10 s instead of 3 s to reach a new controller. A leader that needs over 10 s for every answer still stops cleanup.
+That is open, and `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` shows it: with 11 s, no safe point arrives in ten minutes.
