@@ -6,7 +6,7 @@ Found by two independent models, which tested the operator's procedures and rest
 
 **Cause.** A replica that had met no leader was ignored after 10 s, so that a shard without a majority would not keep its nodes unready. A node cannot tell that case from its own isolation.
 
-**Fix.** The exception is gone: every voter needs its leader's confirmation. Readiness still never returns to false, because a load balancer would otherwise drop all nodes of an unavailable shard.
+**Fix.** The exception is gone: every voter needs its leader's confirmation. A shard that loses its leader later does not end the readiness, because a load balancer would otherwise drop all nodes of an unavailable shard.
 
 **Tests.** `TestRebootedNodeIsNotReadyWhileItMissesAPeer`.
 

@@ -44,16 +44,17 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 19 | 4,000 shards restart slowly on starved cores | Open | No attempt is recorded, and no marked test |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
 | | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded, and no marked test. A full node now [frees its space](bug-full-node-refuses-snapshots.md), but a [log backlog](bug-log-backlog-exhausts-reserve.md) can exhaust it |
-| | A Raft snapshot pins all value files | Open | No attempt is recorded. `TestExportPinsOnlyTheValueFilesOfItsShard` shows it. The cleaner does not fill the disk meanwhile: `TestCleanerDoesNotFillTheDiskWhileAReaderPinsItsVictims` |
+| | A Raft snapshot pins all value files | Open | No attempt is recorded. Marked: `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
 | | Large batches of Go clients never finish under contention for memory | Open, not examined | [That load](memory-limit.md) was not run again |
-| 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds`. A leader that needs over 10 s for every answer still stops it: `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
+| 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
+| | It stops if every answer takes over 10 s | [Open](bug-slow-controller-reports.md) | A longer timeout would delay a node's return after an outage of the catalog. Marked: `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
 | 24 | Two returning volumes hide a shard's replicas | [Open](bug-volumes-hide-replicas.md) | Balancing no longer causes it, but repairs must use such nodes. Marked: `TestShardServesAfterTwoVolumesHideItsReplicas` |
 | | A delayed registration retires a rejoined node | [Fixed](bug-delayed-registration.md) | `TestDelayedRegistrationDoesNotDisplaceTheRejoinedNode` |
 | 25 | A node that restarts beside outdated token logs refuses every token | [Fixed](bug-outdated-token-log-refuses-all.md) | `TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens` |
 | 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
-| | So do handshakes with a valid token | [Open](bug-handshake-flood.md) | They have no limit. The test of that flood failed with its original deadlines, and keeps the longer ones. `TestHandshakesOfOneTokenAreLimited` shows it |
+| | So do handshakes with a valid token | [Open](bug-handshake-flood.md) | They have no limit. The test of that flood failed with its original deadlines, and keeps the longer ones. Marked: `TestHandshakesOfOneTokenAreLimited` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
