@@ -31,3 +31,13 @@ Seed 922 of the black-box test passed with the restored check, on 5 nodes with `
 | `8298225` | net/http no longer repeats a test's request | As strict. A hidden repeat made the record wrong: it could report a refusal for an applied write |
 | `e0baf20` | A row removes two checks of a contradicted clock | **Weaker.** The tests of contradicted clocks passed without the first check. It has a test now, and each check has a row of its own |
 | `0d98265`, `cbe386b`, `c3f183c` | The token test waits for the valid token, and has a second node | A lone node now refuses all tokens and is not ready, so the old form cannot hold. The revoked token is tried throughout the wait, and again while only one node runs |
+
+## Later changes
+
+An independent model read every change of an existing test from `e0baf20` to `eebb4e8`. It found the replacements for `e4dfac8`, `8c3cadc`, `dfc29c0` and `2c901e5` as strict, and three tests weaker:
+
+| Test | What it had lost | Restored as |
+| --- | --- | --- |
+| The tests of an isolated node and of an outdated token log | A limit of 10 s, on real processes | The same limit on a virtual clock |
+| `TestRevocationReachesNodeThatIsCutOffFromTheCatalog` | It accepted any error during the isolation | Only success or `unavailable` |
+| `TestSmallCallDoesNotWaitBehindLargeOnesThatWaitForMemory` | The wait for the whole budget | A second case, with three tenants |

@@ -204,9 +204,11 @@ func TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens(t *testing.T) 
 			for range 2 { // The outdated log must not replace the saved revocations.
 				restarted.restart(t)
 				f.blockLinks(func(from, _ uint64) bool { return from == 1 })
-				time.Sleep(time.Minute)
-				f.requireCode(restarted, f.revokedSecret, wire.Code_CODE_UNAVAILABLE)
-				f.requireCode(restarted, f.validSecret, expected)
+				for _, delay := range []time.Duration{10 * time.Second, time.Minute} {
+					time.Sleep(delay)
+					f.requireCode(restarted, f.revokedSecret, wire.Code_CODE_UNAVAILABLE)
+					f.requireCode(restarted, f.validSecret, expected)
+				}
 			}
 			f.isBlocked.Store(nil)
 			time.Sleep(time.Minute)

@@ -138,12 +138,12 @@ func TestLargePutLeavesASilentNodeWithinTwoSeconds(t *testing.T) {
 	})
 }
 
-// startExhaustedPool returns a pool on whose node tenant 1 holds all the memory that it can, with puts that get no answer.
-func startExhaustedPool(t *testing.T) *Pool {
+// startExhaustedPool returns a pool on whose node the holders, which are tenant IDs, take all the memory that they can, with puts that get no answer.
+func startExhaustedPool(t *testing.T, holders ...uint64) *Pool {
 	held := make(chan heldRequest, 64)
 	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		for _, request := range requests {
-			if request.TenantId == 1 {
+			if slices.Contains(holders, request.TenantId) {
 				held <- heldRequest{request, respond}
 			} else {
 				respond(&wire.Response{Id: request.Id})
@@ -157,9 +157,9 @@ func startExhaustedPool(t *testing.T) *Pool {
 			put.respond(&wire.Response{Id: put.request.Id})
 		}
 	})
-	for range 4 {
+	for _, tenant := range slices.Repeat(holders, 4) {
 		put := newPut(make([]byte, 1<<20))
-		put.TenantId = 1
+		put.TenantId = tenant
 		startCall(t.Context(), holder, linkAddress, put)
 	}
 	time.Sleep(2 * wire.DefaultTimeout)
@@ -168,22 +168,26 @@ func startExhaustedPool(t *testing.T) *Pool {
 }
 
 func TestSmallCallDoesNotWaitBehindLargeOnesThatWaitForMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := startExhaustedPool(t)
-		require.NoError(t, callWithRetry(t, pool, nil))
-		waiting := newPut(make([]byte, 1<<20))
-		waiting.TenantId = 1
-		startCall(t.Context(), pool, linkAddress, waiting)
-		synctest.Wait()
-		start := time.Now()
-		require.NoError(t, callWithRetry(t, pool, nil))
-		require.Less(t, time.Since(start), time.Second)
-	})
+	// Tenant 1 waits for its own share, and then for the whole budget.
+	for _, holders := range [][]uint64{{1}, {2, 3, 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := startExhaustedPool(t, holders...)
+			require.NoError(t, callWithRetry(t, pool, nil))
+			waiting := newPut(make([]byte, 1<<20))
+			waiting.TenantId = 1
+			result := startCall(t.Context(), pool, linkAddress, waiting)
+			synctest.Wait()
+			start := time.Now()
+			require.NoError(t, callWithRetry(t, pool, nil))
+			require.Less(t, time.Since(start), time.Second)
+			require.Empty(t, result, "the large put does not wait")
+		})
+	}
 }
 
 func TestOneTenantCannotHoldAllMemoryForLargeRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		response, err := startExhaustedPool(t).Call(t.Context(), linkAddress, newPut(make([]byte, 1<<20)))
+		response, err := startExhaustedPool(t, 1).Call(t.Context(), linkAddress, newPut(make([]byte, 1<<20)))
 		require.NoError(t, err)
 		require.NoError(t, response.Err())
 	})

@@ -40,9 +40,9 @@ func TestOriginalOfAMovedNodeIsRefusedInAClusterOfTwo(t *testing.T) {
 	require.NoError(t, moved.PowerOff())
 	require.NoError(t, peer.Restart())
 	require.Eventually(t, func() bool {
-		_, err := peer.ReadMetric(f.ctx, "go_goroutines")
+		_, err := peer.GetStatus(f.ctx)
 		return err == nil
-	}, testTimeout, pollInterval, "the peer listens")
+	}, testTimeout, pollInterval, "the peer serves")
 
 	// The original's machine has not rebooted, so its sole voters would serve at once.
 	require.NoError(t, os.WriteFile(bootPath, originalBootMemory, 0o600))

@@ -134,7 +134,7 @@ func TestRevocationReachesNodeThatIsCutOffFromTheCatalog(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.ErrorContains(t, err, isolated.Address)
 	replacement, _ := f.createToken(client.RoleMonitor, "")
-	require.NotEqual(t, unauthenticated, f.probeToken(isolated, credentials), "no message can reach the node")
+	require.Contains(t, []string{"ok", "unavailable"}, f.probeToken(isolated, credentials), "no message can reach the node")
 
 	f.blockPeers(isolated, catalogNodes...)
 	f.waitForCode(isolated, credentials, unauthenticated)

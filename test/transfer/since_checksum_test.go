@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -63,6 +64,10 @@ func TestScanSinceDetectsARollback(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first", string(restored.Value))
 	page, err := tenant.ScanPage(ctx, client.ScanQuery{Since: since})
+	for errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrClockSkew) || errors.Is(err, client.ErrFutureTimestamp) {
+		page, err = tenant.ScanPage(ctx, client.ScanQuery{Since: since})
+	}
+	require.NoError(t, ctx.Err())
 	require.NotErrorIs(t, err, client.ErrUnavailable)
 	require.True(knownissue.ExpectFailure(t), err != nil || len(page.Items) > 0, "the scan reports no change")
 }
