@@ -87,4 +87,4 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A relayed frame of 64 MiB closes the stream between two nodes | Open, not examined | `relayRequest` checks no size. Whether a frame can grow beyond the limit there was not tried |
 | 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
 | | `cluster shards` names a dead node as a leader | Open | By reading, it shows the last known leader, as the manual now says. No attempt, and no marked test |
-| | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Open | By reading, `listNodeEnvironment` removes only credentials. No attempt, and no marked test |
+| | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |

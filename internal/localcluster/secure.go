@@ -23,7 +23,7 @@ type SecurityFiles struct {
 	AdminTokenFile string
 }
 
-var credentialVariablePattern = regexp.MustCompile(`^DRIFTPROOF_(CA_FILE|TOKEN|TOKEN_FILE|CERT_DIR)=`)
+var credentialVariablePattern = regexp.MustCompile(`^DRIFTPROOF_(CA_FILE|TOKEN|TOKEN_FILE|CERT_DIR|NODE_CERT_DIR)=`)
 
 // listNodeEnvironment omits the credentials that the user has set for some other cluster.
 func listNodeEnvironment() []string {
