@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -130,12 +131,15 @@ func TestStepToAnOutdatedMeasurementIsNotVerified(t *testing.T) {
 func TestTwoIsolatedNodesNeverVerifyEachOther(t *testing.T) {
 	for _, zoneCount := range []int{1, 2, 3, 600} {
 		for _, nodeCount := range []int{6, 9, 600} {
-			c := newTestCluster(nodeCount, zoneCount)
-			for _, node := range c.nodes[:2] {
-				node.wallOffset, node.partition = time.Hour, 1
-			}
-			c.run(10 * time.Second)
-			require.Equal(t, []int{0, 1}, c.listUnverified(), "%d nodes in %d zones", nodeCount, zoneCount)
+			t.Run(fmt.Sprintf("%d nodes in %d zones", nodeCount, zoneCount), func(t *testing.T) {
+				t.Parallel()
+				c := newTestCluster(nodeCount, zoneCount)
+				for _, node := range c.nodes[:2] {
+					node.wallOffset, node.partition = time.Hour, 1
+				}
+				c.run(10 * time.Second)
+				require.Equal(t, []int{0, 1}, c.listUnverified())
+			})
 		}
 	}
 }
