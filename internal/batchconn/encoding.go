@@ -15,6 +15,8 @@ const (
 	maxBatchBytes = 256 << 10
 	// maxRequestFields is above the step count of the catalog's largest transaction.
 	maxRequestFields = 1 << 16
+	// maxSentBytes and maxSentSteps bound a call. They leave room for its batch's header, and for its ID and other scalar fields.
+	maxSentBytes, maxSentSteps = wire.MaxMessageBytes - 64, maxRequestFields - 256
 	// maxDecodedRequests is how many requests of a frame are decoded and submitted at once.
 	maxDecodedRequests = 256
 	// requestsField is the number of RequestBatch.requests.

@@ -67,8 +67,12 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
 		return p.callLocal(ctx, request)
 	}
-	// The other half of maxBatchBytes covers the fields that MeasurePayload omits.
-	key := connectionKey{address: address, isLarge: request.MeasurePayload() > maxBatchBytes/2}
+	size := request.SizeVT()
+	if size > maxSentBytes || len(request.Steps) > maxSentSteps { // The node would end the stream, with the other calls on it.
+		return wire.Refusef(wire.Code_CODE_TOO_LARGE,
+			"the request has %d bytes and %d steps; the limits are %d and %d", size, len(request.Steps), maxSentBytes, maxSentSteps), nil
+	}
+	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2}
 	target := (*p.connections.Load())[key]
 	if target == nil {
 		if target = p.addConnection(key); target == nil {
