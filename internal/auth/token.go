@@ -42,8 +42,8 @@ func ValidateSecret(secret string) error {
 	return nil
 }
 
-// secretPattern also matches a secret that an error has truncated.
-var secretPattern = regexp.MustCompile(secretPrefix + "[A-Z2-7]{8,}")
+// secretPattern also matches a secret that an error has truncated, that is percent-encoded as in a path, or whose case has changed as in a header's name.
+var secretPattern = regexp.MustCompile(`(?i)(d|%64)(p|%70)(1|%31)(_|%5F)([A-Z2-7]|%[3-5][0-9A-F]){8,}`)
 
 // RedactSecrets replaces each token in text, which may quote any input.
 func RedactSecrets(text string) string {

@@ -3,15 +3,18 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"path"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	reflectionalphapb "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
@@ -61,14 +64,20 @@ func findMethodAccess(method string) auth.Access {
 func NewAuthOptions(authenticator *auth.Authenticator) []grpc.ServerOption {
 	guard := grpcGuard{authenticator}
 	return []grpc.ServerOption{
-		grpc.InTapHandle(checkNodeProtocol), grpc.ChainUnaryInterceptor(guard.serveUnary), grpc.ChainStreamInterceptor(guard.serveStream),
+		grpc.InTapHandle(checkMethod), grpc.ChainUnaryInterceptor(guard.serveUnary), grpc.ChainStreamInterceptor(guard.serveStream),
 	}
 }
 
-// checkNodeProtocol runs before any message is decoded, which an interceptor does not. It must not block.
-func checkNodeProtocol(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if findMethodAccess(info.FullMethodName) == auth.AccessNode && !certs.IsNode(getTLSState(ctx)) {
+// checkMethod runs before any message is decoded, which an interceptor does not. It must not block.
+func checkMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
+	access := findMethodAccess(info.FullMethodName)
+	if access == auth.AccessNode && !certs.IsNode(getTLSState(ctx)) {
 		return nil, convertToGRPCError(auth.ErrNodeOnly)
+	}
+	if access == auth.AccessAdmin { // The method may be unknown, and gRPC's own error would quote it.
+		if redacted := auth.RedactSecrets(fmt.Sprintf("%.256s", info.FullMethodName)); redacted != info.FullMethodName {
+			return nil, status.Errorf(codes.Unimplemented, "unknown method %q", redacted)
+		}
 	}
 	return ctx, nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/auth"
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -32,7 +34,7 @@ func (s *healthService) getStatus(service string) healthpb.HealthCheckResponse_S
 func (s *healthService) Check(_ context.Context, request *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	current := s.getStatus(request.Service)
 	if current == healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
-		return nil, status.Errorf(codes.NotFound, "unknown service %.64q", request.Service)
+		return nil, status.Error(codes.NotFound, auth.RedactSecrets(fmt.Sprintf("unknown service %.64q", request.Service)))
 	}
 	return &healthpb.HealthCheckResponse{Status: current}, nil
 }
