@@ -70,6 +70,7 @@ type Authenticator struct {
 	// appendLock keeps this node's changes from competing for one sequence number.
 	appendLock     *semaphore.Weighted
 	controlLimiter controlLimiter
+	issuedTenants  issuedTenants
 }
 
 // refresh is one read of the log, shared by all requests that wait for it.
@@ -83,6 +84,7 @@ type refresh struct {
 func NewAuthenticator(config Config) *Authenticator {
 	a := &Authenticator{config: config, table: newTable(), refreshRequests: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
 	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
+	a.issuedTenants.config = &a.config
 	a.revocation = &savedRevocation{table: a.table, storage: config.Storage}
 	a.replicator = &replicator{table: a.table, peers: config.Peers, revocation: a.revocation}
 	if config.Storage != nil {

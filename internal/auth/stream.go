@@ -38,7 +38,7 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 		respond = g.view.filterRoutes(respond)
 	}
 	revocation, permitted := g.principal.CheckRevocation(), requests[:0]
-	var reads []*wire.Request
+	var reads, uncheckedWrites []*wire.Request
 	for index, request := range requests {
 		err := revocation
 		if err == nil {
@@ -62,12 +62,17 @@ func (g *guard) submitRequests(requests []*wire.Request, respond func(*wire.Resp
 			}
 		case g.principal.token != nil && router.IsReadOnly(request):
 			reads = append(slices.Grow(reads, len(requests)-index), request)
+		case g.needsTenantCheck(request):
+			uncheckedWrites = append(uncheckedWrites, request)
 		default:
 			permitted = append(permitted, request)
 		}
 	}
 	if len(permitted) > 0 {
 		g.submit(permitted, respond)
+	}
+	if len(uncheckedWrites) > 0 {
+		go g.submitCheckedWrites(uncheckedWrites, respond)
 	}
 	if len(reads) > 0 {
 		g.submit(reads, g.reauthorizeResponses(respond))

@@ -10,7 +10,7 @@ import (
 
 // The catalog's keys. An ID is 8 big-endian bytes. Each comment gives the suffix and the value.
 const (
-	rootKey      = "root"                       // wire.CatalogRoot
+	rootKey      = keyspace.CatalogRootKey      // wire.CatalogRoot
 	safePointKey = keyspace.SafePointKey        // wire.SafePoint
 	samplesKey   = keyspace.RetentionSamplesKey // wire.RetentionSamples
 	settingsKey  = "settings"                   // wire.Settings

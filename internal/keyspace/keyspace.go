@@ -120,6 +120,9 @@ func (s Span) Intersect(other Span) Span {
 // Overlaps reports whether the spans share a key.
 func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
 
+// CatalogRootKey is the key of CatalogTenant that holds the wire.CatalogRoot.
+const CatalogRootKey = "root"
+
 // TokenLogPrefix starts the keys of CatalogTenant that hold the log of access tokens. The key of
 // entry N continues with N in 8 big-endian bytes, from 1 without a gap.
 const TokenLogPrefix = "access-token/"

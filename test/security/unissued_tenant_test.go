@@ -1,0 +1,36 @@
+package security_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
+	"github.com/driftproof/driftproof/internal/localcluster"
+)
+
+func TestAdminCannotWriteToAnUnissuedTenantID(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	unissued, key := f.createTenant("first"), []byte("inherited")
+	unissued.ID++
+	_, err := f.admin.OpenTenant(unissued).Put(f.ctx, key, []byte("value"))
+	assert.ErrorIs(t, err, client.ErrTenantNotFound)
+
+	second := f.createTenant("second")
+	require.Equal(t, unissued.ID, second.ID)
+	_, err = f.admin.OpenTenant(second).Get(f.ctx, key)
+	require.ErrorIs(t, err, client.ErrKeyNotFound)
+}
+
+func TestAdminCannotWriteToATenantIDWithAnotherGroupRule(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Config{NodeCount: 1})
+	unissued := f.createTenant("first")
+	unissued.ID = client.TenantID(keyspace.MakeTenantID(uint64(unissued.ID), keyspace.GroupRule{Delimiter: '/', Depth: 1}))
+	_, err := f.admin.OpenTenant(unissued).Put(f.ctx, []byte("k"), []byte("value"))
+	require.ErrorIs(knownissue.ExpectFailure(t), err, client.ErrTenantNotFound)
+}
