@@ -82,9 +82,10 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A gRPC request above 64 MiB gets no code | [Fixed](bug-transient-failure-codes.md) | `TestOversizedGRPCRequestIsTooLarge` |
 | 40 | `Idempotency-Key` is ignored when a tenant or a snapshot is created | [Fixed](bug-ignored-input.md) | `TestIdempotencyKeyIsRefusedWhereItHasNoEffect` |
 | 41 | The Node.js example [drops a misspelled condition](bug-nodejs-dropped-condition.md), and reads no timestamp from an error | [Fixed](bug-refusal-without-timestamp.md) | `TestNodeJSSessionCarriesTimestamp` |
-| 42 | An `admin` token can put to a tenant ID that has not been issued | Open | By reading, `authorizeRequest` permits it in a hand-made frame of the Go client's protocol. Not run, no attempt, and no marked test |
+| 42 | An `admin` token can put to a tenant ID that a later tenant gets | [Fixed](bug-unissued-tenant-id.md) | `TestAdminCannotWriteToAnUnissuedTenantID` |
+| | It can put to an issued ID with another key group rule, which no tenant gets | [Open](bug-unissued-tenant-id.md) | It only takes space. Marked: `TestAdminCannotWriteToATenantIDWithAnotherGroupRule` |
 | | An `admin` token can shrink a shard below three voters | [Fixed](bug-admin-shard-operations.md) | `TestEveryEndpointWithEveryCredential`, `TestWireProtocolIsClassified` |
-| | A relayed frame of 64 MiB closes the stream between two nodes | Open, not examined | `relayRequest` checks no size. Whether a frame can grow beyond the limit there was not tried |
+| | A relayed frame of 64 MiB closes the stream between two nodes | [Fixed](bug-oversized-relay.md) | `TestOversizedRequestClosesNoStream` |
 | 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
 | | `cluster shards` names a dead node as a leader | Open | By reading, it shows the last known leader, as the manual now says. No attempt, and no marked test |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
