@@ -1,21 +1,44 @@
-# A follower's log backlog exhausts its disk (open)
+# A follower's log backlog exhausted its disk
 
 **Found by** an independent model that tested [the budget for snapshots](bug-snapshot-consumes-reserve.md). The released version has it too.
 
 **Symptom.** A follower with a volume of 1 GiB and 343 MiB free lagged on a slow link during 700 MiB of puts. When the link recovered, it exited with `ENOSPC`, and a restart did too. No data was lost.
 With a reserve of 1 GiB, three runs survived. More than three nodes were not tested.
 
-**Cause.** A full follower stops only new puts. It still appends what the others have committed, and each leading node keeps up to 1 GiB of log for it.
+**Cause.** A full follower stopped only new puts. It still appended what the others had committed, and each leading node keeps up to 1 GiB of log for it.
 
-**Not fixed.** These were rejected on paper:
+**Fix.** An append carries the leader's commit index, so the follower can tell a backlog from new entries. It drops a backlog's append that does not fit, and asks for a Raft snapshot,
+which brings the later deletions without the deleted values. One budget covers all shards and leaders, and counts the appends that the sampled free space may not include yet. The protocol is unchanged.
+
+| An append of committed entries | May take |
+| --- | --- |
+| With a put | The space above the reserve, and a quarter of what is left of that. A snapshot that frees space then still fits |
+| With a put, while another voter is down or its disk is slow | Two thirds, if the estimated rest of the backlog fits too. The shard could otherwise commit no delete |
+| Without a put, or of the catalog | All but an eighth of the reserve |
+| Of up to 16 KiB | Anything |
+
+While all voters run, a majority has every committed entry, so a dropped backlog blocks no commit.
+A leader that is asked for a snapshot offers that backlog again after 5 s, and gives [its grant](bug-catch-up-memory.md) to other shards meanwhile.
+
+**Rejected on paper.**
 
 | Change | Problem |
 | --- | --- |
-| Drop appends below some free space | The deletions that would free the disk come later in the same log, so they never arrive |
-| Also ask for a snapshot, which has a budget | A snapshot needs half of the reserve free, so the switch must come above that. A node below it would lose small backlogs that fit today, and with another node down its shards could not commit deletes |
+| Drop all appends below some free space | The deletions that would free the disk come later in the same log, so they never arrive |
+| One threshold for the switch to a snapshot | A node below it would lose small backlogs that fit, and with another node down its shards could not commit deletes |
 | Keep less log for a full follower | Truncation is for all shards of a node, and lags. The backlog arrived within 3 s |
+| Free space in heartbeats, divided among the leading nodes | It changes the protocol, and no leader knows what the others send |
 
-**A fix needs** the size of the backlog before it is sent. Heartbeats would carry each node's free space. A leader would send a snapshot instead of a backlog that exceeds
-its part of that space, with the parts divided among all leading nodes. That changes the protocol.
+**Measured** on three processes. The follower's volume had 1 GiB, with 343 MiB free and a reserve of about 240 MiB, and was frozen during 500 MiB of puts. Each row is one run on a shared machine.
 
-**Test.** `TestLogBacklogDoesNotExhaustTheDisk` is expected to fail. The disk is not exhausted with a sixteenth of its writes.
+| Build and load | Lowest free space | After the tenants' deletion |
+| --- | --- | --- |
+| Before; values of 6.5 KiB, 4 tenants | 0, and an exit after 3 s | |
+| After; the same | 114 MiB | Current, and puts succeed, after 19 s |
+| After; values of 700 bytes, 64 tenants on 128 shards | 110 MiB | The same after 47 s |
+
+**Tests.** `TestLogBacklogDoesNotExhaustTheDisk`, `TestFullFollowerTakesABacklogOfDeletes`, `TestFullFollowerTakesTheBacklogThatBlocksDeletes`, `TestBacklogsLeaveTheirPartOfTheReserve`, `TestBacklogThatDoesNotFitReleasesItsGrant`.
+
+**Cost.** A backlog of live values that needs more than a quarter of the reserve now waits for space, where it could use all of that. The node stays up and full meanwhile, so its shards refuse puts.
+
+**Limit.** Entries that were uncommitted when they were sent are never dropped. Each leading node queues up to 48 MiB of those for a slow link.

@@ -43,7 +43,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 18 | A split once waited 61 s beside an isolated node | [Open](bug-split-waits-for-a-member-that-is-down.md) | Not reproduced, so no marked test. It fits the fixed cause of entry 14. `TestShardSplitsBesideAnIsolatedLearner` refutes the earlier guess |
 | 19 | 4,000 shards restart slowly on starved cores | Open | No attempt is recorded, and no marked test |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
-| | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded, and no marked test. A full node now [frees its space](bug-full-node-refuses-snapshots.md), but a [log backlog](bug-log-backlog-exhausts-reserve.md) can exhaust it |
+| | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
 | | A Raft snapshot pins all value files | Open | No attempt is recorded. Marked: `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
 | | Large batches of Go clients never finish under contention for memory | Open, not examined | [That load](memory-limit.md) was not run again |

@@ -97,27 +97,6 @@ func TestCatchUpFitsOnADiskThatIsTwoThirdsFull(t *testing.T) {
 	})
 }
 
-func TestLogBacklogDoesNotExhaustTheDisk(t *testing.T) {
-	const freeBytes, valueBytes = 4 << 20, 64 << 10
-	runScenario(t, Config{SegmentBytes: 4 * freeBytes}, func(c *Cluster) { // The leader keeps the whole backlog in its log.
-		client, tenant, _ := createTenantWithKey(c)
-		client.MustLead(tenant.ID, "key", c.Nodes[0])
-		lagging := c.Nodes[2]
-		capacityBytes := lagging.disk.measureUsedBytes() + freeBytes
-		isExhausted, removeLimit := limitDiskCapacity(lagging, capacityBytes)
-		c.Partition(lagging)
-		for index := range 2 * freeBytes / valueBytes {
-			require.True(c, client.Write(tenant, fmt.Sprint(index), Write{PaddingBytes: valueBytes}).IsServed())
-		}
-		require.False(c, isExhausted.Load())
-		c.HealNetwork()
-		c.Sleep(10 * time.Second)
-		removeLimit()
-		require.Zero(c, lagging.instance.components.Store.Stats().SnapshotsInstalled)
-		require.False(knownissue.ExpectFailure(t), isExhausted.Load(), "the node wrote more than its capacity of %d bytes", capacityBytes)
-	})
-}
-
 func TestExactSnapshotKeepsNoLaterKeyOfADeletedTenant(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
 		client, tenant, leader := createTenantWithKey(c)

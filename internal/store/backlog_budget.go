@@ -37,11 +37,18 @@ type backlogGrant struct {
 	// lastIndex ends the backlog.
 	lastIndex uint64
 	expiresAt time.Duration
+	// isSuspended refuses the shard until expiresAt or an acknowledgement. byteCount and lastIndex are then 0.
+	isSuspended bool
 }
 
-// admitResponse reports whether the replica in slot should see message, which is from peer.
-func (w *worker) admitResponse(slot *slot, peer keyspace.NodeID, message *raftpb.Message) bool {
+// admitResponse reports whether the replica in slot should see received.
+func (w *worker) admitResponse(slot *slot, received envelope) bool {
 	budget, now := &w.store.admission.backlogs, w.conditions.Now.Monotonic
+	peer, message := received.node, received.message.Raft
+	// Without another voter, the leader needs this follower's responses to confirm its reads.
+	if received.message.Control.GetSnapshotRequest() != nil && !w.hasUnavailableVoter(slot) {
+		budget.suspendGrant(peer, slot.id, now)
+	}
 	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
 		budget.recordAcknowledgement(peer, slot.id, message.GetIndex(), now)
 	}
@@ -60,8 +67,8 @@ func (b *backlogBudget) tryGrant(peer keyspace.NodeID, shard keyspace.ShardID, g
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.removeExpired(now)
-	if _, isGranted := b.grants[peer][shard]; isGranted {
-		return true
+	if existing, isGranted := b.grants[peer][shard]; isGranted {
+		return !existing.isSuspended
 	}
 	for _, other := range b.grants[peer] {
 		capacity -= other.byteCount
@@ -78,6 +85,15 @@ func (b *backlogBudget) tryGrant(peer keyspace.NodeID, shard keyspace.ShardID, g
 	b.grants[peer][shard] = grant
 	b.grantCount.Add(1)
 	return true
+}
+
+// suspendGrant passes the grant of a backlog that does not fit on peer's disk to the other shards, whose backlogs may free that disk.
+func (b *backlogBudget) suspendGrant(peer keyspace.NodeID, shard keyspace.ShardID, now time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if grant, isGranted := b.grants[peer][shard]; isGranted && !grant.isSuspended {
+		b.grants[peer][shard] = backlogGrant{expiresAt: now + backlogRetryDelay, isSuspended: true}
+	}
 }
 
 // recordAcknowledgement ends or extends the grant of a follower that has stored the entries up to index.

@@ -31,3 +31,21 @@ func TestBacklogsToOnePeerShareABudget(t *testing.T) {
 	require.True(t, tryGrant(2, 4), "the grant of shard 3 has expired")
 	require.False(t, tryGrant(2, 5), "progress has extended the grant of shard 2")
 }
+
+func TestBacklogThatDoesNotFitReleasesItsGrant(t *testing.T) {
+	var budget backlogBudget
+	tryGrant := func(shard keyspace.ShardID, now time.Duration) bool {
+		return budget.tryGrant(2, shard, backlogGrant{byteCount: 100, lastIndex: 20, expiresAt: now + backlogTimeout}, 100, now)
+	}
+	require.True(t, tryGrant(1, 0))
+	budget.suspendGrant(2, 1, 0)
+	require.False(t, tryGrant(1, 0))
+	require.True(t, tryGrant(2, 0))
+
+	budget.suspendGrant(2, 2, 0)
+	budget.recordAcknowledgement(2, 2, 10, 0)
+	require.True(t, tryGrant(2, 0), "the follower has acknowledged a snapshot")
+
+	require.False(t, tryGrant(1, backlogRetryDelay-1))
+	require.True(t, tryGrant(1, backlogRetryDelay))
+}

@@ -38,7 +38,7 @@ func (w *worker) deliver(received envelope) {
 		// A node holds one replica of a shard, so a newer one means that this one was removed.
 		slot.replica.Member.MarkRemoved()
 		w.activate(slot)
-	case !isAbsent && w.admitResponse(slot, received.node, message.Raft):
+	case !isAbsent && w.admitResponse(slot, received) && w.admitBacklog(slot, received):
 		// A leader's heartbeat commits only entries that this replica has acknowledged.
 		if lastIndex, _ := slot.log.LastIndex(); message.Raft.GetType() == raftpb.MsgHeartbeat && message.Raft.GetCommit() > lastIndex {
 			w.Fail(fmt.Errorf("%w: it acknowledged index %d of shard %d, and its log ends at %d",

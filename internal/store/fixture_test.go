@@ -66,6 +66,7 @@ func runWithStore(t *testing.T, test func(*storeFixture)) {
 		f.config = Config{
 			Node: 1, Engine: engine, Log: log, Runtime: task.System{}, Network: f, Members: f, Controller: f, Logger: logger,
 			GetDiskHeadroom: func() uint64 { return 1 << 40 },
+			GetDiskSpace:    func() (uint64, uint64) { return 0, 0 },
 			WorkerCount:     1, MaxClockSkew: time.Second, GCInterval: time.Second, IsIdentityNew: true, IsDiskFull: func() bool { return false },
 			BootMemory: bootmemory.NewFile(errorfs.Wrap(vfs.NewMem(), &f.bootMemoryFault), "", "token"), OnFatal: f.recordFailure,
 			Clock: clustertime.New(clustertime.Config{

@@ -83,7 +83,9 @@ type Config struct {
 	IsDiskFull    func() bool
 	// GetDiskHeadroom returns the bytes that can be written until IsDiskFull.
 	GetDiskHeadroom func() uint64
-	Logger          *slog.Logger
+	// GetDiskSpace returns the last sample of the free space, and the part that puts must leave. Both are 0 on a volume without a capacity.
+	GetDiskSpace func() (availableBytes, reserveBytes uint64)
+	Logger       *slog.Logger
 	// OnFatal is called at most once, after the store has stopped answering. It must not block.
 	OnFatal func(error)
 }
@@ -122,6 +124,7 @@ type Store struct {
 	sweeper       *sweeper
 	sendPool      *task.Pool
 	receiver      snapshotReceiver
+	backlogSpace  backlogSpace
 	admission     admission
 	fairQueue     fairQueue
 	writeLoad     writeLoad

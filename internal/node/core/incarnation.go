@@ -128,8 +128,12 @@ func (c *incarnation) open() (err error) {
 		VersionGate:       c.node.GetVersionGate(),
 		IsDiskFull:        c.node.isDiskFull.Load,
 		GetDiskHeadroom:   func() uint64 { return c.node.space.Load().HeadroomBytes() },
-		Logger:            c.logger,
-		OnFatal:           c.tasks.fail,
+		GetDiskSpace: func() (uint64, uint64) {
+			space := c.node.space.Load()
+			return space.AvailableBytes, space.ReserveBytes()
+		},
+		Logger:  c.logger,
+		OnFatal: c.tasks.fail,
 	})
 	if err != nil {
 		return err
