@@ -1,6 +1,7 @@
 package knownfailures
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -83,10 +84,26 @@ func TestRow02EmptiedShardRestartsAboveItsLastDelete(t *testing.T) {
 		require.NoError(t, node.Resume())
 	}
 	// The internal request carries neither a session timestamp nor the tenant's created_at.
-	response := f.operator.Do(f.withTimeout(harness.WaitTimeout), f.makeRequest(wire.Operation_OPERATION_PUT, "key"))
-	require.NoError(t, response.Err())
-	require.Greater(t, hlc.Timestamp(response.Timestamp), deletedAt)
-	f.owner.RequireContents(t, f.Nodes[0], 0, map[string]harness.Version{"key": {Timestamp: hlc.Timestamp(response.Timestamp)}})
+	writtenAt := f.putAbsentKey("key")
+	require.Greater(t, writtenAt, deletedAt)
+	f.owner.RequireContents(t, f.Nodes[0], 0, map[string]harness.Version{"key": {Timestamp: writtenAt}})
+}
+
+// putAbsentKey returns the timestamp of key's first version. If an attempt gets no response, and its first_attempt is below
+// the watermark, the outcome stays unknown (T11). A conditional put then finds that version, or writes it.
+func (f *fixture) putAbsentKey(key string) hlc.Timestamp {
+	f.t.Helper()
+	ctx, put := f.withTimeout(harness.WaitTimeout), f.makeRequest(wire.Operation_OPERATION_PUT, key)
+	response := f.operator.Do(ctx, put)
+	for response.Code == wire.Code_CODE_OUTCOME_UNKNOWN && strings.Contains(response.Message, wire.Code_CODE_STALE_ATTEMPT.Name()) {
+		f.t.Logf("put of key %q: %v", key, response.Err())
+		put.Condition = wire.Condition_CONDITION_ABSENT
+		if response = f.operator.Do(ctx, put); response.Code == wire.Code_CODE_CONDITION_FAILED {
+			return hlc.Timestamp(response.VersionTimestamp)
+		}
+	}
+	require.NoError(f.t, response.Err())
+	return hlc.Timestamp(response.Timestamp)
 }
 
 func TestRow03FastClockDoesNotSpread(t *testing.T) {
