@@ -7,4 +7,7 @@ A partition stopped that, 600 ms short. Another 150 ms of drift then counted as 
 
 **Fix.** While checks are inconclusive, the accepted time keeps approaching the wall clock that a quorum last verified, at the same rate. It never passes that.
 
-**Test.** `TestSmallStepAfterAPartitionDoesNotAddToTheErrorAtStart`.
+**Recurrence.** In seed 501455 of `TestSeeds`, a node started exactly at the bound, and drifted past it before any check had been inconclusive. Its two peers then rebooted, and waited for 64 s.
+The accepted time now approaches at every tick.
+
+**Tests.** `TestSmallStepAfterAPartitionDoesNotAddToTheErrorAtStart` and `TestDriftJustAfterAStartAtTheBoundIsNoStep`.

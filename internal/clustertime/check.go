@@ -66,7 +66,7 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 	switch {
 	case p.hasDissent():
 	case (isComplete || (isVerified && p.hasWaited())) && 2*p.sumAnswers(p.followsWall).count > len(p.nodes):
-		c.acceptOffset(t, c.approachWall(t, p, now), now)
+		c.acceptOffset(t, p, c.approachWall(t, p, now), now)
 		return
 	case !p.isFinal() && (isVerified || p.waitDuration < queryInterval):
 		return
@@ -93,7 +93,7 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 	}
 	if p.isQuorum(agreeing, disagreeing) {
 		if offset := c.chooseOffset(t, p, now); offset != 0 {
-			c.acceptOffset(t, offset, now)
+			c.acceptOffset(t, p, offset, now)
 			if c.hasStepped(t, now) {
 				// All nodes then follow the step at about the same time.
 				c.nextCheckAt = min(c.nextCheckAt, now.Monotonic+max(p.getRemainingHoldover(), p.getRetryInterval()))
@@ -104,9 +104,16 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 	if same, other := p.compareTimes(t.acceptedOffset); t.isVerified && p.isFinal() && other.count >= same.count {
 		t.isVerified, c.nextQueryAt = false, 0
 	}
-	if t.isVerified && t.heldCorrection == 0 && t.acceptedOffset != t.verifiedOffset && p.hasWaited() && !c.hasStepped(t, now) {
-		// A quorum has confirmed verifiedOffset. The remaining distance to it must not add to a later change, and so make a step.
-		t.acceptedOffset, c.acceptedAt = followDrift(t.acceptedOffset, t.verifiedOffset, now.Monotonic-c.acceptedAt), now.Monotonic
+}
+
+// approachVerifiedOffset runs at each tick, so that the remaining distance to verifiedOffset does not add to a later change, and make a step.
+func (c *Clock) approachVerifiedOffset(t *timeline, now hlc.Reading) {
+	if !t.isVerified || t.heldCorrection != 0 || t.acceptedOffset == t.verifiedOffset {
+		return
+	}
+	offset := followDrift(t.acceptedOffset, t.verifiedOffset, min(now.Monotonic-c.acceptedAt, maxTickInterval))
+	if (now.Offset() - offset).Abs() <= c.config.MaxClockSkew {
+		t.acceptedOffset, c.acceptedAt = offset, now.Monotonic
 	}
 }
 
@@ -135,8 +142,8 @@ func (c *Clock) approachWall(t *timeline, p *poll, now hlc.Reading) time.Duratio
 }
 
 // acceptOffset verifies the wall clock. Timestamps follow that if it is within the bound of offset, and otherwise offset.
-func (c *Clock) acceptOffset(t *timeline, offset time.Duration, now hlc.Reading) {
-	c.acceptedAt, c.nextCheckAt = now.Monotonic, now.Monotonic+checkInterval
+func (c *Clock) acceptOffset(t *timeline, p *poll, offset time.Duration, now hlc.Reading) {
+	c.acceptedAt, c.nextCheckAt, c.maxMedianOffset = now.Monotonic, now.Monotonic+checkInterval, p.findMaxMedianOffset()
 	if t.acceptedOffset == 0 || (offset-t.acceptedOffset).Abs() > c.config.MaxClockSkew {
 		// The monotonic clock may have stopped or jumped, as in a frozen virtual machine. The next answers replace a minimum that followed it.
 		t.minimumOrigin, c.nextCheckAt = 0, now.Monotonic

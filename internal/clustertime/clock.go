@@ -98,6 +98,8 @@ type Clock struct {
 	tickedAt, acceptedAt       time.Duration
 	// stableSince is the last step, pause or disputed check. stableOffset follows the offset since then, at the rate of a drift.
 	stableSince, stableOffset time.Duration
+	// maxMedianOffset bounds the offset of the cluster's median wall clock, as of the last check that passed.
+	maxMedianOffset time.Duration
 }
 
 // New returns a clock that is not verified yet.
@@ -146,6 +148,7 @@ func (c *Clock) SetSoleVoter(isSoleVoter bool) {
 func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, targets []keyspace.NodeID) {
 	c.updateTimeline(func(t *timeline, now hlc.Reading) {
 		c.observeTick(now)
+		c.approachVerifiedOffset(t, now)
 		if targets = c.runCheck(t, now); len(targets) > 0 {
 			query = c.newMessage(t, now, int64(now.Monotonic))
 		}
@@ -153,7 +156,9 @@ func (c *Clock) Tick(maxGranted hlc.Timestamp) (query *wire.ClockMessage, target
 			t.minimumOrigin = 0
 		}
 		now.Correction = t.getCorrection(now)
-		if c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead {
+		// A verified clock can be behind the others, after a small step or on a slow link. That is no error of the cluster's time.
+		maxLag := max(c.maxMedianOffset-now.Offset(), 0)
+		if c.isVerified(t, now) && maxGranted.Sub(now.Timestamp()) > c.config.MaxCeilingLead+maxLag {
 			c.cover(t, maxGranted, now)
 		}
 	})

@@ -227,3 +227,39 @@ func TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp(t *testi
 	c.run(lead * 100 / (100 - catchUpPercent))
 	require.False(t, slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.getError() != 0 }))
 }
+
+func TestCeilingThatOnlyASlowClockFindsFarAheadMovesNoTime(t *testing.T) {
+	for name, delayClock := range map[string]func(*testCluster, *testNode){
+		"steps within the bound": func(c *testCluster, node *testNode) {
+			node.wallOffset = -700 * time.Millisecond
+			c.run(time.Second)
+			node.wallOffset, node.partition = 2*node.wallOffset, 1
+		},
+		"slow answers": func(c *testCluster, node *testNode) {
+			node.wallOffset, node.partition = -1400*time.Millisecond, 1
+			node.restart()
+			query, _ := node.Tick(0)
+			answers := []*wire.ClockMessage{c.nodes[1].Receive(node.id, query), c.nodes[2].Receive(node.id, query)}
+			c.elapsed += 2 * time.Second
+			for index, answer := range answers {
+				node.Receive(c.nodes[index+1].id, answer)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(3, 3)
+			c.run(time.Second)
+			node := c.nodes[0]
+			delayClock(c, node)
+			node.maxGranted = c.nodes[1].Read().Timestamp().Add(4 * time.Second)
+			c.run(100 * time.Millisecond)
+			require.Empty(t, c.listUnverified())
+			require.Zero(t, node.Read().Correction)
+			node.wallOffset, node.partition = 0, 0
+			c.run(2 * time.Second)
+			for _, other := range c.nodes {
+				require.Zero(t, other.getError(), "the time of node %d", other.id)
+			}
+		})
+	}
+}

@@ -269,3 +269,22 @@ func TestSlowNodeContestsTheClockOfStartedNodes(t *testing.T) {
 	c.nodes[0].partition = 0
 	c.runChecked(t, holdoverDuration/2)
 }
+
+func TestDriftJustAfterAStartAtTheBoundIsNoStep(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	c.run(time.Second)
+	node := c.nodes[0]
+	node.wallOffset = testMaxClockSkew
+	node.restart()
+	c.run(100 * time.Millisecond)
+	for range 100 {
+		node.monotonicOffset -= testTickInterval / 100
+		c.run(testTickInterval)
+	}
+	for _, restarted := range c.nodes[1:] {
+		restarted.wallOffset = 100 * time.Millisecond
+		restarted.restart()
+	}
+	c.run(2 * checkInterval)
+	require.Empty(t, c.listUnverified())
+}

@@ -139,6 +139,20 @@ func (p *poll) findMedianOffset(matches func(answer) bool) time.Duration {
 			offsets = append(offsets, answer.accepted.Low)
 		}
 	}
+	return computeMedian(offsets)
+}
+
+// findMaxMedianOffset returns the highest offset that the median wall clock can have, given the round trips.
+func (p *poll) findMaxMedianOffset() time.Duration {
+	offsets := make([]time.Duration, len(p.answers))
+	for index, answer := range p.answers {
+		offsets[index] = answer.wall.High
+	}
+	return computeMedian(offsets)
+}
+
+// computeMedian sorts offsets. It returns 0 if there are none.
+func computeMedian(offsets []time.Duration) time.Duration {
 	if len(offsets) == 0 {
 		return 0
 	}
