@@ -33,7 +33,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 11 | A stale cached name fails a request to the successor | [Fixed](bug-stale-name.md) | `TestStaleNameReachesTheSuccessorWithoutTheCatalog`, `TestUnavailablePredecessorsDoNotBlockManyNames` |
 | 12 | Two wrong clocks give `overloaded` | [Fixed](bug-wrong-clocks-reported-as-overload.md) | `TestTwoWrongClocksAreNotReportedAsOverload` |
 | 13 | Shards wait with one node missing and another rebooted | [Impossible](restart-recovery.md) | If the rebooted disk is an old copy, only the missing node has an acknowledged write, and neither running node can tell. `TestDiskLossDuringARebootIsDeclaredAndRepaired` has the operator's step |
-| | Shards wait with one disk hung and another node rebooted | Open | No attempt is recorded. Marked: `TestRebootedNodeServesBesideAPeerWhoseDiskHangs` |
+| | Shards wait with one disk hung and another node rebooted | Open | The hung node must store the rebooted one's run before it answers. An answer from memory removes the safeguard `R5-durable-witness`, so it was not built. Marked: `TestRebootedNodeServesBesideAPeerWhoseDiskHangs` |
 | 14 | A shard does not split while a member is down | [Fixed](bug-split-waits-for-a-member-that-is-down.md) | `TestShardSplitsWhileItsFormerLeaderIsDown`, `TestRightHalvesSplitWhileAMemberIsDown` |
 | | A hot shard does not move while a member is down | [Open](placement-hot-ranges.md) | No attempt is recorded, and no marked test |
 | 15 | A range of new keys gains load faster than its shards spread | Open | The [attempts](placement-hot-ranges.md) precede `457dfda`. No marked test |

@@ -48,6 +48,10 @@ var failedSeeds = []uint64{
 	1001661,
 	// TestRightHalfSurvivesSnapshotOverSplitAndDiskLoss
 	449198,
+	// TestLostNodeIsDeclaredAlthoughAVoterHasYetToReceiveTheRightHalf
+	501339,
+	// TestDriftJustAfterAStartAtTheBoundIsNoStep in package clustertime
+	501455,
 }
 
 func TestSweepAfterSplit(t *testing.T) {

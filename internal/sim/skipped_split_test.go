@@ -179,3 +179,27 @@ func TestShardSplitsBesideAnIsolatedLearner(t *testing.T) {
 		}), "the split waits for the learner")
 	})
 }
+
+func TestLostNodeIsDeclaredAlthoughAVoterHasYetToReceiveTheRightHalf(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.lagging.Kill()
+		f.client.MustSplit(f.tenant.ID, "middle")
+		written := f.client.MustPut(f.tenant, "right")
+		c.Sleep(truncationDelay)
+		right, _ := c.Locate(f.tenant.ID, "right")
+		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == right.ID() }
+		c.HealNetwork()
+		f.lagging.Start()
+		c.WaitUntil("the lagging node has only the left half", func() bool {
+			return f.findDescriptor(f.lagging, "left") != nil && f.findDescriptor(f.lagging, "right") == nil
+		})
+		f.leader.Kill()
+		f.acknowledging.CutPower(1)
+		f.acknowledging.Start()
+		f.lagging.DropsSnapshot, f.leader.lostID = nil, f.leader.id
+		c.Sleep(5 * time.Second)
+		require.NoError(c, f.client.DeclareLost(f.leader.id))
+		c.WaitUntil("the right half serves its write", func() bool { return f.client.Get(f.tenant, "right", Read{}).Version == written.Timestamp })
+	})
+}
