@@ -58,3 +58,9 @@ func (c *Client) ChangeTenantReservation(ctx context.Context, request *wire.Tena
 	info, err := c.session.ChangeTenantReservation(ctx, request)
 	return TenantInfo(info), wrapError(ctx, err)
 }
+
+// PublishReservedTenant serves the restore of one tenant, and may change. hasLimit reports whether rateLimit was set together with name.
+func (c *Client) PublishReservedTenant(ctx context.Context, id TenantID, name string, rateLimit float64) (info TenantInfo, hasLimit bool, err error) {
+	published, hasLimit, err := c.session.PublishReservedTenant(ctx, id, name, rateLimit)
+	return TenantInfo(published), hasLimit, wrapError(ctx, err)
+}

@@ -13,5 +13,4 @@ It could have lowered the retention in the same way.
 
 **Cost.** One field in an internal request.
 
-**Left.** A restore still overwrites a setting that is changed before it is complete. `restore --tenant` sets its one limit just after the tenant appears, so a pause between the two has the same effect.
-That is open, and `TestRestoreOfATenantKeepsALimitSetAfterItAppears` shows it with `-heavy`. The catalog refuses a limit for a reserved ID, so a fix must add the limit to the publication, behind the cluster version.
+**Left.** A restore still overwrites a setting that is changed before it is complete. `restore --tenant` had [a similar bug](bug-tenant-restore-overwrites-limit.md).

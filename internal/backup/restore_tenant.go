@@ -72,18 +72,22 @@ func (s *TenantSource) RestoreAs(ctx context.Context, job bulk.Job, name string,
 	if err := s.loadReserved(ctx, job, reserved, reservationTTL); err != nil {
 		return client.TenantInfo{}, abortReservation(ctx, job, reserved.ID, err)
 	}
-	published, err := changeReservation(ctx, job, &wire.TenantReservationRequest{TenantId: uint64(reserved.ID), Name: name})
+	rate, hasLimit := s.getEntry().TenantLimits[s.TenantID], false
+	published, err := bulk.Fetch(ctx, job, func(ctx context.Context) (info client.TenantInfo, err error) {
+		info, hasLimit, err = job.Cluster.PublishReservedTenant(ctx, reserved.ID, name, rate)
+		return info, err
+	})
 	if errors.Is(err, client.ErrOutcomeUnknown) {
-		return client.TenantInfo{}, fmt.Errorf("%w\nIf tenant %s appears with ID %d, it has all its data but no rate limit. Otherwise repeat the restore",
+		return client.TenantInfo{}, fmt.Errorf("%w\nIf tenant %s appears with ID %d, it has all its data; check its rate limit. Otherwise repeat the restore",
 			err, name, reserved.ID)
 	}
 	if err != nil {
 		return client.TenantInfo{}, abortReservation(ctx, job, reserved.ID, err)
 	}
-	rate, isLimited := s.getEntry().TenantLimits[s.TenantID]
-	if !isLimited {
+	if rate == 0 || hasLimit {
 		return published, nil
 	}
+	// The catalog has cluster version 2, or has refused the limit.
 	if err := job.Call(ctx, func(ctx context.Context) error { return job.Cluster.SetTenantLimit(ctx, published.ID, rate) }); err != nil {
 		return client.TenantInfo{}, fmt.Errorf("%w\nAll data is restored, but not the rate limit. Run 'driftproof tenant set-limit %s %v'",
 			err, name, rate)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -75,6 +76,10 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 	default:
 		t.delete(key)
 		t.putTenant(tenant)
+		if request.RateLimit != 0 && t.root.ClusterVersion.GetState().Active >= clusterversion.Fenced {
+			// A refused limit must not discard the restored data. The caller gets the cause when it sets the limit itself.
+			tenant.HasRestoredLimit = t.setLimit(&wire.TenantRate{TenantId: tenant.Id, Rate: request.RateLimit}) == nil
+		}
 	}
 	t.root.LastTenantId = max(t.root.LastTenantId, keyspace.TenantID(tenant.Id).Sequence())
 	return tenant, nil

@@ -74,3 +74,28 @@ func TestEndedReservationIsDeletedAndNeverPublished(t *testing.T) {
 		}
 	})
 }
+
+func TestPublicationReportsWhetherItHasSetTheLimit(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		// The request is repeated after the operator has removed the limit.
+		requirePublication := func(name string, rate float64, expectsLimit bool) {
+			reserved, err := f.changeReservation(0, reservationTTL, "")
+			require.NoError(f, err)
+			origin, request := f.newOrigin(), &wire.TenantReservationRequest{TenantId: reserved.Id, Name: name, RateLimit: rate}
+			for _, isRepeat := range []bool{false, true} {
+				published, err := f.catalog.ChangeReservation(f.ctx, origin, request)
+				require.NoError(f, err)
+				require.Equal(f, expectsLimit, published.HasRestoredLimit, name)
+				require.Equal(f, expectsLimit && !isRepeat, len(f.readSettings().Limits) == 1, name)
+				require.NoError(f, f.setLimit(reserved.Id, 0))
+			}
+		}
+		requirePublication("before-upgrade", 100, false)
+		for _, node := range f.plan.CloneVT().Nodes {
+			require.NoError(f, f.restartWithBuild(node, 3))
+		}
+		require.NoError(f, f.catalog.ActivateVersion(f.ctx, 3, map[uint64]bool{1: true, 2: true, 3: true}))
+		requirePublication("valid-limit", 100, true)
+		requirePublication("invalid-limit", -1, false)
+	})
+}

@@ -27,6 +27,14 @@ func (s *Session) ChangeTenantReservation(ctx context.Context, request *wire.Ten
 	return decodeTenant(response.GetTenant()), err
 }
 
+// PublishReservedTenant gives id its name above every write that the session has made. hasLimit is wire.Tenant.HasRestoredLimit.
+func (s *Session) PublishReservedTenant(ctx context.Context, id keyspace.TenantID, name string, rateLimit float64) (info TenantInfo, hasLimit bool, err error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_TenantReservation{
+		TenantReservation: &wire.TenantReservationRequest{TenantId: uint64(id), Name: name, RateLimit: rateLimit},
+	}})
+	return decodeTenant(response.GetTenant()), response.GetTenant().GetHasRestoredLimit(), err
+}
+
 // SplitScan returns queries that cover the pinned tenant in key order, one for each of its shards in the cached directory.
 func (t *Tenant) SplitScan() []ScanQuery {
 	parts := t.session.db.router.SplitByShard(keyspace.TenantSpan(t.pinnedID))

@@ -397,8 +397,10 @@ type TenantReservationRequest struct {
 	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// A new ID gets the key group rule of this one.
 	SourceTenantId uint64 `protobuf:"varint,4,opt,name=source_tenant_id,json=sourceTenantId,proto3" json:"source_tenant_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With name: the tenant's rate limit, or 0 for none. Cluster version 2 ignores this field: see Tenant.has_restored_limit.
+	RateLimit     float64 `protobuf:"fixed64,5,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantReservationRequest) Reset() {
@@ -455,6 +457,13 @@ func (x *TenantReservationRequest) GetName() string {
 func (x *TenantReservationRequest) GetSourceTenantId() uint64 {
 	if x != nil {
 		return x.SourceTenantId
+	}
+	return 0
+}
+
+func (x *TenantReservationRequest) GetRateLimit() float64 {
+	if x != nil {
+		return x.RateLimit
 	}
 	return 0
 }
@@ -548,12 +557,14 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"isComplete\x12\x1b\n" +
 	"\tbackup_id\x18\x04 \x01(\fR\bbackupId\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x05 \x01(\x06R\tstartedAt\"\x8c\x01\n" +
+	"started_at\x18\x05 \x01(\x06R\tstartedAt\"\xab\x01\n" +
 	"\x18TenantReservationRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12(\n" +
-	"\x10source_tenant_id\x18\x04 \x01(\x04R\x0esourceTenantIdB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
+	"\x10source_tenant_id\x18\x04 \x01(\x04R\x0esourceTenantId\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\x05 \x01(\x01R\trateLimitB0Z.github.com/driftproof/driftproof/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_backup_proto_rawDescOnce sync.Once

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -177,6 +178,7 @@ func (m *TenantReservationRequest) CloneVT() *TenantReservationRequest {
 	r.TtlMs = m.TtlMs
 	r.Name = m.Name
 	r.SourceTenantId = m.SourceTenantId
+	r.RateLimit = m.RateLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -582,6 +584,12 @@ func (m *TenantReservationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RateLimit != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RateLimit))))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.SourceTenantId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceTenantId))
 		i--
@@ -767,6 +775,9 @@ func (m *TenantReservationRequest) SizeVT() (n int) {
 	}
 	if m.SourceTenantId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceTenantId))
+	}
+	if m.RateLimit != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1724,6 +1735,17 @@ func (m *TenantReservationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RateLimit", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RateLimit = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2698,6 +2720,17 @@ func (m *TenantReservationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RateLimit", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RateLimit = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -850,9 +850,11 @@ type Tenant struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	CreatedAt uint64                 `protobuf:"fixed64,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// A deletion has begun and has not committed yet. The tenant still has the name, and some of its shards may be fenced.
-	Deleting      bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleting bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
+	// Only in the result of a TenantReservationRequest: its rate_limit was committed together with the name.
+	HasRestoredLimit bool `protobuf:"varint,5,opt,name=has_restored_limit,json=hasRestoredLimit,proto3" json:"has_restored_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -909,6 +911,13 @@ func (x *Tenant) GetCreatedAt() uint64 {
 func (x *Tenant) GetDeleting() bool {
 	if x != nil {
 		return x.Deleting
+	}
+	return false
+}
+
+func (x *Tenant) GetHasRestoredLimit() bool {
+	if x != nil {
+		return x.HasRestoredLimit
 	}
 	return false
 }
@@ -3815,13 +3824,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\freport_batch\x18\x0e \x01(\v2+.driftproof.internal.v1.ReportBatchResponseR\vreportBatch\x12\x1f\n" +
 	"\vtenant_rate\x187 \x01(\x01R\n" +
 	"tenantRate\x12<\n" +
-	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"g\n" +
+	"\bsettings\x182 \x01(\v2 .driftproof.internal.v1.SettingsR\bsettings\"\x95\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x03 \x01(\x06R\tcreatedAt\x12\x1a\n" +
-	"\bdeleting\x18\x04 \x01(\bR\bdeleting\"s\n" +
+	"\bdeleting\x18\x04 \x01(\bR\bdeleting\x12,\n" +
+	"\x12has_restored_limit\x18\x05 \x01(\bR\x10hasRestoredLimit\"s\n" +
 	"\x13CreateTenantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fgroup_delimiter\x18\x02 \x01(\tR\x0egroupDelimiter\x12\x1f\n" +
