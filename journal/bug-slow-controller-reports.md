@@ -18,5 +18,22 @@ That is kept, because such a gap cannot be told from a pause.
 
 **Test.** `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds`. The run with starved processes was not repeated.
 
-**Cost.** After an outage of more than 20 s, a node can need 10 s instead of 3 s to reach a new controller. A leader that needs over 10 s for every answer still stops cleanup.
-That is open, and `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` shows it: with 11 s, no safe point arrives in ten minutes.
+**Cost.** After an outage of more than 20 s, a node can need 10 s instead of 3 s to reach a new controller.
+
+## Answers that take over 10 s
+
+With 11 s, no safe point arrived in ten minutes. There were three fixed timeouts.
+
+| Timeout | Fix |
+| --- | --- |
+| 10 s for a report | After that expires, a copy waits up to a minute beside the later attempts. The node takes only the safe point from its response |
+| 30 s for an advance of the safe point | It doubles with each expiry |
+| 5 s for the controller's requests to the catalog's shard | It doubles with each expiry in one term, up to a minute |
+
+A longer timeout for the report itself would have delayed the node's search for a new controller.
+
+**Test.** `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds`. Its fake network ignored a request's own timeout, which hid the third cause, and now enforces it.
+The lag after ten minutes is 101 s, and 265 s with a delay of 25 s. This was not run on real processes.
+
+**Cost.** During an outage of the catalog of over 30 s, a node has two reports in flight. For the rest of a term in which a request has timed out, the controller logs a failure later.
+No attempt in the system lasts longer than a minute, so that remains the limit.

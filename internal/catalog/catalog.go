@@ -45,6 +45,8 @@ type Config struct {
 	CoverTimestamp func(issued hlc.Timestamp)
 	// MaxClockSkew bounds the difference between the clocks of any two leaders.
 	MaxClockSkew time.Duration
+	// RequestTimeout is shared by the calls of Acquire in one term. If it is nil, the timeout is fixed.
+	RequestTimeout *RequestTimeout
 }
 
 // Catalog is one controller's handle, valid for one epoch. It is safe for concurrent use.
@@ -148,7 +150,7 @@ func (c *Catalog) storePlan(ctx context.Context, plan *wire.BootstrapPlan) error
 
 // readItem returns key's version at timestamp at, or nil, and the read timestamp. With at 0 it is a current read above after.
 func (c *Catalog) readItem(ctx context.Context, key string, at, after hlc.Timestamp) (*wire.Item, hlc.Timestamp, error) {
-	response := c.config.Router.Do(ctx, &wire.Request{
+	response := c.sendRequest(ctx, &wire.Request{
 		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(keyspace.CatalogTenant), Key: []byte(key),
 		At: uint64(at), After: uint64(after),
 	})
@@ -165,7 +167,7 @@ func (c *Catalog) readItem(ctx context.Context, key string, at, after hlc.Timest
 
 // scanPage reads one page of the keys that have prefix, from start. It treats at and after as readItem does.
 func (c *Catalog) scanPage(ctx context.Context, prefix, start string, at, after hlc.Timestamp) (*wire.Response, error) {
-	response := c.config.Router.Do(ctx, &wire.Request{
+	response := c.sendRequest(ctx, &wire.Request{
 		Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant),
 		Key: []byte(start), EndKey: makePrefixEnd(prefix), At: uint64(at), After: uint64(after),
 	})

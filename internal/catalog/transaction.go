@@ -164,7 +164,7 @@ func (t *transaction) commit() (hlc.Timestamp, error) {
 	if t.rootVersion == 0 {
 		rootStep.Condition = wire.Condition_CONDITION_ABSENT
 	}
-	response := t.catalog.config.Router.Do(t.ctx, &wire.Request{
+	response := t.catalog.sendRequest(t.ctx, &wire.Request{
 		Operation: wire.Operation_OPERATION_TRANSACTION, TenantId: uint64(keyspace.CatalogTenant), Key: rootStep.Key,
 		Steps: t.steps, After: uint64(t.readAt),
 	})

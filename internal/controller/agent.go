@@ -94,6 +94,7 @@ type Agent struct {
 	meter           *meter
 	sampler         metricsSampler
 	limiter         limiter
+	slowReporter    slowReporter
 	// acknowledged holds the served shards as of the last report that a controller accepted.
 	acknowledged map[keyspace.ShardID]*servedShard
 	// baseSequence is that report's sequence, or 0 if the next report must be complete.
@@ -134,7 +135,7 @@ func (a *Agent) Run(ctx context.Context) {
 		limit := time.Duration(a.config.Router.CountNodes()) * retrySpacing
 		retryInterval = max(busyInterval, min(max(2*retryInterval, limit/4), limit))
 		interval, askedAt := retryInterval, a.config.Store.ReadMonotonic()
-		response, err := a.sendReport(ctx)
+		response, err := a.sendReport(ctx, group)
 		switch now := runtime.Now(); {
 		case response.GetDecommissioned():
 			a.applyAbsentNodes(response.AbsentNodes)
@@ -193,18 +194,22 @@ func (a *Agent) hasPlacementChange() bool {
 	})
 }
 
-func (a *Agent) sendReport(ctx context.Context) (*wire.ReportResponse, error) {
+func (a *Agent) sendReport(ctx context.Context, group *task.Group) (*wire.ReportResponse, error) {
 	timeout := min(time.Duration(a.failureCount+1)*reportTimeout, maxReportTimeout)
 	if a.failureCount > 0 && a.failureCount%longReportPeriod == 0 {
 		timeout = longReportTimeout
 	}
-	ctx, cancel := a.config.Runtime.WithTimeout(ctx, timeout)
+	attemptCtx, cancel := a.config.Runtime.WithTimeout(ctx, timeout)
 	defer cancel()
 	report := a.buildReport()
 	a.baseSequence = 0
-	response, err := a.deliverReport(ctx, report)
+	response, err := a.deliverReport(attemptCtx, report)
 	if err != nil {
 		a.failureCount++
+		a.applySafePoint(a.slowReporter.safePoint.Load())
+		if timeout == longReportTimeout {
+			a.slowReporter.startReport(ctx, group, &a.config, report)
+		}
 		return nil, err
 	}
 	a.failureCount = 0
@@ -319,8 +324,9 @@ func (a *Agent) buildReport() *wire.NodeReport {
 	return report
 }
 
-func (a *Agent) applyResponse(response *wire.ReportResponse) {
-	if safePoint := response.GetSafePoint(); safePoint.GetVersion() > a.safePointVersion {
+// applySafePoint ignores a safePoint that is nil or not newer than the node's.
+func (a *Agent) applySafePoint(safePoint *wire.SafePoint) {
+	if safePoint.GetVersion() > a.safePointVersion {
 		holds := make([]store.Hold, len(safePoint.Holds))
 		for index, hold := range safePoint.Holds {
 			holds[index] = store.Hold{Tenant: keyspace.TenantID(hold.TenantId), Timestamp: hlc.Timestamp(hold.Timestamp)}
@@ -329,6 +335,10 @@ func (a *Agent) applyResponse(response *wire.ReportResponse) {
 			store.ExactHolds{Version: safePoint.Version, Holds: safePoint.ExactHolds})
 		a.safePointVersion = safePoint.Version
 	}
+}
+
+func (a *Agent) applyResponse(response *wire.ReportResponse) {
+	a.applySafePoint(response.GetSafePoint())
 	a.limiter.applyResponse(response)
 	a.config.Store.SetLeaving(response.GetRecordVersion(), response.GetIsLeaving())
 	if a.config.OnTokenLog != nil && response.TokenEntryCount != nil {

@@ -21,6 +21,8 @@ func TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds(t *testing.T) {
 	runWithCluster(t, func(c *testCluster) {
 		time.Sleep(2 * time.Second)
 		c.shards.Intercept(func(ctx context.Context, address string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			ctx, cancel := context.WithTimeout(ctx, request.GetTimeout())
+			defer cancel()
 			if err := (task.System{}).Sleep(ctx, delay); err != nil {
 				return nil, err
 			}
@@ -28,7 +30,8 @@ func TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds(t *testing.T) {
 		})
 		time.Sleep(10 * time.Minute)
 		lag := c.clock.Read().Timestamp().Sub(hlc.Timestamp(c.getNode(1).safePoint.Load()))
-		require.Less(knownissue.ExpectFailure(t), lag, 8*time.Minute, "lag of the safe point")
+		require.GreaterOrEqual(c, lag, testRetention)
+		require.Less(c, lag, 8*time.Minute, "lag of the safe point")
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/router"
@@ -99,10 +100,15 @@ func New(config Config) *Controller {
 
 // Run returns when ctx is done and all of the controller's tasks have ended.
 func (c *Controller) Run(ctx context.Context) {
+	var term uint64
+	timeout := &catalog.RequestTimeout{}
 	for {
 		replica, hasReplica := c.config.Store.GetReplica(keyspace.CatalogShard)
 		if replica.IsLeader {
-			c.runTerm(ctx, replica.Route.Term)
+			if replica.Route.Term != term {
+				term, timeout = replica.Route.Term, &catalog.RequestTimeout{}
+			}
+			c.runTerm(ctx, term, timeout)
 		} else {
 			c.startError.Store(nil)
 		}
@@ -117,7 +123,7 @@ func (c *Controller) Run(ctx context.Context) {
 }
 
 // runTerm runs one session, at most until the local replica ceases to lead in term.
-func (c *Controller) runTerm(ctx context.Context, term uint64) {
+func (c *Controller) runTerm(ctx context.Context, term uint64, timeout *catalog.RequestTimeout) {
 	ctx, cancel := context.WithCancel(ctx)
 	group := task.NewGroup(c.config.Runtime)
 	defer group.Wait()
@@ -131,7 +137,7 @@ func (c *Controller) runTerm(ctx context.Context, term uint64) {
 		}
 	})
 
-	started, err := startSession(ctx, c.config, term)
+	started, err := startSession(ctx, c.config, term, timeout)
 	if err != nil {
 		if ctx.Err() == nil && c.startError.Swap(&err) == nil {
 			c.config.Logger.Warn("the controller cannot start yet", "term", term, "error", err)

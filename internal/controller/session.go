@@ -17,7 +17,7 @@ const (
 	minTickInterval = 20 * time.Millisecond
 	// resultExpiryInterval separates the scans for expired results of requests.
 	resultExpiryInterval = time.Minute
-	// advanceTimeout outlasts the slowest transaction, because the result of an abandoned one is not published.
+	// advanceTimeout doubles each time that it expires in a session, because the result of an abandoned transaction is not published.
 	advanceTimeout = 30 * time.Second
 )
 
@@ -39,6 +39,8 @@ type session struct {
 	joinRefusal atomic.Pointer[joinRefusal]
 	// advanceStartedAt is the monotonic time at which the last committed advance of the safe point began. No successor existed then.
 	advanceStartedAt atomic.Int64
+	// advanceTimeoutCount counts the advances that have timed out. One task uses it.
+	advanceTimeoutCount int
 	// storedSequence is the part of cluster.descriptorChanges that the catalog has. One task uses it.
 	storedSequence uint64
 	// storedSilences is the catalog's record. One task uses it.
@@ -46,9 +48,9 @@ type session struct {
 }
 
 // startSession takes over the catalog. No other controller commits afterwards, so what it loads stays current.
-func startSession(ctx context.Context, config Config, term uint64) (*session, error) {
+func startSession(ctx context.Context, config Config, term uint64, timeout *catalog.RequestTimeout) (*session, error) {
 	acquired, err := catalog.Acquire(ctx, catalog.Config{
-		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger,
+		Router: config.Router, Runtime: config.Runtime, Clock: config.Clock, Logger: config.Logger, RequestTimeout: timeout,
 		Retention: config.Retention, GCInterval: config.GCInterval, MaxClockSkew: config.MaxClockSkew, CoverTimestamp: config.CoverTimestamp,
 	}, term, config.Plan)
 	if err != nil {
@@ -120,13 +122,15 @@ func (s *session) finishCommands(ctx context.Context) error {
 }
 
 func (s *session) advanceSafePoint(ctx context.Context) error {
-	ctx, cancel := s.config.Runtime.WithTimeout(ctx, advanceTimeout)
+	ctx, cancel := s.config.Runtime.WithTimeout(ctx, advanceTimeout<<s.advanceTimeoutCount)
 	defer cancel()
 	startedAt := s.config.Clock.Read().Monotonic
 	safePoint, err := s.catalog.AdvanceSafePoint(ctx)
 	if err == nil {
 		s.advanceStartedAt.Store(int64(startedAt))
 		s.cluster.setSafePoint(safePoint)
+	} else if ctx.Err() != nil {
+		s.advanceTimeoutCount++
 	}
 	return err
 }
