@@ -55,7 +55,7 @@ type Shard struct {
 	// StartTenantID and StartKey are the shard's first position. Tenants are ordered by their IDs with the bits reversed.
 	StartTenantID uint64
 	StartKey      []byte
-	// LeaderNodeID is the last known leader, or 0.
+	// LeaderNodeID is the last known leader, or 0 if there is none or its node is down.
 	LeaderNodeID uint64
 	// ReplicaNodeIDs includes the replicas that are being added or removed.
 	ReplicaNodeIDs []uint64

@@ -40,7 +40,7 @@ func (s *session) handleRequest(ctx context.Context, request *wire.ControlReques
 		return &wire.ControlResponse{Settings: settings}, err
 	case *wire.ControlRequest_ListShards:
 		s.awaitFirstReports(ctx)
-		directory, loads := s.cluster.getDirectory(true)
+		directory, loads := s.cluster.getDirectory(true, s.config.Runtime.Now())
 		return operation.ListShards.SelectPage(directory, loads), s.checkLeadership(ctx)
 	case *wire.ControlRequest_SplitShard:
 		route, err := s.splitShard(ctx, operation.SplitShard)
@@ -149,7 +149,7 @@ func (s *session) joinNode(ctx context.Context, node *wire.Node) (*wire.ControlR
 		return nil, err
 	}
 	s.config.Logger.Info("a node joined", "node_id", stored.Node.Id, "address", node.Address, "replaced_node_id", stored.ReplacedNodeId)
-	directory, _ := s.cluster.getDirectory(false)
+	directory, _ := s.cluster.getDirectory(false, s.config.Runtime.Now())
 	return &wire.ControlResponse{NodeId: stored.Node.Id, Directory: directory, ClusterVersion: s.encodeClusterVersion()}, nil
 }
 

@@ -85,7 +85,8 @@ func (c *cluster) isUnderReplicated(shard *shardEntry, found *evidence, now time
 }
 
 // getDirectory returns the nodes, and in key order the route and the load of the catalog or of every shard.
-func (c *cluster) getDirectory(includesDataShards bool) (directory *wire.Directory, loads []*wire.ShardLoad) {
+// A route names no leader that is down.
+func (c *cluster) getDirectory(includesDataShards bool, now time.Time) (directory *wire.Directory, loads []*wire.ShardLoad) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	directory = &wire.Directory{ClusterId: c.id}
@@ -99,7 +100,11 @@ func (c *cluster) getDirectory(includesDataShards bool) (directory *wire.Directo
 		shards = shards[:1]
 	}
 	for _, shard := range shards {
-		directory.Routes = append(directory.Routes, shard.route)
+		route := shard.route
+		if !c.nodesByID[keyspace.NodeID(route.LeaderNodeId)].isLive(now) {
+			route = &wire.Route{Shard: route.Shard}
+		}
+		directory.Routes = append(directory.Routes, route)
 		loads = append(loads, &wire.ShardLoad{RequestRate: shard.load.rate, SizeBytes: new(shard.load.sizeBytes)})
 	}
 	return directory, loads
