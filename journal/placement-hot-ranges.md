@@ -80,7 +80,7 @@ With about 30% of steal time, 102,449 requests failed before and 4,716 with `7d5
 
 ## A zone that is cut off
 
-This is from reading, and is not fixed. A shard with a replica that is down does not move for load, and a new leader does not split it until every member has acknowledged an entry.
+This is from reading, and was fixed later for [moves](bug-hot-shard-waits-for-a-dead-member.md) and [splits](bug-split-waits-for-a-member-that-is-down.md). A shard with a replica that is down does not move for load, and a new leader does not split it until every member has acknowledged an entry.
 The last shard then grows by 256 requests a second each second on two nodes, which fits the 7 s without a failure on 600 machines. From a cold start, the model's overload now ends after 15 s, not 20 to 25.
 
 ## Adding a node

@@ -156,7 +156,7 @@ func (b *balancer) shouldMove(shard *shardView, source, target *nodeLoad) bool {
 	case b.metric == metricRate:
 		// A shard moves only once, so it splits first.
 		return !shard.wasMoved && b.isHotOn(shard, source) && b.selectLoadSplitKey(shard) == nil
-	case b.shiftsExcessLoad(shard, source, target):
+	case b.shiftsExcessLoad(shard, source, target) || slices.ContainsFunc(shard.members, (*nodeLoad).isLost):
 		return false
 	case target.isFilling:
 		return true
@@ -210,7 +210,7 @@ func (b *balancer) findMove(source, target *nodeLoad) {
 		shard := shards[index]
 		b.considerMove(shard, source, target, replaceMember(shard.members, source, target))
 		for _, members := range copysets {
-			b.considerMove(shard, source, target, members)
+			b.considerMove(shard, source, target, retainDeadMembers(shard, members))
 		}
 	}
 }

@@ -52,6 +52,29 @@ func TestJumpingRangeIsRelievedWithinSeconds(t *testing.T) {
 	require.Less(t, copiedShare, 1.6)
 }
 
+// The range takes 1.6 times what the two live nodes of its shard can serve.
+func TestHotRangeIsRelievedWhileAZoneIsDown(t *testing.T) {
+	const keyCount, hotKeyCount, rate = 3.2e6, 20e3, 40e3
+	m := newTimedModel(t, modelWorkload{
+		zoneSize: 4, shardCount: 16, nodeCapacity: 10_000, keyCount: keyCount,
+		computeRateBelow: func(number, _ float64) float64 { return rate * min(1, max(0, number-keyCount/3)/hotKeyCount) },
+	})
+	m.stopZone(m.nodes[0].agent.config.Node.Zone)
+	totals := m.run(DefaultRepairDelay - time.Second)
+	require.NotZero(t, totals.refusedCount)
+	require.Zero(t, totals.copiedBytes, "bytes copied before the repair delay")
+	require.Less(t, m.run(time.Minute).longestOverload, 15*time.Second)
+	require.Zero(t, m.run(time.Minute).refusedCount)
+	for _, shard := range m.shards[1:] {
+		zones := map[string]bool{}
+		for _, replica := range shard.route.Shard.Replicas {
+			zones[m.nodes[replica.NodeId-1].agent.config.Node.Zone] = true
+			require.False(t, m.nodes[replica.NodeId-1].isDown && replica.ReplicaId > 3, "a dead node got a new replica")
+		}
+		require.Len(t, zones, 3)
+	}
+}
+
 func TestPartsLocateTheHotRange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	makeKey := func(number int) keyspace.Key { return keyspace.MakeKey(1, fmt.Appendf(nil, "%06d", number)) }

@@ -15,8 +15,27 @@ const (
 // isMovable reports whether a move that is not a repair may start now.
 func (p *planner) isMovable(shard *shardView) bool {
 	return shard.isReady && !shard.isCatalog() && p.moveCount < maxClusterOptionalMoves &&
-		!slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return !node.isActive() }) &&
+		!slices.ContainsFunc(shard.members, func(node *nodeLoad) bool { return !node.isActive() && !p.canMoveWithout(shard, node) }) &&
 		p.getNode(shard.leader).moveCount < maxNodeOptionalMoves
+}
+
+// canMoveWithout reports whether the shard's other replicas may move while member is down. Each step of that
+// needs all live nodes of the shard, so it is only for a shard that is overloaded and cannot be repaired.
+func (p *planner) canMoveWithout(shard *shardView, member *nodeLoad) bool {
+	return member.state == nodeDead && shard.nodes.isOverloaded && !shard.isCold && p.selectTarget(shard, member, p.makeRepairFilter(shard, member)) == nil
+}
+
+// retainDeadMembers returns members, with the shard's dead members in place of other dead nodes of their zones.
+func retainDeadMembers(shard *shardView, members []*nodeLoad) []*nodeLoad {
+	for _, retained := range shard.members {
+		if retained.state != nodeDead || slices.Contains(members, retained) {
+			continue
+		}
+		if index := slices.IndexFunc(members, func(node *nodeLoad) bool { return node.zone == retained.zone && node.state == nodeDead }); index >= 0 {
+			members = replaceMember(members, members[index], retained)
+		}
+	}
+	return members
 }
 
 func (n *nodeLoad) canReceive() bool {

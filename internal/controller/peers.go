@@ -29,11 +29,11 @@ func (p *planner) addPeers(members []*nodeLoad) {
 	}
 }
 
-// countNewPairs returns how many pairs of members are not peers yet.
+// countNewPairs returns how many pairs of members are not peers yet, apart from those with a dead node, which no move can avoid.
 func (p *planner) countNewPairs(members []*nodeLoad) (count int) {
 	for index, node := range members {
 		for _, other := range members[:index] {
-			if !p.arePeers(node, other) {
+			if node.state != nodeDead && other.state != nodeDead && !p.arePeers(node, other) {
 				count++
 			}
 		}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -117,11 +118,17 @@ func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input planIn
 	}
 	c.meanRate = totalRate / float64(max(liveCount, 1))
 	c.hasChanged, p.plannedNodes, p.plannedAt = false, nodes, now
+	measured := maps.Clone(c.nodesByID)
+	for _, node := range nodes {
+		if node.state == nodeDead {
+			delete(measured, node.id)
+		}
+	}
 	for _, shard := range c.shards {
 		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
 			shard.activeAt = now
 		}
-		shard.history.observeNodes(measureReplicaSet(shard.route.Shard, c.nodesByID, c.meanRate), now)
+		shard.history.observeNodes(measureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
 		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
 		if shard.destination != nil && p.isMoveOver(shard, now) {
 			shard.destination = nil
@@ -143,10 +150,11 @@ func (p *placer) recordFilling(nodes []nodeView) {
 func (p *placer) isMoveOver(shard *shardEntry, now time.Time) bool {
 	hasArrived := true
 	for _, id := range shard.destination {
-		if view := p.buildNodeView(p.cluster.nodesByID[id], now); !view.isActive() || view.isDiskFull {
+		view, isVoter := p.buildNodeView(p.cluster.nodesByID[id], now), shard.route.Shard.FindByNode(id).IsVoter()
+		if isRetained := isVoter && view.state == nodeDead; !isRetained && (!view.isActive() || view.isDiskFull) {
 			return true
 		}
-		hasArrived = hasArrived && shard.route.Shard.FindByNode(id).IsVoter()
+		hasArrived = hasArrived && isVoter
 	}
 	if hasArrived {
 		shard.transferredAt = time.Time{}

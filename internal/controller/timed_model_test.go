@@ -81,6 +81,7 @@ type modelNode struct {
 	copyCount        int
 	cpuTime          time.Duration
 	reportAt, newsAt time.Duration
+	isDown           bool
 }
 
 func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
@@ -133,6 +134,19 @@ func (m *timedModel) setRoute(shard *modelShard, descriptor *wire.Descriptor, le
 	}
 	shard.route = route
 	shard.start, shard.end = m.decodeBound(descriptor.StartKey), m.decodeBound(descriptor.EndKey)
+}
+
+// stopZone also holds the elections that follow.
+func (m *timedModel) stopZone(zone string) {
+	for _, node := range m.nodes {
+		node.isDown = node.agent.config.Node.Zone == zone
+	}
+	for index, shard := range m.shards {
+		live := slices.DeleteFunc(slices.Clone(shard.route.Shard.Replicas), func(replica *wire.Replica) bool { return m.nodes[replica.NodeId-1].isDown })
+		if m.nodes[shard.route.LeaderNodeId-1].isDown {
+			m.setRoute(shard, shard.route.Shard, live[index%len(live)].NodeId)
+		}
+	}
 }
 
 func (m *timedModel) run(duration time.Duration) modelTotals {
@@ -254,7 +268,7 @@ func (n *modelNode) reportIfDue() {
 			n.reportAt = m.elapsed
 		}
 	}
-	if m.elapsed < n.reportAt {
+	if m.elapsed < n.reportAt || n.isDown {
 		return
 	}
 	agent.sequence++

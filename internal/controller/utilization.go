@@ -72,7 +72,7 @@ func (l replicaSetLoad) hasBusyNode() bool { return l.highestUtilization >= busy
 // measureReplicaSet takes the cluster's mean rate for each node.
 func measureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]*nodeEntry, clusterRate float64) (load replicaSetLoad) {
 	var mean utilization
-	var meanRate, healthyCount float64
+	var meanRate, nodeCount, healthyCount float64
 	for _, replica := range descriptor.Replicas {
 		if node := nodes[replica.Node()]; node != nil {
 			metrics := node.report.GetMetrics()
@@ -80,7 +80,8 @@ func measureReplicaSet(descriptor *wire.Descriptor, nodes map[keyspace.NodeID]*n
 				healthyCount++
 				mean.addSample(node.utilization, 1/healthyCount)
 			}
-			meanRate += float64(metrics.GetOperationRate()-metrics.GetOverloadedRate()) / float64(len(descriptor.Replicas))
+			nodeCount++
+			meanRate += (float64(metrics.GetOperationRate()-metrics.GetOverloadedRate()) - meanRate) / nodeCount
 			load.highestUtilization = max(load.highestUtilization, node.utilization.machine)
 			load.isOverloaded = load.isOverloaded || metrics.GetOverloadedRate() > 0
 		}

@@ -161,3 +161,18 @@ func TestOtherWorkOnTheCoresMakesOnlyHotNodesBusy(t *testing.T) {
 		require.Equal(t, expected, newPlacer(c).buildShardView(c.shards[1], now).busyFor > 0)
 	}
 }
+
+func TestDeadMemberIsNoSpareCapacity(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports, now := loadPlan(plan, 1), makeReports(plan), startTime
+	busy := &wire.NodeMetrics{CpuUtilization: 0.9}
+	reports[0].Metrics, reports[1].Metrics, reports[2].Metrics = busy, busy, &wire.NodeMetrics{OverloadedRate: 1}
+	sendReports(t, c, now, reports...)
+	for range 2 * DefaultRepairDelay / time.Second {
+		now = now.Add(time.Second)
+		sendReports(t, c, now, reports[:2]...)
+		newPlacer(c).preparePass(now, time.Second)
+	}
+	require.True(t, c.shards[1].history.nodes.isBusy)
+	require.False(t, c.shards[1].history.nodes.isOverloaded, "the dead node's last report counts")
+}
