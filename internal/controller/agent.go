@@ -99,6 +99,8 @@ type Agent struct {
 	acknowledged map[keyspace.ShardID]*servedShard
 	// baseSequence is that report's sequence, or 0 if the next report must be complete.
 	baseSequence uint64
+	// nextServedID and nextUnconfirmedID are those of limitReportList.
+	nextServedID, nextUnconfirmedID keyspace.ShardID
 	// failureCount counts the failed reports since the last response.
 	failureCount int
 	// relayOffset skips the followers that have failed to relay this node's reports.
@@ -222,7 +224,7 @@ func (a *Agent) sendReport(ctx context.Context, group *task.Group) (*wire.Report
 // deliverReport uses a relay in a large cluster: see relay.go.
 func (a *Agent) deliverReport(ctx context.Context, report *wire.NodeReport) (*wire.ControlResponse, error) {
 	request := &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: report}}
-	if a.config.Router.CountNodes() < largeClusterSize || (a.failureCount+1)%searchPeriod == 0 {
+	if a.config.Router.CountNodes() < largeClusterSize || (a.failureCount+1)%searchPeriod == 0 || report.SizeVT() > maxRelayedReportBytes {
 		return a.config.Router.Control(ctx, request)
 	}
 	if a.sequence%relayResetPeriod == 0 {
@@ -246,7 +248,7 @@ func (a *Agent) acknowledgeReport(report *wire.NodeReport) {
 	}
 }
 
-// addServedShards adds the shards that differ from a.acknowledged or, to a complete report, all of them.
+// addServedShards adds the shards that differ from a.acknowledged or, to a complete report, all of them, as far as they fit.
 func (a *Agent) addServedShards(report *wire.NodeReport, replicas []store.ReplicaStatus) {
 	retainedCount := 0
 	for _, replica := range replicas {
@@ -262,6 +264,16 @@ func (a *Agent) addServedShards(report *wire.NodeReport, replicas []store.Replic
 		isSameTerm := last != nil && last.term == route.Term
 		if report.BaseSequence == 0 || !isSameTerm || last.generation != route.Shard.Generation || last.load != load {
 			report.Serving = append(report.Serving, &wire.ShardReport{Route: route, Load: load, TermAcknowledged: isSameTerm})
+		}
+	}
+	var omitted []*wire.ShardReport
+	report.Serving, omitted = limitReportList(report.Serving, &a.nextServedID, func(served *wire.ShardReport) keyspace.ShardID { return served.Route.Shard.ID() })
+	for _, served := range omitted {
+		// The controller takes a served shard's descriptor for current, so a shard counts as stopped unless only its load is omitted.
+		route := served.Route
+		if last := a.acknowledged[route.Shard.ID()]; last != nil && (report.BaseSequence == 0 || last.term != route.Term || last.generation != route.Shard.Generation) {
+			last.sequence = 0
+			retainedCount--
 		}
 	}
 	if retainedCount == len(a.acknowledged) {
@@ -296,6 +308,7 @@ func (a *Agent) listUnconfirmed(replicas []store.ReplicaStatus) (descriptors []*
 		}
 	}
 	a.leaderlessSince = leaderlessSince
+	descriptors, _ = limitReportList(descriptors, &a.nextUnconfirmedID, (*wire.Descriptor).ID)
 	return descriptors
 }
 

@@ -3,14 +3,16 @@ package controller
 import (
 	"context"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -35,17 +37,62 @@ func TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds(t *testing.T) {
 	})
 }
 
-func TestReportOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
+// makeReplicasWithLongBounds returns replicas whose descriptors exceed wire.MaxMessageBytes.
+func makeReplicasWithLongBounds(isServing bool) (replicas []store.ReplicaStatus) {
 	makeBound := func(index uint64) []byte {
 		return binary.BigEndian.AppendUint64(make([]byte, keyspace.MaxKeyBytes-8), index)
 	}
-	var replicas []store.ReplicaStatus
 	for index := range uint64(8400) {
 		shard := &wire.Descriptor{ShardId: index + 2, StartKey: makeBound(index), EndKey: makeBound(index + 1)}
-		replicas = append(replicas, store.ReplicaStatus{Route: &wire.Route{Shard: shard, LeaderNodeId: 1}, IsLeader: true, IsServing: true})
+		replicas = append(replicas, store.ReplicaStatus{Route: &wire.Route{Shard: shard}, IsLeader: isServing, IsServing: isServing})
 	}
-	report := &wire.NodeReport{Sequence: 1}
-	NewAgent(AgentConfig{Runtime: task.System{}}).addServedShards(report, replicas)
-	require.NotEmpty(t, report.Serving)
-	require.LessOrEqual(knownissue.ExpectFailure(t), report.SizeVT(), wire.MaxMessageBytes)
+	return replicas
+}
+
+func TestReportOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
+	agent, replicas := NewAgent(AgentConfig{Runtime: task.System{}}), makeReplicasWithLongBounds(true)
+	// generations holds the shards that the controller counts as served.
+	generations := map[uint64]uint64{}
+	requireAllReported := func() {
+		for range 20 {
+			agent.sequence++
+			report := &wire.NodeReport{Sequence: agent.sequence, BaseSequence: agent.baseSequence}
+			agent.addServedShards(report, replicas)
+			require.LessOrEqual(t, report.SizeVT(), wire.MaxMessageBytes)
+			agent.acknowledgeReport(report)
+			for _, id := range report.StoppedShardIds {
+				delete(generations, id)
+			}
+			for _, served := range report.Serving {
+				generations[served.Route.Shard.ShardId] = served.Route.Shard.Generation
+			}
+			require.Equal(t, replicas[0].Route.Shard.Generation, slices.Min(slices.Collect(maps.Values(generations))))
+		}
+		require.Len(t, generations, len(replicas))
+	}
+	requireAllReported()
+
+	clear(generations) // A new controller needs a complete report.
+	agent.baseSequence = 0
+	requireAllReported()
+
+	for _, replica := range replicas {
+		replica.Route.Shard.Generation++
+	}
+	requireAllReported()
+}
+
+func TestLeaderlessReplicasWithLongBoundsAreReportedInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		agent, replicas, isReported := NewAgent(AgentConfig{Runtime: task.System{}}), makeReplicasWithLongBounds(false), map[uint64]bool{}
+		for range 20 {
+			report := &wire.NodeReport{Unconfirmed: agent.listUnconfirmed(replicas)}
+			require.LessOrEqual(t, report.SizeVT(), wire.MaxMessageBytes)
+			for _, descriptor := range report.Unconfirmed {
+				isReported[descriptor.ShardId] = true
+			}
+			time.Sleep(leaderlessDelay)
+		}
+		require.Len(t, isReported, len(replicas))
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -14,11 +15,12 @@ type Survey struct {
 	takenAt time.Time
 }
 
-// AddStoreState completes a node's answer to a survey.
-func AddStoreState(report *wire.NodeReport, store Store) {
-	offset, isHealthy := store.ClockStatus()
-	replicas := store.ListReplicas()
+// AddStoreState completes a node's answer to a survey, with the page of replicas at cursor.
+func AddStoreState(report *wire.NodeReport, local Store, cursor *wire.ReplicaCursor) (err error) {
+	offset, isHealthy := local.ClockStatus()
+	replicas := local.ListReplicas()
 	report.ClockOffsetMs, report.ClockHealthy, report.WaitingReplicas = offset.Milliseconds(), isHealthy, listWaitingReplicas(replicas)
+	replicas, report.NextCursor, err = wire.SelectReplicaPage(cursor, replicas, func(replica store.ReplicaStatus) *wire.Descriptor { return replica.Route.Shard })
 	for _, replica := range replicas {
 		if replica.IsLeader && replica.IsServing {
 			report.Serving = append(report.Serving, &wire.ShardReport{Route: replica.Route})
@@ -26,6 +28,7 @@ func AddStoreState(report *wire.NodeReport, store Store) {
 			report.Unconfirmed = append(report.Unconfirmed, replica.Route.Shard)
 		}
 	}
+	return err
 }
 
 // NewSurvey takes the address book, and for each of its nodes the answer or nil.

@@ -45,7 +45,7 @@ type Rebuild struct {
 func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 	inventories, errs := make([]*wire.ReplicaInventory, len(r.Nodes)), make([]error, len(r.Nodes))
 	task.RunParallel(r.Runtime, len(r.Nodes), len(r.Nodes), func(index int) {
-		inventories[index], errs[index] = r.sendStep(ctx, r.Nodes[index].Id, &wire.RebuildStep{})
+		inventories[index], errs[index] = r.fetchInventory(ctx, r.Nodes[index].Id)
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
@@ -144,19 +144,34 @@ func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 	}
 }
 
-// sendStep repeats only a request for the inventory: any other step may be outdated once it is refused.
-func (r *Rebuild) sendStep(ctx context.Context, nodeID uint64, step *wire.RebuildStep) (*wire.ReplicaInventory, error) {
-	node := r.Nodes[slices.IndexFunc(r.Nodes, func(node *wire.Node) bool { return node.Id == nodeID })]
-	for value := wire.Marshal(step); ; {
-		response, err := r.Caller.Call(ctx, node.Address, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD_STEP, Value: value})
-		if err == nil {
-			err = response.Err()
-		}
-		if inventory := (&wire.ReplicaInventory{}); err == nil {
-			return inventory, inventory.UnmarshalVT(response.Value)
-		}
-		if len(value) > 0 || r.Runtime.Sleep(ctx, retryInterval) != nil {
-			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d at %s: %v", nodeID, node.Address, err)
+// fetchInventory starts again from the first page after each failure.
+func (r *Rebuild) fetchInventory(ctx context.Context, nodeID uint64) (*wire.ReplicaInventory, error) {
+	inventory, cursor := &wire.ReplicaInventory{}, &wire.ReplicaCursor{}
+	for cursor != nil {
+		page, err := r.sendStep(ctx, nodeID, &wire.RebuildStep{Cursor: cursor})
+		switch {
+		case err == nil:
+			inventory.Replicas, inventory.Excluded = append(inventory.Replicas, page.Replicas...), append(inventory.Excluded, page.Excluded...)
+			inventory.Floor, inventory.ShownPlan, cursor = max(inventory.Floor, page.Floor), page.ShownPlan, page.NextCursor
+		case r.Runtime.Sleep(ctx, retryInterval) == nil:
+			inventory, cursor = &wire.ReplicaInventory{}, &wire.ReplicaCursor{}
+		default:
+			return nil, err
 		}
 	}
+	return inventory, nil
+}
+
+// sendStep makes one attempt, because a step may be outdated once it is refused.
+func (r *Rebuild) sendStep(ctx context.Context, nodeID uint64, step *wire.RebuildStep) (*wire.ReplicaInventory, error) {
+	node := r.Nodes[slices.IndexFunc(r.Nodes, func(node *wire.Node) bool { return node.Id == nodeID })]
+	response, err := r.Caller.Call(ctx, node.Address, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD_STEP, Value: wire.Marshal(step)})
+	if err == nil {
+		err = response.Err()
+	}
+	if err != nil {
+		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d at %s: %v", nodeID, node.Address, err)
+	}
+	inventory := &wire.ReplicaInventory{}
+	return inventory, inventory.UnmarshalVT(response.Value)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -22,14 +21,29 @@ func TestInventoryOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
 		spans = append(spans, &wire.ReplicaProgress{Shard: shard, NodeId: 1, IsRemainder: true})
 	}
 	runWithStore(t, func(f *storeFixture) {
-		f.store.remainders.mutex.Lock()
-		f.store.remainders.spans = spans
-		f.store.remainders.mutex.Unlock()
-		var inventory *wire.ReplicaInventory
-		var err error
-		f.runUnlocked(func() { inventory, err = f.store.ListProgress() })
+		listPage := func(held []*wire.ReplicaProgress, cursor *wire.ReplicaCursor) (page *wire.ReplicaInventory, err error) {
+			f.store.remainders.mutex.Lock()
+			f.store.remainders.spans = held
+			f.store.remainders.mutex.Unlock()
+			f.runUnlocked(func() { page, err = f.store.ListProgress(cursor) })
+			return page, err
+		}
+		unpaged, err := listPage(spans, nil)
 		require.NoError(f, err)
-		require.NotEmpty(f, inventory.Replicas)
-		require.LessOrEqual(knownissue.ExpectFailure(t), inventory.SizeVT(), wire.MaxMessageBytes)
+		require.Greater(f, unpaged.SizeVT(), wire.MaxMessageBytes)
+		remaining := unpaged.Replicas
+		for cursor := (&wire.ReplicaCursor{}); cursor != nil; {
+			page, err := listPage(spans, cursor)
+			require.NoError(f, err)
+			require.LessOrEqual(f, page.SizeVT(), wire.MaxMessageBytes)
+			for index, replica := range page.Replicas {
+				require.Equal(f, remaining[index].Shard.ShardId, replica.Shard.ShardId)
+			}
+			if remaining, cursor = remaining[len(page.Replicas):], page.NextCursor; cursor != nil {
+				_, err = listPage(spans[1:], cursor)
+				require.Equal(f, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(err), "the page would skip a replica")
+			}
+		}
+		require.Empty(f, remaining)
 	})
 }

@@ -2349,6 +2349,8 @@ type NodeReport struct {
 	// Only in the answer to an InspectionRequest: the peers whose heartbeats arrive, and the reserved declarations.
 	LivePeerIds  []uint64       `protobuf:"varint,110,rep,packed,name=live_peer_ids,json=livePeerIds,proto3" json:"live_peer_ids,omitempty"`
 	Declarations []*Declaration `protobuf:"bytes,111,rep,name=declarations,proto3" json:"declarations,omitempty"`
+	// Only in that answer, unless it has the last page of serving and unconfirmed.
+	NextCursor *ReplicaCursor `protobuf:"bytes,113,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The ReportResponse.record_version for which the node has no replica and accepts none, or 0.
 	VacatedVersion uint64       `protobuf:"varint,112,opt,name=vacated_version,json=vacatedVersion,proto3" json:"vacated_version,omitempty"`
 	Metrics        *NodeMetrics `protobuf:"bytes,50,opt,name=metrics,proto3" json:"metrics,omitempty"`
@@ -2519,6 +2521,13 @@ func (x *NodeReport) GetLivePeerIds() []uint64 {
 func (x *NodeReport) GetDeclarations() []*Declaration {
 	if x != nil {
 		return x.Declarations
+	}
+	return nil
+}
+
+func (x *NodeReport) GetNextCursor() *ReplicaCursor {
+	if x != nil {
+		return x.NextCursor
 	}
 	return nil
 }
@@ -3939,7 +3948,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vShardReport\x123\n" +
 	"\x05route\x18\x01 \x01(\v2\x1d.driftproof.internal.v1.RouteR\x05route\x125\n" +
 	"\x04load\x18\x02 \x01(\v2!.driftproof.internal.v1.ShardLoadR\x04load\x12+\n" +
-	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\x9f\t\n" +
+	"\x11term_acknowledged\x18\x03 \x01(\bR\x10termAcknowledged\"\xe7\t\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.driftproof.internal.v1.NodeR\x04node\x12&\n" +
@@ -3962,7 +3971,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13needs_seeds_to_grow\x18Q \x01(\bR\x10needsSeedsToGrow\x12Q\n" +
 	"\x10waiting_replicas\x18R \x03(\v2&.driftproof.internal.v1.WaitingReplicaR\x0fwaitingReplicas\x12\"\n" +
 	"\rlive_peer_ids\x18n \x03(\x04R\vlivePeerIds\x12G\n" +
-	"\fdeclarations\x18o \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x12'\n" +
+	"\fdeclarations\x18o \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\x12F\n" +
+	"\vnext_cursor\x18q \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +
+	"nextCursor\x12'\n" +
 	"\x0fvacated_version\x18p \x01(\x04R\x0evacatedVersion\x12=\n" +
 	"\ametrics\x182 \x01(\v2#.driftproof.internal.v1.NodeMetricsR\ametrics\x12)\n" +
 	"\x10settings_version\x183 \x01(\x04R\x0fsettingsVersion\x12<\n" +
@@ -4161,12 +4172,13 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*Descriptor)(nil),                 // 61: driftproof.internal.v1.Descriptor
 	(*WaitingReplica)(nil),             // 62: driftproof.internal.v1.WaitingReplica
 	(*Declaration)(nil),                // 63: driftproof.internal.v1.Declaration
-	(*NodeMetrics)(nil),                // 64: driftproof.internal.v1.NodeMetrics
-	(*TenantRate)(nil),                 // 65: driftproof.internal.v1.TenantRate
-	(*Hold)(nil),                       // 66: driftproof.internal.v1.Hold
-	(*AbsentNodes)(nil),                // 67: driftproof.internal.v1.AbsentNodes
-	(*RestoreState)(nil),               // 68: driftproof.internal.v1.RestoreState
-	(Code)(0),                          // 69: driftproof.internal.v1.Code
+	(*ReplicaCursor)(nil),              // 64: driftproof.internal.v1.ReplicaCursor
+	(*NodeMetrics)(nil),                // 65: driftproof.internal.v1.NodeMetrics
+	(*TenantRate)(nil),                 // 66: driftproof.internal.v1.TenantRate
+	(*Hold)(nil),                       // 67: driftproof.internal.v1.Hold
+	(*AbsentNodes)(nil),                // 68: driftproof.internal.v1.AbsentNodes
+	(*RestoreState)(nil),               // 69: driftproof.internal.v1.RestoreState
+	(Code)(0),                          // 70: driftproof.internal.v1.Code
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	4,  // 0: driftproof.internal.v1.ControlRequest.create_tenant:type_name -> driftproof.internal.v1.CreateTenantRequest
@@ -4230,40 +4242,41 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	51, // 58: driftproof.internal.v1.NodeReport.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
 	62, // 59: driftproof.internal.v1.NodeReport.waiting_replicas:type_name -> driftproof.internal.v1.WaitingReplica
 	63, // 60: driftproof.internal.v1.NodeReport.declarations:type_name -> driftproof.internal.v1.Declaration
-	64, // 61: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
-	65, // 62: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
-	66, // 63: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
-	66, // 64: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
-	26, // 65: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
-	50, // 66: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
-	21, // 67: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
-	61, // 68: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
-	51, // 69: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	67, // 70: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
-	55, // 71: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
-	65, // 72: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
-	25, // 73: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
-	38, // 74: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
-	60, // 75: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
-	56, // 76: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
-	61, // 77: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
-	51, // 78: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	51, // 79: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
-	68, // 80: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
-	3,  // 81: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
-	8,  // 82: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	8,  // 83: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
-	39, // 84: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
-	56, // 85: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
-	0,  // 86: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
-	40, // 87: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
-	69, // 88: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
-	27, // 89: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	64, // 61: driftproof.internal.v1.NodeReport.next_cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	65, // 62: driftproof.internal.v1.NodeReport.metrics:type_name -> driftproof.internal.v1.NodeMetrics
+	66, // 63: driftproof.internal.v1.NodeReport.demands:type_name -> driftproof.internal.v1.TenantRate
+	67, // 64: driftproof.internal.v1.SafePoint.holds:type_name -> driftproof.internal.v1.Hold
+	67, // 65: driftproof.internal.v1.SafePoint.exact_holds:type_name -> driftproof.internal.v1.Hold
+	26, // 66: driftproof.internal.v1.ReportResponse.safe_point:type_name -> driftproof.internal.v1.SafePoint
+	50, // 67: driftproof.internal.v1.ReportResponse.directory:type_name -> driftproof.internal.v1.Directory
+	21, // 68: driftproof.internal.v1.ReportResponse.directory_version:type_name -> driftproof.internal.v1.DirectoryVersion
+	61, // 69: driftproof.internal.v1.ReportResponse.descriptors:type_name -> driftproof.internal.v1.Descriptor
+	51, // 70: driftproof.internal.v1.ReportResponse.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	68, // 71: driftproof.internal.v1.ReportResponse.absent_nodes:type_name -> driftproof.internal.v1.AbsentNodes
+	55, // 72: driftproof.internal.v1.ReportResponse.settings:type_name -> driftproof.internal.v1.Settings
+	66, // 73: driftproof.internal.v1.ReportResponse.other_demands:type_name -> driftproof.internal.v1.TenantRate
+	25, // 74: driftproof.internal.v1.ReportBatch.reports:type_name -> driftproof.internal.v1.NodeReport
+	38, // 75: driftproof.internal.v1.ReportBatchResponse.results:type_name -> driftproof.internal.v1.ReportBatchResponse.Result
+	60, // 76: driftproof.internal.v1.ReportBatchResponse.routes:type_name -> driftproof.internal.v1.Route
+	56, // 77: driftproof.internal.v1.BootstrapPlan.nodes:type_name -> driftproof.internal.v1.Node
+	61, // 78: driftproof.internal.v1.BootstrapPlan.shards:type_name -> driftproof.internal.v1.Descriptor
+	51, // 79: driftproof.internal.v1.BootstrapPlan.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	51, // 80: driftproof.internal.v1.CatalogRoot.cluster_version:type_name -> driftproof.internal.v1.ClusterVersion
+	69, // 81: driftproof.internal.v1.CatalogRoot.restore:type_name -> driftproof.internal.v1.RestoreState
+	3,  // 82: driftproof.internal.v1.ResultRecord.tenant:type_name -> driftproof.internal.v1.Tenant
+	8,  // 83: driftproof.internal.v1.ResultRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	8,  // 84: driftproof.internal.v1.SnapshotRecord.snapshot:type_name -> driftproof.internal.v1.Snapshot
+	39, // 85: driftproof.internal.v1.RetentionSamples.samples:type_name -> driftproof.internal.v1.RetentionSamples.Sample
+	56, // 86: driftproof.internal.v1.NodeRecord.node:type_name -> driftproof.internal.v1.Node
+	0,  // 87: driftproof.internal.v1.NodeRecord.mode:type_name -> driftproof.internal.v1.NodeMode
+	40, // 88: driftproof.internal.v1.NodeSilences.silences:type_name -> driftproof.internal.v1.NodeSilences.Silence
+	70, // 89: driftproof.internal.v1.ReportBatchResponse.Result.code:type_name -> driftproof.internal.v1.Code
+	27, // 90: driftproof.internal.v1.ReportBatchResponse.Result.response:type_name -> driftproof.internal.v1.ReportResponse
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

@@ -350,7 +350,9 @@ type ReplicaInventory struct {
 	Floor    uint64              `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	Excluded []*ExcludedReplicas `protobuf:"bytes,3,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	// The last RebuildStep.shown_plan since the node's start.
-	ShownPlan     *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
+	ShownPlan *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
+	// Unset in the last page of replicas.
+	NextCursor    *ReplicaCursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,68 @@ func (x *ReplicaInventory) GetShownPlan() *ShownPlan {
 	return nil
 }
 
+func (x *ReplicaInventory) GetNextCursor() *ReplicaCursor {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+// ReplicaCursor asks for one page of a node's replicas. An empty one asks for the first.
+// Cluster version 2 ignores it, and returns all replicas as one page.
+type ReplicaCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The hash of all descriptors at the time of the first page.
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaCursor) Reset() {
+	*x = ReplicaCursor{}
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaCursor) ProtoMessage() {}
+
+func (x *ReplicaCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaCursor.ProtoReflect.Descriptor instead.
+func (*ReplicaCursor) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplicaCursor) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReplicaCursor) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // ShownPlan is the loss that a plan has announced to an operator.
 type ShownPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -425,7 +489,7 @@ type ShownPlan struct {
 
 func (x *ShownPlan) Reset() {
 	*x = ShownPlan{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +501,7 @@ func (x *ShownPlan) String() string {
 func (*ShownPlan) ProtoMessage() {}
 
 func (x *ShownPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +514,7 @@ func (x *ShownPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShownPlan.ProtoReflect.Descriptor instead.
 func (*ShownPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShownPlan) GetNamedNodeIds() []uint64 {
@@ -479,7 +543,7 @@ type ShownSpan struct {
 
 func (x *ShownSpan) Reset() {
 	*x = ShownSpan{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +555,7 @@ func (x *ShownSpan) String() string {
 func (*ShownSpan) ProtoMessage() {}
 
 func (x *ShownSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +568,7 @@ func (x *ShownSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShownSpan.ProtoReflect.Descriptor instead.
 func (*ShownSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShownSpan) GetStartKey() []byte {
@@ -540,7 +604,7 @@ type ExcludedReplicas struct {
 
 func (x *ExcludedReplicas) Reset() {
 	*x = ExcludedReplicas{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +616,7 @@ func (x *ExcludedReplicas) String() string {
 func (*ExcludedReplicas) ProtoMessage() {}
 
 func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +629,7 @@ func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcludedReplicas.ProtoReflect.Descriptor instead.
 func (*ExcludedReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExcludedReplicas) GetShardId() uint64 {
@@ -582,7 +646,7 @@ func (x *ExcludedReplicas) GetEndReplicaId() uint64 {
 	return 0
 }
 
-// RebuildStep is a request to one node. An empty one asks for its ReplicaInventory.
+// RebuildStep is a request to one node. One with at most a cursor asks for its ReplicaInventory.
 type RebuildStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica to change, at the generation that it must have. Unset for a new shard that is empty, or takes a remainder.
@@ -592,14 +656,16 @@ type RebuildStep struct {
 	// Replace the survivor by these shards.
 	Replacement *RebuildResult `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Keep this plan.
-	ShownPlan     *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
+	ShownPlan *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
+	// If it is unset, the inventory has all replicas.
+	Cursor        *ReplicaCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuildStep) Reset() {
 	*x = RebuildStep{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +677,7 @@ func (x *RebuildStep) String() string {
 func (*RebuildStep) ProtoMessage() {}
 
 func (x *RebuildStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +690,7 @@ func (x *RebuildStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildStep.ProtoReflect.Descriptor instead.
 func (*RebuildStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebuildStep) GetSurvivor() *Descriptor {
@@ -655,6 +721,13 @@ func (x *RebuildStep) GetShownPlan() *ShownPlan {
 	return nil
 }
 
+func (x *RebuildStep) GetCursor() *ReplicaCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 // PrepareRebuildRequest asks the controller to check that no displaced node may hold shards, and to add their tenants and fences.
 type PrepareRebuildRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +741,7 @@ type PrepareRebuildRequest struct {
 
 func (x *PrepareRebuildRequest) Reset() {
 	*x = PrepareRebuildRequest{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +753,7 @@ func (x *PrepareRebuildRequest) String() string {
 func (*PrepareRebuildRequest) ProtoMessage() {}
 
 func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +766,7 @@ func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRebuildRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PrepareRebuildRequest) GetShards() []*RebuiltShard {
@@ -745,13 +818,18 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\fis_remainder\x18\a \x01(\bR\visRemainder\"K\n" +
 	"\n" +
 	"Remainders\x12=\n" +
-	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\xf5\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\xbd\x02\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12D\n" +
 	"\bexcluded\x18\x03 \x03(\v2(.driftproof.internal.v1.ExcludedReplicasR\bexcluded\x12@\n" +
 	"\n" +
-	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\"j\n" +
+	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\x12F\n" +
+	"\vnext_cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +
+	"nextCursor\"A\n" +
+	"\rReplicaCursor\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"j\n" +
 	"\tShownPlan\x12$\n" +
 	"\x0enamed_node_ids\x18\x01 \x03(\x04R\fnamedNodeIds\x127\n" +
 	"\x05spans\x18\x02 \x03(\v2!.driftproof.internal.v1.ShownSpanR\x05spans\"h\n" +
@@ -761,14 +839,15 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x0ecomplete_until\x18\x03 \x01(\x06R\rcompleteUntil\"S\n" +
 	"\x10ExcludedReplicas\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12$\n" +
-	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\xf7\x01\n" +
+	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\xb6\x02\n" +
 	"\vRebuildStep\x12>\n" +
 	"\bsurvivor\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\bsurvivor\x12\x1d\n" +
 	"\n" +
 	"commit_log\x18\x02 \x01(\bR\tcommitLog\x12G\n" +
 	"\vreplacement\x18\x03 \x01(\v2%.driftproof.internal.v1.RebuildResultR\vreplacement\x12@\n" +
 	"\n" +
-	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\"\x9c\x01\n" +
+	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\x12=\n" +
+	"\x06cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\x06cursor\"\x9c\x01\n" +
 	"\x15PrepareRebuildRequest\x12<\n" +
 	"\x06shards\x18\x01 \x03(\v2$.driftproof.internal.v1.RebuiltShardR\x06shards\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12!\n" +
@@ -786,7 +865,7 @@ func file_internal_wire_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_wire_rebuild_proto_rawDescData
 }
 
-var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*RebuildRequest)(nil),        // 0: driftproof.internal.v1.RebuildRequest
 	(*RebuildResult)(nil),         // 1: driftproof.internal.v1.RebuildResult
@@ -794,37 +873,40 @@ var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*ReplicaProgress)(nil),       // 3: driftproof.internal.v1.ReplicaProgress
 	(*Remainders)(nil),            // 4: driftproof.internal.v1.Remainders
 	(*ReplicaInventory)(nil),      // 5: driftproof.internal.v1.ReplicaInventory
-	(*ShownPlan)(nil),             // 6: driftproof.internal.v1.ShownPlan
-	(*ShownSpan)(nil),             // 7: driftproof.internal.v1.ShownSpan
-	(*ExcludedReplicas)(nil),      // 8: driftproof.internal.v1.ExcludedReplicas
-	(*RebuildStep)(nil),           // 9: driftproof.internal.v1.RebuildStep
-	(*PrepareRebuildRequest)(nil), // 10: driftproof.internal.v1.PrepareRebuildRequest
-	(*Descriptor)(nil),            // 11: driftproof.internal.v1.Descriptor
-	(*Fence)(nil),                 // 12: driftproof.internal.v1.Fence
-	(*EntryID)(nil),               // 13: driftproof.internal.v1.EntryID
+	(*ReplicaCursor)(nil),         // 6: driftproof.internal.v1.ReplicaCursor
+	(*ShownPlan)(nil),             // 7: driftproof.internal.v1.ShownPlan
+	(*ShownSpan)(nil),             // 8: driftproof.internal.v1.ShownSpan
+	(*ExcludedReplicas)(nil),      // 9: driftproof.internal.v1.ExcludedReplicas
+	(*RebuildStep)(nil),           // 10: driftproof.internal.v1.RebuildStep
+	(*PrepareRebuildRequest)(nil), // 11: driftproof.internal.v1.PrepareRebuildRequest
+	(*Descriptor)(nil),            // 12: driftproof.internal.v1.Descriptor
+	(*Fence)(nil),                 // 13: driftproof.internal.v1.Fence
+	(*EntryID)(nil),               // 14: driftproof.internal.v1.EntryID
 }
 var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	2,  // 0: driftproof.internal.v1.RebuildResult.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	11, // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
+	12, // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 2: driftproof.internal.v1.RebuiltShard.survivor:type_name -> driftproof.internal.v1.ReplicaProgress
-	12, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
-	11, // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
-	13, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
-	11, // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
+	13, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
+	12, // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
+	14, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
+	12, // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 7: driftproof.internal.v1.Remainders.spans:type_name -> driftproof.internal.v1.ReplicaProgress
 	3,  // 8: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
-	8,  // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
-	6,  // 10: driftproof.internal.v1.ReplicaInventory.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
-	7,  // 11: driftproof.internal.v1.ShownPlan.spans:type_name -> driftproof.internal.v1.ShownSpan
-	11, // 12: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
-	1,  // 13: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
-	6,  // 14: driftproof.internal.v1.RebuildStep.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
-	2,  // 15: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
+	7,  // 10: driftproof.internal.v1.ReplicaInventory.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
+	6,  // 11: driftproof.internal.v1.ReplicaInventory.next_cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	8,  // 12: driftproof.internal.v1.ShownPlan.spans:type_name -> driftproof.internal.v1.ShownSpan
+	12, // 13: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
+	1,  // 14: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
+	7,  // 15: driftproof.internal.v1.RebuildStep.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
+	6,  // 16: driftproof.internal.v1.RebuildStep.cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	2,  // 17: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rebuild_proto_init() }
@@ -839,7 +921,7 @@ func file_internal_wire_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_rebuild_proto_rawDesc), len(file_internal_wire_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -219,7 +219,9 @@ type InspectionRequest struct {
 	// The node lists this in its answers until it is released, or has expired.
 	Reservation *Declaration `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The Declaration.id to release, or 0.
-	ReleasedId    uint64 `protobuf:"fixed64,5,opt,name=released_id,json=releasedId,proto3" json:"released_id,omitempty"`
+	ReleasedId uint64 `protobuf:"fixed64,5,opt,name=released_id,json=releasedId,proto3" json:"released_id,omitempty"`
+	// If it is unset, the answer has all replicas.
+	Cursor        *ReplicaCursor `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *InspectionRequest) GetReleasedId() uint64 {
 		return x.ReleasedId
 	}
 	return 0
+}
+
+func (x *InspectionRequest) GetCursor() *ReplicaCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
 }
 
 // WaitingReplica is a restarted replica that needs the answer of a silent member. A sole voter awaits its own node.
@@ -411,7 +420,7 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\x16driftproof.internal.v1\"\xb7\x01\n" +
+	"\x1cinternal/wire/recovery.proto\x12\x16driftproof.internal.v1\x1a\x1binternal/wire/rebuild.proto\"\xb7\x01\n" +
 	"\vAbsentNodes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\"\n" +
@@ -424,12 +433,13 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12,\n" +
 	"\x12rebuilding_node_id\x18\x03 \x01(\x04R\x10rebuildingNodeId\"W\n" +
 	"\fReservations\x12G\n" +
-	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xab\x01\n" +
+	"\fdeclarations\x18\x01 \x03(\v2#.driftproof.internal.v1.DeclarationR\fdeclarations\"\xea\x01\n" +
 	"\x11InspectionRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12E\n" +
 	"\vreservation\x18\x04 \x01(\v2#.driftproof.internal.v1.DeclarationR\vreservation\x12\x1f\n" +
 	"\vreleased_id\x18\x05 \x01(\x06R\n" +
-	"releasedIdJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"S\n" +
+	"releasedId\x12=\n" +
+	"\x06cursor\x18\x06 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\x06cursorJ\x04\b\x01\x10\x02J\x04\b\x03\x10\x04\"S\n" +
 	"\x0eWaitingReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0fawaited_node_id\x18\x02 \x01(\x04R\rawaitedNodeId\"\x90\x01\n" +
@@ -460,15 +470,17 @@ var file_internal_wire_recovery_proto_goTypes = []any{
 	(*InspectionRequest)(nil), // 3: driftproof.internal.v1.InspectionRequest
 	(*WaitingReplica)(nil),    // 4: driftproof.internal.v1.WaitingReplica
 	(*RecoveryWait)(nil),      // 5: driftproof.internal.v1.RecoveryWait
+	(*ReplicaCursor)(nil),     // 6: driftproof.internal.v1.ReplicaCursor
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
 	1, // 0: driftproof.internal.v1.Reservations.declarations:type_name -> driftproof.internal.v1.Declaration
 	1, // 1: driftproof.internal.v1.InspectionRequest.reservation:type_name -> driftproof.internal.v1.Declaration
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: driftproof.internal.v1.InspectionRequest.cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -476,6 +488,7 @@ func file_internal_wire_recovery_proto_init() {
 	if File_internal_wire_recovery_proto != nil {
 		return
 	}
+	file_internal_wire_rebuild_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

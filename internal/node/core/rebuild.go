@@ -138,7 +138,7 @@ func (c *incarnation) handleRebuildStep(request *wire.Request) (*wire.ReplicaInv
 		c.node.shownPlan.Store(step.ShownPlan)
 		return &wire.ReplicaInventory{}, nil
 	}
-	inventory, err := c.store.ListProgress()
+	inventory, err := c.store.ListProgress(step.Cursor)
 	if err == nil {
 		inventory.ShownPlan = c.node.shownPlan.Load()
 	}

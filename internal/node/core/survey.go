@@ -65,27 +65,44 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	}
 	report := c.node.describeProcess()
 	report.Declarations, report.LivePeerIds = declarations, c.store.ListLivePeerIDs()
-	controller.AddStoreState(report, c.store)
+	return report, controller.AddStoreState(report, c.store, request.Cursor)
+}
+
+// fetchInspection joins the pages of one answer. With an error, report has the pages before it, or is nil.
+func (n *Node) fetchInspection(ctx context.Context, address string, request *wire.InspectionRequest) (report *wire.NodeReport, err error) {
+	request = request.CloneVT()
+	for request.Cursor = (&wire.ReplicaCursor{}); request.Cursor != nil; {
+		pageCtx, cancel := n.config.Runtime.WithTimeout(ctx, inspectionTimeout)
+		response, err := n.config.Caller.Call(pageCtx, address, &wire.Request{
+			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: wire.Marshal(request), TimeoutMs: uint32(inspectionTimeout.Milliseconds()),
+		})
+		cancel()
+		if err != nil {
+			return report, err
+		}
+		page := &wire.NodeReport{}
+		if err := response.DecodeResult(page); err != nil {
+			return report, err
+		}
+		page.Serving, page.Unconfirmed = append(report.GetServing(), page.Serving...), append(report.GetUnconfirmed(), page.Unconfirmed...)
+		report, request.Cursor = page, page.NextCursor
+	}
 	return report, nil
 }
 
 // inspectNode repeats request until retryPeriod has passed. It returns nil if no process answers under node's ID.
 func (n *Node) inspectNode(ctx context.Context, node *wire.Node, request *wire.InspectionRequest, retryPeriod time.Duration) *wire.NodeReport {
 	runtime := n.config.Runtime
+	// A node that has sent some pages is not silent.
+	var answer *wire.NodeReport
 	for deadline := runtime.Now().Add(retryPeriod); ; {
-		attemptCtx, cancel := runtime.WithTimeout(ctx, inspectionTimeout)
-		response, err := n.config.Caller.Call(attemptCtx, node.Address, &wire.Request{
-			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: wire.Marshal(request), TimeoutMs: uint32(inspectionTimeout.Milliseconds()),
-		})
-		cancel()
-		if report := (&wire.NodeReport{}); err == nil && response.DecodeResult(report) == nil {
-			if report.Node.GetId() != node.Id {
-				return nil
-			}
-			return report
-		}
-		if !runtime.Now().Before(deadline) || runtime.Sleep(ctx, inspectionRetryInterval) != nil {
+		report, err := n.fetchInspection(ctx, node.Address, request)
+		if report != nil && report.Node.GetId() != node.Id {
 			return nil
+		}
+		answer = cmp.Or(report, answer)
+		if err == nil || !runtime.Now().Before(deadline) || runtime.Sleep(ctx, inspectionRetryInterval) != nil {
+			return answer
 		}
 	}
 }

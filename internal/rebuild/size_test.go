@@ -1,0 +1,69 @@
+package rebuild
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// inventoryCaller answers each request with a page of the replicas that it returns.
+type inventoryCaller func() []*wire.ReplicaProgress
+
+func (c inventoryCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
+	step := &wire.RebuildStep{}
+	if err := step.UnmarshalVT(request.Value); err != nil {
+		return nil, err
+	}
+	replicas, next, err := wire.SelectReplicaPage(step.Cursor, c(), (*wire.ReplicaProgress).GetShard)
+	return wire.EncodeResult(&wire.ReplicaInventory{Replicas: replicas, NextCursor: next}, err), nil
+}
+
+// makeReplicasWithLongBounds returns the only voters of shards that cover all keys, on node 1.
+func makeReplicasWithLongBounds(shardCount uint64) (replicas []*wire.ReplicaProgress) {
+	start := keyspace.FullSpan().Start
+	for index := range shardCount {
+		shard := &wire.Descriptor{ShardId: index + 1, Generation: 1, StartKey: start, Replicas: []*wire.Replica{{NodeId: 1, ReplicaId: 1}}}
+		if index+1 < shardCount {
+			shard.EndKey = keyspace.MakeKey(1, fmt.Appendf(nil, "%0*d", keyspace.MaxKeyBytes, index))
+		}
+		replicas, start = append(replicas, &wire.ReplicaProgress{Shard: shard, NodeId: 1}), shard.EndKey
+	}
+	return replicas
+}
+
+func requirePlan(t *testing.T, caller inventoryCaller) *wire.RebuildResult {
+	plan, err := (&Rebuild{Nodes: []*wire.Node{{Id: 1}}, Caller: caller, Runtime: task.System{}}).Plan(t.Context())
+	require.NoError(t, err)
+	return plan
+}
+
+func TestMergeBetweenPagesOfAnInventoryLosesNoSpan(t *testing.T) {
+	replicas, callCount := makeReplicasWithLongBounds(2200), 0
+	plan := requirePlan(t, func() []*wire.ReplicaProgress {
+		if callCount++; callCount == 2 {
+			replicas[1].Shard.StartKey, replicas[1].Shard.Generation = replicas[0].Shard.StartKey, 2
+			replicas = replicas[1:]
+		}
+		return replicas
+	})
+	assert.Equal(t, 4, callCount, "two pages, before and after the merge")
+	require.Zero(t, plan.SizeVT(), "size of the plan, although every shard has its majority")
+}
+
+func TestPlanOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
+	replicas := makeReplicasWithLongBounds(4200)
+	for _, replica := range replicas[1:] {
+		replica.Shard.Replicas = append(replica.Shard.Replicas, &wire.Replica{NodeId: 2, ReplicaId: 2})
+	}
+	plan := requirePlan(t, func() []*wire.ReplicaProgress { return replicas })
+	require.NotEmpty(t, plan.Shards)
+	require.LessOrEqual(knownissue.ExpectFailure(t), plan.SizeVT(), wire.MaxMessageBytes)
+}
