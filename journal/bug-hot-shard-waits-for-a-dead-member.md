@@ -9,7 +9,7 @@ Safety needs neither: a decommission makes the same change of members beside a d
 A dead node's utilization and last report no longer count. Moves for space and for merges still wait.
 
 **Tests.** `TestHotRangeIsRelievedWhileAZoneIsDown` and `TestDeadMemberIsNoSpareCapacity` fail without the fix. In the model, the overload now ends 5 s after the repair delay.
-A scripted simulation moved both live replicas with a zone down, rebooted each new member 3 s later, and then relied on the returned member. It passed 40 seeds. This was not run on real processes.
+`TestLiveReplicasMoveWhileAZoneIsDown` moves both live replicas in the simulator, reboots each new member 3 s later, and then relies on the returned member. It passed 40 seeds. This was not run on real processes.
 
 **Cost.**
 
