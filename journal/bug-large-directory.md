@@ -13,5 +13,16 @@ keys, and learns no other. The timeout of a directory page doubles after a live 
 
 **Cost.** `Connect` makes one round trip for each MiB. A list of shards above 16 MiB is not from one instant. A client of `457dfda` still asks for a single page.
 
-**Left.** A node's complete report and its inventory for a rebuild have no pages. With 8,400 such shards on one node, each has 69 MB.
-`TestReportOfShardsWithLongBoundsFitsAMessage` and `TestInventoryOfShardsWithLongBoundsFitsAMessage` show those sizes. The effect on a running cluster was not tested.
+## Reports and inventories
+
+With 8,400 such shards on one node, its complete report and its inventory for a rebuild each had 69 MB. Its answer to an inspection, which precedes a rebuild, lists the same descriptors.
+
+**Fix.** A report has at most 4 MiB of served shards and 4 MiB of leaderless ones, and later reports have the rest in turn. A shard whose new term or descriptor is omitted counts as stopped until then.
+A report above 512 KiB bypasses the relays. Inventories and inspections have pages of 16 MiB. The cursor holds a hash of all descriptors, and any change restarts the list,
+because a span that a merge moved between pages would look lost.
+
+**Tests.** `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestLeaderlessReplicasWithLongBoundsAreReportedInTurn`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` and `TestMergeBetweenPagesOfAnInventoryLosesNoSpan`.
+
+**Cost.** A new controller needs 17 reports to learn of all shards of such a node. A node of `457dfda` asks for, and answers with, a single page.
+
+**Left.** The plan of a rebuild has no pages: `TestPlanOfShardsWithLongBoundsFitsAMessage` shows 69 MB for 4,200 lost shards. By reading, a node's answer for the status has none either.

@@ -35,7 +35,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 13 | Shards wait with one node missing and another rebooted | [Impossible](restart-recovery.md) | If the rebooted disk is an old copy, only the missing node has an acknowledged write, and neither running node can tell. `TestDiskLossDuringARebootIsDeclaredAndRepaired` has the operator's step |
 | | Shards wait with one disk hung and another node rebooted | Open | The hung node must store the rebooted one's run before it answers. An answer from memory removes the safeguard `R5-durable-witness`, so it was not built. Marked: `TestRebootedNodeServesBesideAPeerWhoseDiskHangs` |
 | 14 | A shard does not split while a member is down | [Fixed](bug-split-waits-for-a-member-that-is-down.md) | `TestShardSplitsWhileItsFormerLeaderIsDown`, `TestRightHalvesSplitWhileAMemberIsDown` |
-| | A hot shard does not move while a member is down | [Open](placement-hot-ranges.md) | No attempt is recorded, and no marked test |
+| | A hot shard does not move while a member is down | [Fixed](bug-hot-shard-waits-for-a-dead-member.md) from `--repair-delay` on | `TestHotRangeIsRelievedWhileAZoneIsDown`, `TestLiveReplicasMoveWhileAZoneIsDown` |
 | 15 | A range of new keys gains load faster than its shards spread | Open | The [attempts](placement-hot-ranges.md) precede `457dfda`. No marked test |
 | | A degraded node hands its leaderships to saturated peers | Refuted | `457dfda` keeps them while the peers refuse requests, unless the node adds over half a second: `TestSlowNodeKeepsItsLeadershipsBesideAPeerThatRefusesRequests` |
 | 16 | A shard has no leader after a lost release | [Fixed](bug-lost-release-of-a-destroyed-leader.md) | The script `internal/consensus/testdata/lost_release` |
@@ -48,8 +48,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
 | | Large batches of Go clients never finish under contention for memory | Open, not examined | [That load](memory-limit.md) was not run again |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
-| | It stops if every answer takes over 10 s | [Open](bug-slow-controller-reports.md) | A longer timeout would delay a node's return after an outage of the catalog. Marked: `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
+| | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
+| | `restore --tenant` overwrites a later rate limit | [Fixed](bug-tenant-restore-overwrites-limit.md) | `TestRestoreOfATenantKeepsALimitSetAfterItAppears` |
 | 24 | Two returning volumes hide a shard's replicas | [Open](bug-volumes-hide-replicas.md) | Balancing no longer causes it, but repairs must use such nodes. Marked: `TestShardServesAfterTwoVolumesHideItsReplicas` |
 | | A delayed registration retires a rejoined node | [Fixed](bug-delayed-registration.md) | `TestDelayedRegistrationDoesNotDisplaceTheRejoinedNode` |
 | 25 | A node that restarts beside outdated token logs refuses every token | [Fixed](bug-outdated-token-log-refuses-all.md) | `TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens` |
@@ -59,7 +60,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
-| 29 | The token log grows without a bound | Open | No attempt is recorded. Marked: `TestRevokedTokensLeaveTheLog` |
+| 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheLog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
 | | So do the results of a token's loop of snapshots | [Fixed](bug-snapshot-result-growth.md) | `TestTokenLoopOfSnapshotsStoresBoundedResults` |
 | 30 | A token detects an earlier tenant of its name | [Fixed](bug-token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
@@ -87,5 +88,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | An `admin` token can shrink a shard below three voters | [Fixed](bug-admin-shard-operations.md) | `TestEveryEndpointWithEveryCredential`, `TestWireProtocolIsClassified` |
 | | A relayed frame of 64 MiB closes the stream between two nodes | [Fixed](bug-oversized-relay.md) | `TestOversizedRequestClosesNoStream` |
 | 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
-| | `cluster shards` names a dead node as a leader | Open | By reading, it shows the last known leader, as the manual now says. No attempt, and no marked test |
+| | `cluster shards` names a dead node as a leader | [Fixed](bug-dead-leader-in-shard-list.md) | `TestListOfShardsNamesNoDeadLeader` |
+| | A node's report and its inventory exceed 64 MiB | [Fixed](bug-large-directory.md#reports-and-inventories) | `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` |
+| | So do the plan of a rebuild, and a node's status answer | [Open](bug-large-directory.md#reports-and-inventories) | No attempt is recorded. Marked: `TestPlanOfShardsWithLongBoundsFitsAMessage` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
