@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -58,6 +59,27 @@ func (p *poll) followsWall(a answer) bool {
 }
 
 func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
+
+// removeAmbiguousAnswers counts a node as silent if its round trip leaves open whether it agrees
+// with the local wall clock or only with one that disputes it. It would otherwise count for both sides.
+func (p *poll) removeAmbiguousAnswers() {
+	// These bound the nearest disputing clock in each direction.
+	behind, ahead := time.Duration(math.MinInt64), time.Duration(math.MaxInt64)
+	for _, answer := range p.answers {
+		switch {
+		case p.hasSameWall(answer):
+		case answer.wall.Low > p.offset:
+			ahead = min(ahead, answer.wall.Low)
+		default:
+			behind = max(behind, answer.wall.High)
+		}
+	}
+	p.answers = slices.DeleteFunc(p.answers, func(a answer) bool {
+		mayBeAhead := a.wall.High > p.offset+p.maxSkew && a.wall.Admits(ahead, p.maxSkew)
+		mayBeBehind := a.wall.Low < p.offset-p.maxSkew && a.wall.Admits(behind, p.maxSkew)
+		return (mayBeAhead || mayBeBehind) && p.hasSameWall(a) && !p.contradictsWall(a)
+	})
+}
 
 // compareWalls sums the wall clocks within and beyond maxSkew of the local one.
 func (p *poll) compareWalls() (agreeing, disagreeing tally) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestStartedNodeNeedsMoreFollowingThanContradictingNodes(t *testing.T) {
@@ -23,4 +24,32 @@ func TestStartedNodeNeedsMoreFollowingThanContradictingNodes(t *testing.T) {
 	require.False(t, isUncontested(3, started, following, contradicting), "accepted the clock in a tie")
 	require.False(t, isUncontested(5, started, following, following, contradicting), "accepted the clock before the last answer")
 	require.True(t, isUncontested(4, started, following, following, contradicting))
+}
+
+func TestSlowAnswerDoesNotDecideBetweenTwoClocksThatItAdmits(t *testing.T) {
+	const roundTrip = 2600 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		// Nodes 1 and 2 have offset 0, and nodes 4 and 5 have otherOffset. slowOffset is the lowest that node 3's answer allows.
+		otherOffset, slowOffset time.Duration
+		isQuorum                bool
+	}{
+		"the others are ahead":    {otherOffset: 3 * time.Second, slowOffset: 400 * time.Millisecond},
+		"the others are behind":   {otherOffset: -2 * time.Second, slowOffset: -3300 * time.Millisecond},
+		"it refutes the others":   {otherOffset: time.Hour, isQuorum: true},
+		"no other clock disputes": {isQuorum: true},
+	} {
+		c := newTestCluster(5, 3)
+		s, now := &sample{}, hlc.Reading{Wall: time.Hour, Monotonic: time.Hour}
+		s.restart(hlc.Reading{})
+		s.drawNodes(1, c.members)
+		makeAnswer := func(offset time.Duration) *wire.ClockMessage_Answer {
+			return &wire.ClockMessage_Answer{Wall: int64(now.Wall + offset), Accepted: int64(now.Wall + offset)}
+		}
+		s.record(2, makeAnswer(0), now.Monotonic, now)
+		s.record(3, makeAnswer(testCase.slowOffset), now.Monotonic-roundTrip, now)
+		s.record(4, makeAnswer(testCase.otherOffset), now.Monotonic, now)
+		s.record(5, makeAnswer(testCase.otherOffset), now.Monotonic, now)
+		p := s.makePoll(newMeasurement(makeAnswer(0), now.Monotonic, now), now, testMaxClockSkew)
+		require.Equal(t, testCase.isQuorum, p.isQuorum(p.compareWalls()), name)
+	}
 }

@@ -108,5 +108,6 @@ func (s *sample) makePoll(own measurement, now hlc.Reading, maxSkew time.Duratio
 			p.answers = append(p.answers, answer{measured, node.zoneWeight})
 		}
 	}
+	p.removeAmbiguousAnswers()
 	return p
 }
