@@ -9,6 +9,9 @@ Refusing every change beside a slow disk would stop repairs in a cluster whose d
 
 **What failed.** The first version also refused promotions, needlessly, since a learner that has caught up can sync. An independent model that tested it grew a cluster to a node with syncs of 400 ms, and its shards kept one voter for 10 minutes.
 
-**Tests.** `TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk`, `TestLearnerWithASlowDiskBecomesAnAdditionalVoter`.
+The second version refused no promotion. Another independent model then moved a sole voter to such a node. The leader had no eligible successor, so the shard stayed in its joint configuration, and needed both nodes.
+A replacement now follows the rule of a removal. Only an additional voter is promoted whatever its disk. The controller cancels the move of a sole voter once the shard can have three.
+
+**Tests.** `TestLeaderKeepsAVoterThatIsNeededBesideAStalledDisk`, `TestLearnerWithASlowDiskBecomesAnAdditionalVoter`, `TestMoveToASlowDiskWaitsIfTheMajorityWouldNeedIt`, `TestMoveOfASoleVoterDoesNotDelayItsReplication`.
 
 **Limit.** A stall shows after 300 ms. One that starts later can still stop the shrunken shard.

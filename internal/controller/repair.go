@@ -46,10 +46,14 @@ func (p *planner) removeLostLearner(shard *shardView) {
 	}
 }
 
-// delaysRepair reports whether the shard could get rid of a lost voter now, but for a learner that replaces none.
+// delaysRepair reports whether the shard could get rid of a lost voter now, but for a learner that replaces none,
+// or could add to its sole voter, but for a learner that replaces that.
 func (p *planner) delaysRepair(shard *shardView, learner *wire.Replica) bool {
 	if learner.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(learner.ReplacesNodeId)).isLost() {
 		return false
+	}
+	if learner.ReplacesNodeId != 0 && len(shard.descriptor.Replicas) == 2 {
+		return getReplicationFactor(shard.descriptor.ID(), p.usableNodeCount) > 1
 	}
 	return slices.ContainsFunc(shard.members, func(node *nodeLoad) bool {
 		return node.isLost() && (p.findSurplusVoter(shard) == node || p.selectTarget(shard, node, p.makeRepairFilter(shard, node)) != nil)

@@ -115,3 +115,15 @@ func TestShrinkingCatalogKeepsALiveMajority(t *testing.T) {
 	require.Equal(t, "abc", m.formatCatalogZones())
 	require.Nil(t, m.shards[0].descriptor.FindByNode(3))
 }
+
+func TestMoveOfASoleVoterDoesNotDelayItsReplication(t *testing.T) {
+	m := newModel(t, 1, 1)
+	m.addNode("b")
+	m.shards[0].isReady = false
+	descriptor := m.shards[1].descriptor
+	descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: 2, ReplicaId: 2, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: 1})
+	require.Empty(t, m.plan())
+	m.addNode("c")
+	m.shards[0].isReady = false
+	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 2}}, m.plan())
+}

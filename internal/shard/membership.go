@@ -85,11 +85,12 @@ func (r *reshaper) continueMembershipChange() {
 	case departing != nil:
 		removeMember(next, departing)
 	default:
-		if replaced := next.FindByNode(keyspace.NodeID(learner.ReplacesNodeId)); replaced != nil {
+		replaced := next.FindByNode(keyspace.NodeID(learner.ReplacesNodeId))
+		if replaced != nil {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.member.IsAlive) {
+		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.member.IsAlive) || (replaced != nil && !r.keepsQuorum(next)) {
 			return
 		}
 		memberRuns = r.leader.ListMemberRuns()

@@ -168,3 +168,22 @@ func TestNodeWithABlockedWorkerHoldsNoFollowerRead(t *testing.T) {
 		c.Sleep(30 * time.Second)
 	})
 }
+
+func TestMoveToASlowDiskWaitsIfTheMajorityWouldNeedIt(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.acknowledging)
+		f.lagging.SyncDelay, added.SyncDelay = time.Second, time.Second
+		c.Sleep(3 * time.Second)
+		descriptor, leader := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, f.acknowledging.id))
+		isPromoted := func() bool { return f.findDescriptor(leader, "right").FindByNode(added.id).IsVoter() }
+		require.False(c, isTrueWithin(c, 40*time.Second, isPromoted), "every write waits for a slow disk")
+		added.SyncDelay = 0
+		c.WaitUntil("the move completes on the recovered disk", func() bool {
+			descriptor, leader = c.Locate(f.tenant.ID, "right")
+			_ = f.client.ChangeReplicas(descriptor, added.id, f.acknowledging.id) // Refused unless the controller has removed the learner.
+			return isPromoted()
+		})
+	})
+}
