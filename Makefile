@@ -22,12 +22,12 @@ test:
 	set -e; for module in $(MODULES); do (cd $$module && go test $(TEST_FLAGS) ./...); done
 
 # GOFLAGS also reaches the node binary that the end-to-end tests build.
-# The skipped tests compare one goroutine with a model, for many minutes under the detector.
+# Two skipped tests compare one goroutine with a model, for many minutes under the detector. TestIdleConnectionsUnderTheRaceDetector replaces the third.
 # By default the detector calls mmap for each large allocation, which is a third of the CPU time of tests with large values.
 RACE_PACKAGES := ./...
 test-race:
 	GOFLAGS="$$GOFLAGS -race" GORACE=clear_shadow_mmap_threshold=1073741824 CORES_PER_CLUSTER=2 \
-		SKIPPED_TESTS='TestScansAcrossDeletedRunsMatchModel|TestPermittedReadsAgreeWithModel' .ci/test $(RACE_PACKAGES)
+		SKIPPED_TESTS='TestScansAcrossDeletedRunsMatchModel|TestPermittedReadsAgreeWithModel|BeyondTheDescriptorLimit' .ci/test $(RACE_PACKAGES)
 
 # go test fuzzes one target at a time.
 FUZZ_TIME := 30s

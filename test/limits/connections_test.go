@@ -29,19 +29,34 @@ func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.
 	return anonymous
 }
 
+// idleOptions are all unset, except under the race detector.
+type idleOptions struct {
+	// hasTimeoutPerRequest gives harness.WaitTimeout to each request, instead of to all of requireService.
+	hasTimeoutPerRequest bool
+	// readQuery is the query string of the reads, and floodCurves the key exchanges of the idle connections.
+	readQuery   string
+	floodCurves []tls.CurveID
+}
+
 // requireService writes enough for new log segments and tables, and reads from every running node, all on new connections.
-func requireService(t *testing.T, cluster *localcluster.Cluster, credentials auth.Credentials, nodes []*localcluster.Node) {
-	value := make([]byte, 1<<20)
-	tenant, err := connectClient(t, cluster, credentials).Tenant(makeContext(t), "healthy")
+func (o idleOptions) requireService(t *testing.T, cluster *localcluster.Cluster, credentials auth.Credentials, nodes []*localcluster.Node) {
+	ctx, value := makeContext(t), make([]byte, 1<<20)
+	getContext := func() context.Context {
+		if o.hasTimeoutPerRequest {
+			return makeContext(t)
+		}
+		return ctx
+	}
+	tenant, err := connectClient(t, cluster, credentials).Tenant(getContext(), "healthy")
 	require.NoError(t, err)
 	for index := range 40 {
-		_, err := tenant.Put(makeContext(t), fmt.Append(nil, index), value)
+		_, err := tenant.Put(getContext(), fmt.Append(nil, index), value)
 		require.NoError(t, err, "a put failed beside the idle connections")
 	}
 	for _, node := range nodes {
 		// On a starved machine, a handshake can be evicted with the idle ones from the same address.
-		require.NoError(t, localcluster.PollUntilNil(makeContext(t), func(ctx context.Context) error {
-			status, byteCount, err := sendHTTP(ctx, credentials, node, http.MethodGet, "/v1/tenants/healthy/keys/0?timeout=1m", nil)
+		require.NoError(t, localcluster.PollUntilNil(getContext(), func(ctx context.Context) error {
+			status, byteCount, err := sendHTTP(ctx, credentials, node, http.MethodGet, "/v1/tenants/healthy/keys/0"+o.readQuery, nil)
 			if err == nil && (status != http.StatusOK || byteCount != int64(len(value))) {
 				err = fmt.Errorf("%s answered with status %d and %d bytes", node.Name, status, byteCount)
 			}
@@ -51,6 +66,10 @@ func requireService(t *testing.T, cluster *localcluster.Cluster, credentials aut
 }
 
 func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
+	testIdleConnections(t, idleOptions{})
+}
+
+func testIdleConnections(t *testing.T, options idleOptions) {
 	for _, scenario := range []struct {
 		name, evictedClass string
 		isSecure, hasToken bool
@@ -69,19 +88,18 @@ func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
 				leaking = createTenantCredentials(t, admin, anonymous, "leaking")
 			}
 			if scenario.isSecure {
-				// The default key exchange is pure Go. It takes CPU time from the healthy client, which shares this process.
 				leaking.TLS = leaking.TLS.Clone()
-				leaking.TLS.CurvePreferences = []tls.CurveID{tls.CurveP256}
+				leaking.TLS.CurvePreferences = options.floodCurves
 			}
 			for _, node := range cluster.Nodes {
 				t.Cleanup(node.HoldIdleConnections(t.Context(), leaking, idleConnectionCount))
 			}
-			requireService(t, cluster, healthy, cluster.Nodes)
+			options.requireService(t, cluster, healthy, cluster.Nodes)
 
 			// The only majority now needs new connections between two nodes that are at their limits.
 			harness.RestartNodes(t, cluster, cluster.Nodes[1])
 			require.NoError(t, cluster.Nodes[2].Stop())
-			requireService(t, cluster, healthy, cluster.Nodes[:2])
+			options.requireService(t, cluster, healthy, cluster.Nodes[:2])
 
 			harness.WaitUntil(t, "the metrics show the evictions", func() bool {
 				evictedCount, err := cluster.Nodes[0].ReadMetric(t.Context(),

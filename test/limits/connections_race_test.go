@@ -1,0 +1,14 @@
+//go:build race
+
+package limits_test
+
+import (
+	"crypto/tls"
+	"testing"
+)
+
+// With the detector, the flood's default key exchange starves the healthy client, which shares this process.
+// make test-race therefore runs this test in place of the strict one. journal/restored-tests.md has the measurements.
+func TestIdleConnectionsUnderTheRaceDetector(t *testing.T) {
+	testIdleConnections(t, idleOptions{hasTimeoutPerRequest: true, readQuery: "?timeout=1m", floodCurves: []tls.CurveID{tls.CurveP256}})
+}
