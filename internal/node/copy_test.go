@@ -32,14 +32,23 @@ func (f *fixture) requireNoQuarantine(directories ...string) {
 }
 
 func TestCloneOfAllNodesLeavesTheClusterUnchanged(t *testing.T) {
-	f := startFixture(t)
-	var replacements, directories []string
+	testCloneOfAllNodes(t, localcluster.Config{})
+}
+
+// With two shards beside the catalog, many pairs of nodes share none, and have no witness of each other.
+func TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged(t *testing.T) {
+	testCloneOfAllNodes(t, localcluster.Config{NodeCount: 7, ShardCount: 2, IsSecure: true})
+}
+
+func testCloneOfAllNodes(t *testing.T, config localcluster.Config) {
+	f := startConfiguredFixture(t, config)
+	var replacements, directories, nodeIDs []string
 	basePort := clustertest.ReservePorts(t)
 	f.Kill()
 	for index, node := range f.Nodes {
 		port, directory := basePort+index*localcluster.PortsPerNode, filepath.Join(t.TempDir(), "copy")
 		require.NoError(t, node.CopyData(directory))
-		directories = append(directories, node.DataDirectory, directory)
+		directories, nodeIDs = append(directories, node.DataDirectory, directory), append(nodeIDs, fmt.Sprint(index+1))
 		replacements = append(replacements,
 			node.Address, fmt.Sprint("127.0.0.1:", port), node.HTTPAddress, fmt.Sprint("127.0.0.1:", port+1), node.DataDirectory, directory)
 	}
@@ -47,7 +56,7 @@ func TestCloneOfAllNodesLeavesTheClusterUnchanged(t *testing.T) {
 		require.NoError(t, node.Restart())
 	}
 	f.checkAndWrite(f.Nodes[0])
-	f.waitForNodeIDs("1", "2", "3")
+	f.waitForNodeIDs(nodeIDs...)
 
 	var copies errgroup.Group
 	for _, node := range f.Nodes {
@@ -60,7 +69,7 @@ func TestCloneOfAllNodesLeavesTheClusterUnchanged(t *testing.T) {
 		f.checkAndWrite(node)
 		f.waitForLiveID(node, "")
 	}
-	f.waitForNodeIDs("1", "2", "3")
+	f.waitForNodeIDs(nodeIDs...)
 	f.requireNoQuarantine(directories...)
 }
 
