@@ -41,3 +41,28 @@ An independent model read every change of an existing test from `e0baf20` to `ee
 | The tests of an isolated node and of an outdated token log | A limit of 10 s, on real processes | The same limit on a virtual clock |
 | `TestRevocationReachesNodeThatIsCutOffFromTheCatalog` | It accepted any error during the isolation | Only success or `unavailable` |
 | `TestSmallCallDoesNotWaitBehindLargeOnesThatWaitForMemory` | The wait for the whole budget | A second case, with three tenants |
+
+## The test of idle connections
+
+`6bdf7d4`, `83b822b`, `213fb39` and `257e93e` gave each put 90 s and each read 60 s, made the flood's key exchange cheaper, and ran the test alone.
+`TestIdleConnectionsBeyondTheDescriptorLimitStopNoService` has none of those changes now. All cores below were shared with other work, at a load average of 60 to 195 on 32.
+
+| Form | Cores | Race detector | Passed |
+| --- | --- | --- | --- |
+| Strict | 8 | No | 6 of 6, in 65 to 178 s |
+| Strict | 8 | Yes | 0 of 3 |
+| Strict | 2 | No | 0 of 2 |
+| Easier | 2 | No | 0 of 1 |
+
+Only the secured scenarios failed, mostly in the wait for the restarted node, which none of the four commits had changed: its probes were evicted during their handshakes, or timed out.
+The eviction is [an open bug](bug-handshake-flood.md#evicted-handshakes) with a marked test.
+The race detector's run keeps the easier form, as `TestIdleConnectionsUnderTheRaceDetector`, and skips the strict one.
+
+## Tests that were suspected of failing now and then
+
+| Test | Finding |
+| --- | --- |
+| `TestRow02EmptiedShardRestartsAboveItsLastDelete` | The test was wrong. Its put has `first_attempt` 0, so one attempt without a response must end in `outcome_unknown` (T11). Pausing a node caused that in 10 of 10 runs. In that case alone, a conditional put now finds the first version or writes it, and the same assertions follow |
+| `TestHTTP/cluster`, `TestColdClientsDoNotOverloadTheCatalog` | Unchanged. A status waits up to 1.5 s for a shard's new leader. Of 4,792 statuses of 15 new clusters under light load, at a load average above 100, none had an unavailable or under-replicated shard |
+| `TestHandshakesWithoutATokenLeaveHalfTheThroughput` | Unchanged. It passed 10 of 10, so its two earlier failures were not traced. It compares two periods of 5 s, and so depends on other load. CI does not run it |
+| The marked tests | None passed by chance. Those of `membudget` ran 5,000 times, of `kv` 3,000, of `membership` 200, of `mvcc` 100, of `controller` 20, and of `auth` and the simulator 5 times |

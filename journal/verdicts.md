@@ -41,12 +41,12 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 16 | A shard has no leader after a lost release | [Fixed](bug-lost-release-of-a-destroyed-leader.md) | The script `internal/consensus/testdata/lost_release` |
 | 17 | Merges abort without end on slow disks | [Fixed](bug-merges-abort-with-slow-flushes.md) | `TestMergeCompletesWhenEveryFlushIsSlow` |
 | 18 | A split once waited 61 s beside an isolated node | [Open](bug-split-waits-for-a-member-that-is-down.md) | Not reproduced, so no marked test. It fits the fixed cause of entry 14. `TestShardSplitsBesideAnIsolatedLearner` refutes the earlier guess |
-| 19 | 4,000 shards restart slowly on starved cores | Open | No attempt is recorded, and no marked test |
+| 19 | 4,000 shards restart slowly on starved cores | [Open](bug-starved-restart.md) | A longer backoff of campaigns did not help. Marked: `TestStarvedNodesWith4000ShardsServeAfterARollingRestart` |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
 | | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
 | | A Raft snapshot pins all value files | Open | No attempt is recorded. Marked: `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
-| | Large batches of Go clients never finish under contention for memory | Open, not examined | [That load](memory-limit.md) was not run again |
+| | Large batches of Go clients never finish under contention for memory | [Open](bug-contended-batches.md) | Reproduced. No fix was tried. Marked: `TestLargeBatchesOfManyGoClientsComplete` |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
 | | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
@@ -69,7 +69,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A key group exceeds its size limit | [Open](bug-key-group-overshoot.md) | Two designs, neither built. Marked: `TestKeyGroupStaysWithinItsSizeLimit` |
 | 33 | Two concurrent `declare-lost` commands both succeed | [Fixed](bug-concurrent-declarations.md) | `TestDeclarationDoesNotCountTheNodeOfAReservedOne`, `TestReservationSurvivesARestart`. Neither has an asymmetric partition |
 | | A retired node receives a replica of a shard with three | [Fixed](bug-retired-node-received-replicas.md) | `TestLeavingNodeReceivesNoReplica`, on nine nodes |
-| | A clone of all disks takes over a secured or larger cluster | Open, not examined | [The fix](bug-copy-takes-over-address.md) applies to any cluster, but `TestCloneOfAllNodesLeavesTheClusterUnchanged` has only three nodes |
+| | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
 | 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
 | | A full node returns, needs Raft snapshots, and has little garbage, all at once | Open, not examined | Each is fixed alone: `TestFullNodeFreesATenantThatWasDeletedInItsAbsence`, `TestCatchUpFitsOnADiskThatIsTwoThirdsFull`, `TestFullDiskReturnsATwentiethOfItsValues` |
