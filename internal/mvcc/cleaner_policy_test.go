@@ -3,10 +3,13 @@ package mvcc
 import (
 	"context"
 	"math"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -101,6 +104,24 @@ func TestCleanerDoesNotFillTheDiskWhileAReaderPinsItsVictims(t *testing.T) {
 	})
 	f.cleanRepeatedly(f.makeLimitedHost(capacityBytes))
 	require.Less(t, f.valueFiles.Size(), initialBytes*3/4)
+}
+
+func TestCleanerLeavesMostOfTheHeadroomToOtherWriters(t *testing.T) {
+	f := newFixture(t, eagerOptions)
+	var peakBytes atomic.Int64
+	f.interceptFiles(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemove && strings.HasSuffix(operation.Path, ".vlog") { // The size already excludes that file.
+			peakBytes.Store(max(peakBytes.Load(), f.valueFiles.Size()+testSegmentBytes))
+		}
+		return nil
+	})
+	f.writeSegments(100, func(index int) bool { return index%2 == 0 })
+	f.markIdle()
+	initialBytes := f.valueFiles.Size()
+	headroomBytes := initialBytes / 10
+	require.Positive(t, f.cleanWithHost(f.makeLimitedHost(initialBytes+headroomBytes)))
+	require.Greater(t, peakBytes.Load(), initialBytes)
+	require.Less(t, peakBytes.Load(), initialBytes+headroomBytes/2)
 }
 
 func TestCleanerWorksInProportionToTheWrites(t *testing.T) {

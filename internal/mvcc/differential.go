@@ -13,6 +13,9 @@ import (
 // A differential import is for a disk without room for a second copy of the shard. It compares each received version with
 // the stored ones, and stages only the additions and deletions. Its installation is as atomic as any other, and
 // nothing is deleted before. The result equals the snapshot only if the stored versions have not changed meanwhile (S5).
+//
+// A stored version keeps its key, which differs from the sender's if only one of the two has separated its value.
+// The import therefore removes the predecessors, which name the sender's keys, from the received garbage index.
 
 // ErrBaseChanged ends a differential import.
 var ErrBaseChanged = errors.New("the stored versions have changed during the import")
@@ -145,18 +148,36 @@ func (b *importBase) readValue() ([]byte, error) {
 	return b.reader.readSeparated(pointer)
 }
 
-// compareVersion takes the received versions in key order, and reports whether the same one is stored.
+// compareVersion takes the received versions in key order, and reports whether the same one is stored, separated or not.
 func (i *Import) compareVersion(key, value []byte) (isStored bool, err error) {
 	i.engine.options.Pace(0)
-	if err := i.deleteStoredBefore(key); err != nil || !i.base.isAt(key) {
+	base := i.base
+	if err := i.deleteStoredBefore(appendSeekSuffix(bytes.Clone(getPrefix(key)), decodeTimestamp(key))); err != nil {
 		return false, err
 	}
-	defer i.base.advanceCursor()
-	if i.base.cursor.state != pebble.IterValid {
-		return false, nil
+	if base.cursor.state == pebble.IterValid && isSameVersion(base.cursor.key, key) {
+		stored, err := base.readValue()
+		if err != nil {
+			return false, i.engine.fail(err)
+		}
+		if isStored = bytes.Equal(stored, value); isStored {
+			key = base.cursor.key
+		}
 	}
-	stored, err := i.base.readValue()
-	return err == nil && bytes.Equal(stored, value), i.engine.fail(err)
+	if err := i.deleteStoredBefore(key); err != nil {
+		return false, err
+	}
+	if base.isAt(key) {
+		base.advanceCursor()
+	}
+	return isStored, nil
+}
+
+// isSameVersion reports whether the keys of two versions differ at most in whether their values are separated.
+func isSameVersion(firstKey, secondKey []byte) bool {
+	first, second := decodeSuffix(firstKey), decodeSuffix(secondKey)
+	first.separatedBytes = second.separatedBytes
+	return first == second && bytes.Equal(getPrefix(firstKey), getPrefix(secondKey))
 }
 
 // closeBaseReader follows each chunk.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func (f *fixture) stageDifference(shard StoredShard, chunks [][]byte) *Import {
@@ -50,6 +49,33 @@ func splitChunks(t *testing.T, random *rand.Rand, chunks [][]byte) (split [][]by
 	return append(split, sealChunk(chunk, chunkHeader{index: uint32(len(split)), isLast: true}))
 }
 
+// listLogicalEntries returns the keys and values in chunks, without what each replica decides for itself: separation and predecessors.
+func listLogicalEntries(t *testing.T, chunks [][]byte) (fields []any) {
+	for _, chunk := range chunks {
+		_, entries, err := openChunk(chunk)
+		require.NoError(t, err)
+		for len(entries) > 0 {
+			key, afterKey, _ := cutField(entries)
+			value, rest, _ := cutField(afterKey)
+			switch entries = rest; key[0] {
+			case tagVersion:
+				entry := decodeSuffix(key)
+				fields = append(fields, getPrefix(key), entry.timestamp, entry.kind, entry.request, value)
+			case tagGarbage:
+				record, err := decodeRecord(value, nil)
+				require.NoError(t, err)
+				for index := range record.writes {
+					record.writes[index].previous = predecessor{}
+				}
+				fields = append(fields, key, record)
+			default:
+				fields = append(fields, key, value)
+			}
+		}
+	}
+	return fields
+}
+
 func TestDifferentialImportEqualsItsSource(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
@@ -60,7 +86,7 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 		// Runs of versions are in both engines, in one, or in both with different values or forms.
 		for index, kind := 0, 0; index < 200; index++ {
 			if random.IntN(1+int(seed)) == 0 {
-				kind = random.IntN(9)
+				kind = random.IntN(12)
 			}
 			key, timestamp := formatTestKey(index/5), hlc.Timestamp(index+1)
 			putInline := func(f *fixture) { f.put(key, timestamp, makeNoise(timestamp, testValueBytes)) }
@@ -75,6 +101,7 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 			writes := [][2]func(*fixture){
 				{putInline, putInline}, {putSeparated, putSeparated}, {putTombstone, putTombstone}, {putSeparated, skip},
 				{skip, putSeparated}, {skip, putTombstone}, {putInline, putSeparated}, {putInline, putOther}, {putInline, putSwept},
+				{putSeparated, putInline}, {putSeparated, putOther}, {putSeparated, putSwept},
 			}[kind]
 			writes[0](source)
 			writes[1](target)
@@ -87,7 +114,7 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 		require.Empty(t, staged)
 		target.crash()
 		_, actual := target.exportShard(testShard)
-		require.Equal(t, expected, actual, "seed %d", seed)
+		require.Equal(t, listLogicalEntries(t, expected), listLogicalEntries(t, actual), "seed %d", seed)
 		// Unlike an export, a scan also sees Pebble's tombstones.
 		for at := hlc.Timestamp(200); at > 195; at-- {
 			require.Equal(t, source.computeChecksum(at), target.computeChecksum(at), "seed %d, timestamp %d", seed, at)
@@ -124,11 +151,25 @@ func TestDifferentialImportFailsAfterAChangeOfItsBase(t *testing.T) {
 }
 
 func TestDifferentialImportOmitsAValueStoredInAnotherForm(t *testing.T) {
-	source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
-	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
-	source.putLogged("key", 2)
-	target.put("key", 2, makeNoise(2, testValueBytes))
-	staged := target.stageDifference(source.exportShard(testShard))
-	defer staged.Abort()
-	require.Less(knownissue.ExpectFailure(t), staged.GetStagedBytes(), uint64(testValueBytes))
+	for _, isSourceSeparated := range []bool{true, false} {
+		source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
+		for _, timestamp := range []hlc.Timestamp{2, 4} {
+			source.putLogged("key", timestamp)
+			target.put("key", timestamp, makeNoise(timestamp, testValueBytes))
+			for _, f := range []*fixture{source, target} {
+				f.sweepAll(testShard, keyspace.FullSpan(), 2) // Only the write with a predecessor stays in the garbage index.
+			}
+		}
+		if !isSourceSeparated {
+			source, target = target, source
+		}
+		source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+		staged := target.stageDifference(source.exportShard(testShard))
+		require.Less(t, staged.GetStagedBytes(), uint64(testValueBytes))
+		require.NoError(t, staged.Install(keyspace.FullSpan()))
+		require.Equal(t, source.computeChecksum(2), target.computeChecksum(2))
+		target.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
+		require.Equal(t, 1, target.countKeys(makeTagRange(tagVersion)), "versions after the sweep")
+		require.Equal(t, 1, target.countIntactValues())
+	}
 }

@@ -180,3 +180,27 @@ func TestGrowingImportLeavesSpaceForShrinkingOnes(t *testing.T) {
 		require.Equal(t, expected, [2]bool{growing.FitsInReserve(), shrinking.FitsInReserve()}, "%d%% of the reserve is free", percent)
 	}
 }
+
+func TestImportOfFewerCompressibleValuesCountsAsShrinking(t *testing.T) {
+	const reserveBytes = 100 << 20
+	for _, valueBytes := range []int{500, 20_000} {
+		source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
+		source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+		for index := range 1000 {
+			target.put(formatTestKey(index), 1, make([]byte, valueBytes))
+			if index%5 > 0 {
+				source.put(formatTestKey(index), 1, make([]byte, valueBytes))
+			}
+		}
+		for _, f := range []*fixture{source, target} {
+			f.sweepAll(testShard, keyspace.FullSpan(), 1)
+			require.NoError(t, f.Flush())
+		}
+		var availableBytes atomic.Uint64
+		availableBytes.Store(reserveBytes * 70 / 100)
+		target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return reserveBytes }
+		staged := target.stageDifference(source.exportShard(testShard))
+		require.True(t, staged.FitsInReserve(), "%d bytes replace %d", staged.receivedBytes, staged.storedBytes)
+		staged.Abort()
+	}
+}

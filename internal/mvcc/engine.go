@@ -212,7 +212,9 @@ func (e *Engine) EstimateSize(span keyspace.Span) (uint64, error) {
 		for _, table := range slices.Concat(levels...) {
 			// RawValueSize includes the values in blob files.
 			rawBytes := table.Properties.RawKeySize + table.Properties.RawValueSize
-			totalBytes += float64(rawBytes)*float64(table.ApproximateSpanBytes)/float64(table.Size) + float64(sumSeparatedBytes(table, keys))
+			// ApproximateSpanBytes includes the table's index, filter and properties only if keys contain the whole table.
+			share := min(float64(table.ApproximateSpanBytes)/float64(max(table.Properties.DataSize+table.Properties.ValueBlocksSize, 1)), 1)
+			totalBytes += float64(rawBytes)*share + float64(sumSeparatedBytes(table, keys))
 		}
 	}
 	return uint64(max(totalBytes, 0)), nil

@@ -154,6 +154,19 @@ func decodeRecord(value []byte, writes []indexedWrite) (garbageRecord, error) {
 	return record, nil
 }
 
+// removePredecessors returns the record in value with unknown predecessors, so that its sweep seeks the stored versions.
+func removePredecessors(value []byte) ([]byte, error) {
+	record, err := decodeRecord(value, nil)
+	if err != nil || record.rescan != nil {
+		return value, err
+	}
+	result := append(make([]byte, 0, len(value)), value[:recordHeaderBytes]...)
+	for _, write := range record.writes {
+		result = predecessor{}.appendField(appendField(result, write.seekKey))
+	}
+	return result, nil
+}
+
 // isValid also checks the timestamps, which could otherwise make a sweep delete a version that a read needs.
 func (w indexedWrite) isValid(highest hlc.Timestamp) bool {
 	prefix := getPrefix(w.seekKey)

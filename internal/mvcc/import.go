@@ -185,6 +185,12 @@ func (i *Import) stageEntry(key, value []byte) error {
 	}
 	i.runs.recordEntry(key)
 	i.receivedBytes += uint64(len(key) + len(value))
+	if i.base != nil && key[0] == tagGarbage {
+		var err error
+		if value, err = removePredecessors(value); err != nil {
+			return err
+		}
+	}
 	if i.tables.keepsStored {
 		if isStored, err := i.compareVersion(key, value); isStored || err != nil {
 			return err

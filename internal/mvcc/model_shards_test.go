@@ -88,7 +88,11 @@ func (m *modelMachine) installShard(t *rapid.T, source, target *modelNode, shard
 	exported := source.current[shard]
 	m.writeBatch(t)
 	m.commitSweeps(t)
-	staged := target.stageShard(export.Shard, readChunks(t, export))
+	stage := target.stageShard
+	if rapid.Bool().Draw(t, "isDifferential") {
+		stage = target.stageDifference
+	}
+	staged := stage(export.Shard, readChunks(t, export))
 	if shouldCrash {
 		target.crashAndRollBack()
 		return
@@ -96,6 +100,32 @@ func (m *modelMachine) installShard(t *rapid.T, source, target *modelNode, shard
 	require.NoError(t, staged.Install(span))
 	target.current[shard] = exported
 	target.durable = target.current
+}
+
+// importOverOtherForms installs a shard's own export as a difference, over a copy that has separated other values.
+func (m *modelMachine) importOverOtherForms(t *rapid.T) {
+	node, shard := m.drawShard(t)
+	stored, chunks := node.exportShard(keyspace.ShardID(shard))
+	var converted [][]byte
+	for _, original := range chunks {
+		header, entries, err := openChunk(original)
+		require.NoError(t, err)
+		chunk := make([]byte, chunkHeaderBytes)
+		for len(entries) > 0 {
+			key, afterKey, _ := cutField(entries)
+			value, rest, _ := cutField(afterKey)
+			if key[0] == tagVersion && len(value) >= minSeparatedBytes && rapid.Bool().Draw(t, "changesForm") {
+				entry := decodeSuffix(key)
+				entry.separatedBytes = uint32(len(value)) - entry.separatedBytes
+				key = entry.appendTo(bytes.Clone(getPrefix(key)))
+			}
+			chunk, entries = appendField(appendField(chunk, key), value), rest
+		}
+		converted = append(converted, sealChunk(chunk, header))
+	}
+	require.NoError(t, node.stageShard(stored, converted).Install(node.current[shard].span))
+	require.NoError(t, node.stageDifference(stored, chunks).Install(node.current[shard].span))
+	node.durable = node.current
 }
 
 func (m *modelMachine) destroyShard(t *rapid.T) {

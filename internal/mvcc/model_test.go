@@ -343,6 +343,7 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			"compact":          m.compact,
 			"crash":            func(t *rapid.T) { node, _ := m.drawShard(t); node.crashAndRollBack() },
 			"flush":            func(t *rapid.T) { node, _ := m.drawShard(t); node.flush() },
+			"importOtherForms": m.importOverOtherForms,
 			"purgeTenant":      m.purgeTenant,
 			"removeShard":      m.destroyShard,
 			"revisitHolds":     m.revisitEndedHolds,

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A round copies at most maxRoundBytes, an eighth of the value files and the disk's headroom before it frees any, but at least one file.
-	maxRoundBytes, roundDivisor = 256 << 20, 8
+	// A round copies at most maxRoundBytes, an eighth of the value files and a quarter of the disk's headroom before it frees any,
+	// but at least one file. The log, compactions and imports use the same headroom meanwhile.
+	maxRoundBytes, roundDivisor, roundHeadroomDivisor = 256 << 20, 8, 4
 	// readAheadBytes makes a few large reads of a file. One for each value would fill the queue that the log's syncs use.
 	readAheadBytes = 512 << 10
 	// relocationsPerCommit bounds the time for which removals wait.
@@ -54,7 +55,7 @@ func (c *cleaning) cleanFiles(victims []fileUsage) error {
 				return err
 			}
 		}
-		roundBytes := int64(min(maxRoundBytes, uint64(e.valueFiles.Size()/roundDivisor), c.GetDiskHeadroom()))
+		roundBytes := int64(min(maxRoundBytes, uint64(e.valueFiles.Size()/roundDivisor), c.GetDiskHeadroom()/roundHeadroomDivisor))
 		if c.IsDiskFull() {
 			roundBytes = 0
 		}
