@@ -20,6 +20,4 @@ It now stages only range deletions, also over the tombstones of earlier sweeps.
 
 **Cost.** A differential import reads the stored copy, and leaves a range deletion for each run of removed versions until a compaction. The protocol is unchanged, so the whole shard is still sent.
 
-**Limit.** A version that one replica has in a value file and the other in Pebble counts as different, because the received garbage index names versions in the sender's form.
-That was 4 to 27% of seven shards of 319 MiB. The node caught up without an exit, but entered its reserve, and 5 and 17% of another tenant's puts were refused in two runs.
-A shard whose difference exceeds the free space stays behind, with a warning.
+**Limit.** A shard whose difference exceeds the free space stays behind, with a warning. The first version also [copied values that were stored in another form](bug-catch-up-enters-reserve.md).

@@ -111,5 +111,5 @@ The bytes probably fall late because the log recycles only files that the same p
 
 - Most of the gap to the baseline remains without the cleaner. A request passes more threads, in the node and in the load generator, and each wake-up can wait for the host. That is a guess.
 - Recycling the files of an earlier process needs proof that they hold no frame of a later sequence, also after a rollback of the log.
-- A Raft snapshot pins every value file for its whole transfer, not only those of its shard. `TestExportPinsOnlyTheValueFilesOfItsShard` shows it.
+- A Raft snapshot pinned every value file for its whole transfer. It now [pins only those of its shard](bug-snapshot-pins-all-value-files.md).
 - Adding a node nearly triples the p99. It was 139 ms in the 40 s after the copies, for an unknown reason.

@@ -44,7 +44,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 19 | 4,000 shards restart slowly on starved cores | [Open](bug-starved-restart.md) | A longer backoff of campaigns did not help. Marked: `TestStarvedNodesWith4000ShardsServeAfterARollingRestart` |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
 | | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
-| | A Raft snapshot pins all value files | Open | No attempt is recorded. Marked: `TestExportPinsOnlyTheValueFilesOfItsShard` |
+| | A Raft snapshot pins all value files | [Fixed](bug-snapshot-pins-all-value-files.md) | `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
 | | Large batches of Go clients never finish under contention for memory | [Open](bug-contended-batches.md) | Reproduced. No fix was tried. Marked: `TestLargeBatchesOfManyGoClientsComplete` |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |

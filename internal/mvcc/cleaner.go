@@ -85,6 +85,11 @@ func (e *Engine) CleanValues(ctx context.Context, host CleanerHost) (retiredCoun
 // freeRetired reports false while open views keep more retired files than the disk has headroom, so that further copies could fill it.
 func (c *cleaning) freeRetired() (mayCopy bool, err error) {
 	pinnedBytes, err := c.engine.valueFiles.FreeRetired(c.chooseKeepBytes())
+	if err == nil && pinnedBytes > 0 {
+		if err = c.narrowExportPins(); err == nil {
+			pinnedBytes, err = c.engine.valueFiles.FreeRetired(c.chooseKeepBytes())
+		}
+	}
 	return pinnedBytes == 0 || (!c.IsDiskFull() && uint64(pinnedBytes) < c.GetDiskHeadroom()), c.engine.fail(err)
 }
 

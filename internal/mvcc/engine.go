@@ -42,6 +42,7 @@ type Engine struct {
 	deleted      deletedRuns
 	runHints     runHints
 	imports      baseRegistry
+	exports      exportRegistry
 
 	compactionLimits atomic.Pointer[compactionLimits]
 

@@ -17,6 +17,7 @@ type Export struct {
 	Shard StoredShard
 
 	reader *Reader
+	view   *exportView
 	// ranges are the keys not yet exported. If isStarted, the iterator is at the next entry of ranges[0].
 	ranges     []keyRange
 	isStarted  bool
@@ -38,8 +39,14 @@ func (e *Engine) NewExport(shard keyspace.ShardID) (*Export, error) {
 	if err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
+	versions := makeSpanRange(tagVersion, shards[0].State.Shard.Span())
+	view := &exportView{pin: &reader.pin}
+	if view.iterator, err = reader.iterator.Clone(pebble.CloneOptions{IterOptions: versions.makeIteratorOptions()}); err != nil {
+		return nil, errors.Join(e.fail(err), reader.Close())
+	}
+	e.exports.addView(view)
 	reader.deferred.reusesBuffer = true
-	return &Export{Shard: shards[0], reader: reader, ranges: makeSnapshotRanges(shards[0].State.Shard)}, nil
+	return &Export{Shard: shards[0], reader: reader, view: view, ranges: makeSnapshotRanges(shards[0].State.Shard)}, nil
 }
 
 // Next returns a chunk, which is valid until the next call, or io.EOF after the last one. There is at least one chunk.
@@ -93,4 +100,10 @@ func (x *Export) appendEntry(iterator *pebble.Iterator) error {
 }
 
 // Close releases the view.
-func (x *Export) Close() error { return x.reader.Close() }
+func (x *Export) Close() error {
+	var err error
+	if e := x.reader.engine; e.exports.takeView(x.view) {
+		err = e.fail(x.view.iterator.Close())
+	}
+	return errors.Join(err, x.reader.Close())
+}

@@ -151,10 +151,10 @@ func scanAll(t testingT, reader *Reader, span keyspace.Span, at hlc.Timestamp, l
 }
 
 func readChunks(t testingT, export *Export) (chunks [][]byte) {
+	defer func() { require.NoError(t, export.Close()) }()
 	for {
 		chunk, err := export.Next()
 		if errors.Is(err, io.EOF) {
-			require.NoError(t, export.Close())
 			return chunks
 		}
 		require.NoError(t, err)

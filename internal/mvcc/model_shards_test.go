@@ -128,6 +128,21 @@ func (m *modelMachine) importOverOtherForms(t *rapid.T) {
 	node.durable = node.current
 }
 
+// cleanDuringExport requires that an export is unchanged by removals, and by a cleaner that empties every file with garbage.
+func (m *modelMachine) cleanDuringExport(t *rapid.T) {
+	node, shard := m.drawShard(t)
+	_, expected := node.exportShard(keyspace.ShardID(shard))
+	export, err := node.NewExport(keyspace.ShardID(shard))
+	require.NoError(t, err)
+	for range rapid.IntRange(1, 3).Draw(t, "cycleCount") {
+		rapid.SampledFrom([]func(*rapid.T){m.writeBatch, m.commitSweeps, m.purgeTenant, m.importOverOtherForms}).Draw(t, "change")(t)
+		node.sealSegments()
+		node.cleanWithHost(makeCleanerHost(0))
+		node.flush()
+	}
+	require.Equal(t, expected, readChunks(t, export))
+}
+
 func (m *modelMachine) destroyShard(t *rapid.T) {
 	node, shard := m.drawShard(t)
 	span := node.current[shard].span

@@ -338,6 +338,7 @@ func TestPermittedReadsAgreeWithModel(t *testing.T) {
 			"beginSweep":       m.planSweep,
 			"changeHolds":      m.changeHolds,
 			"addHoldsAndSweep": func(t *rapid.T) { m.changeHolds(t); m.writeBatch(t); m.planSweep(t); m.commitSweeps(t) },
+			"cleanInExport":    m.cleanDuringExport,
 			"cleanValues":      m.cleanValues,
 			"commitSweeps":     m.commitSweeps,
 			"compact":          m.compact,

@@ -33,7 +33,7 @@ type Reader struct {
 	err      error
 	// proposalCount is that of Engine.deleted before the iterator was opened.
 	proposalCount uint64
-	epoch         valuefile.Epoch
+	pin           valuefile.Pin
 	deferred      deferredReads
 	// isForeground is IsShortScan of the limit of the page in progress.
 	isForeground bool
@@ -47,9 +47,9 @@ type Reader struct {
 // NewReader returns a view of the current state. The caller must close it.
 func (e *Engine) NewReader() *Reader {
 	proposalCount := e.deleted.proposalCount.Load()
-	epoch := e.valueFiles.Pin()
+	pin := e.valueFiles.Pin()
 	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, epoch: epoch}
+	r := &Reader{engine: e, iterator: iterator, err: e.fail(err), proposalCount: proposalCount, pin: pin}
 	r.key = r.keyStorage[:0]
 	return r
 }
@@ -61,7 +61,7 @@ func (r *Reader) Close() error {
 	}
 	iterator := r.iterator
 	r.iterator, r.err = nil, pebble.ErrClosed
-	r.engine.valueFiles.Unpin(r.epoch)
+	r.engine.valueFiles.Unpin(&r.pin)
 	return r.engine.fail(iterator.Close())
 }
 

@@ -2,28 +2,67 @@ package valuefile
 
 import (
 	"errors"
+	"maps"
 	"slices"
 )
 
 // Epoch counts the calls of Retire.
 type Epoch uint64
 
+// Pin keeps files readable for one view of the engine. Store.mutex guards its fields.
+type Pin struct {
+	// If coversAll is set, the pin keeps every file that was not retired at epoch. Otherwise it keeps only files.
+	coversAll bool
+	epoch     Epoch
+	files     []*file
+}
+
 // Pin keeps every file that is not retired yet readable until Unpin. It must precede the opening of a view of the engine.
-func (s *Store) Pin() Epoch {
+func (s *Store) Pin() Pin {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pinCounts[s.epoch]++
-	return s.epoch
+	return Pin{coversAll: true, epoch: s.epoch}
+}
+
+// NarrowPin limits pin to ids, which must include every file that its view may read.
+// It does nothing after Unpin or an earlier NarrowPin, or if one of the files is unknown.
+func (s *Store) NarrowPin(pin *Pin, ids map[ID]bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var files []*file
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		files = append(files, s.files[id])
+	}
+	if !pin.coversAll || slices.Contains(files, nil) {
+		return
+	}
+	s.releasePin(pin)
+	pin.files = files
+	for _, f := range files {
+		f.narrowedPinCount++
+	}
 }
 
 // Unpin takes the result of Pin.
-func (s *Store) Unpin(epoch Epoch) {
+func (s *Store) Unpin(pin *Pin) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pinCounts[epoch]--
-	if s.pinCounts[epoch] == 0 {
-		delete(s.pinCounts, epoch)
+	s.releasePin(pin)
+}
+
+// releasePin requires s.mutex.
+func (s *Store) releasePin(pin *Pin) {
+	if pin.coversAll {
+		s.pinCounts[pin.epoch]--
+		if s.pinCounts[pin.epoch] == 0 {
+			delete(s.pinCounts, pin.epoch)
+		}
 	}
+	for _, f := range pin.files {
+		f.narrowedPinCount--
+	}
+	*pin = Pin{}
 }
 
 // Retire takes sealed files to which neither the engine's current state nor its durable one has a pointer.
@@ -46,10 +85,14 @@ func (s *Store) FreeRetired(keepBytes int64) (pinnedBytes int64, err error) {
 		oldestPin = min(oldestPin, epoch)
 	}
 	var freed, deleted []*file
-	for ; len(s.retired) > 0 && s.retired[0].retiredEpoch <= oldestPin; s.retired = s.retired[1:] {
-		freed = append(freed, s.retired[0])
-		delete(s.files, s.retired[0].id)
-	}
+	s.retired = slices.DeleteFunc(s.retired, func(f *file) bool {
+		isFree := f.retiredEpoch <= oldestPin && f.narrowedPinCount == 0
+		if isFree {
+			freed = append(freed, f)
+			delete(s.files, f.id)
+		}
+		return isFree
+	})
 	pinnedBytes = sumSizes(s.retired)
 	s.free = slices.DeleteFunc(append(s.free, freed...), func(f *file) bool {
 		if f.isRecyclable.Load() && f.size <= keepBytes {

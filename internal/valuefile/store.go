@@ -51,6 +51,8 @@ type file struct {
 	// Store.mutex guards these.
 	handle       *handle
 	retiredEpoch Epoch
+	// narrowedPinCount is the number of pins that have this file in Pin.files.
+	narrowedPinCount int
 }
 
 func (f *file) formatName() string {

@@ -43,6 +43,10 @@ var valueSafeguards = []safeguard{
 		edits: []edit{{"internal/valuefile/retire.go", "min(oldestPin, epoch)", "max(oldestPin, epoch)"}},
 	},
 	{
+		name: "cleaner-waits-for-exports", guard: test{"internal/mvcc", "TestExportKeepsTheValueFilesOfItsView"}, expected: lostValueError,
+		edits: []edit{{"internal/valuefile/retire.go", " && f.narrowedPinCount == 0", ""}},
+	},
+	{
 		name: "cleaner-skips-held-files", guard: test{"internal/mvcc", "TestUncommittedPointersHoldTheirFiles"}, expected: lostValueError,
 		edits: []edit{{"internal/valuefile/store.go", "f.holdCount.Load() == 0 && ", ""}},
 	},
