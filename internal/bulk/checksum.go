@@ -5,6 +5,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
@@ -41,12 +42,14 @@ type Interval struct {
 	SinceChecksum *Checksum
 }
 
+var errSinceChecksum = errors.New("start again with a full export")
+
 func (i Interval) checkSinceChecksum(actual Checksum) error {
 	if i.SinceChecksum == nil || *i.SinceChecksum == actual {
 		return nil
 	}
-	return fmt.Errorf("the data at --since %d does not have --since-checksum %s, as after a restore or a rollback of the cluster; "+
-		"start again with a full export", i.Since, i.SinceChecksum)
+	return fmt.Errorf("the data at --since %d does not have --since-checksum %s, as after a restore or a rollback of the cluster; %w",
+		i.Since, i.SinceChecksum, errSinceChecksum)
 }
 
 // readChecksum visits tenant's keys at the held timestamp at, and transfers none.
@@ -64,16 +67,11 @@ func (c *clusterChecksum) addTenant(tenant client.TenantInfo, scanned ScanSummar
 
 func (c *clusterChecksum) getSum() Checksum { return Checksum(c.sum.Load()) }
 
-// checkClusterSince compares interval's SinceChecksum, if any, with the checksum of all tenants at Since.
+// checkClusterSince compares interval's SinceChecksum, if any, with the checksum of all tenants at Since, which is held.
 func (j Job) checkClusterSince(ctx context.Context, interval Interval, concurrency int) error {
 	if interval.SinceChecksum == nil {
 		return nil
 	}
-	hold, err := j.StartHold(ctx, j.Cluster, interval.Since, HoldTTL)
-	if err != nil {
-		return err
-	}
-	defer hold.Release()
 	tenants, err := j.ListTenants(ctx, interval.Since)
 	if err != nil {
 		return err

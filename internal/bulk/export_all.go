@@ -32,10 +32,11 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 	defer lock.Close()
 	directory := exportDirectory{lock}
 	manifest, isComplete, err := directory.readManifest()
+	isNew := manifest == nil
 	switch {
 	case err != nil:
 		return nil, err
-	case manifest == nil:
+	case isNew:
 		manifest = &Manifest{FormatVersion: FormatVersion, Timestamp: options.At, Since: options.Since}
 	// Without an explicit timestamp, a complete export is not the fresh one that the caller expects.
 	case isComplete && options.At == manifest.Timestamp && options.Since == manifest.Since:
@@ -46,25 +47,32 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 		j.Progress.Printf("Repairing the export: %v", damage)
 	case isComplete:
 		return nil, fmt.Errorf("%s holds a complete export with %s; choose a new directory", path, manifest.formatFlags())
+	case manifest.Timestamp == 0 && options.Since == manifest.Since:
+		manifest.Timestamp = options.At
 	case cmp.Or(options.At, manifest.Timestamp) != manifest.Timestamp || options.Since != manifest.Since:
 		return nil, fmt.Errorf("%s holds an incomplete export; resume it with only %s, or choose a new directory", path, manifest.formatFlags())
 	default:
 		j.Progress.Printf("Resuming the export at timestamp %d (%s)", manifest.Timestamp, manifest.Timestamp.Time().Format(time.RFC3339))
 	}
-	if err := j.checkClusterSince(ctx, options.Interval, options.Concurrency); err != nil {
-		return nil, err
-	}
 	manifest.FormatVersion = FormatVersion // A resumed export can keep files of an earlier one.
-	if err := j.renewResumeSnapshots(ctx, directory, manifest); err != nil {
+	if held, err := j.renewResumeSnapshots(ctx, directory, manifest); held != nil {
+		return nil, held.describeResumption(err)
+	} else if err != nil {
 		return nil, err
 	}
 	complete := *manifest
 	stopRenewal := j.startResumeRenewal(ctx, directory, manifest)
-	err = j.exportTenants(ctx, directory, &complete, options.Concurrency)
+	if err = j.checkClusterSince(ctx, options.Interval, options.Concurrency); err == nil {
+		err = j.exportTenants(ctx, directory, &complete, options.Concurrency)
+	}
 	stopRenewal()
 	if err == nil {
 		complete.ResumeSnapshotID, complete.ResumeEndSnapshotID = 0, 0
 		err = directory.commitManifest(&complete)
+	}
+	if isNew && errors.Is(err, errSinceChecksum) { // The directory becomes empty again, for the full export.
+		j.releaseResumeSnapshots(ctx, manifest)
+		return nil, errors.Join(err, os.Remove(directory.getPath(incompleteManifestName)))
 	}
 	if errors.Is(err, errRolledBack) {
 		j.releaseResumeSnapshots(ctx, manifest)
@@ -80,6 +88,9 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 func (m *Manifest) formatFlags() string {
 	if m.Since == 0 {
 		return fmt.Sprintf("--at %d", m.Timestamp)
+	}
+	if m.Timestamp == 0 {
+		return fmt.Sprintf("--since %d", m.Since)
 	}
 	return fmt.Sprintf("--at %d --since %d", m.Timestamp, m.Since)
 }
@@ -98,19 +109,19 @@ func (j Job) checkClusterID(ctx context.Context, directory exportDirectory, mani
 // bindManifest binds a new manifest to the cluster, or checks that a resumed one belongs to it. Its timestamps are held.
 func (j Job) bindManifest(ctx context.Context, directory exportDirectory, manifest *Manifest) error {
 	if manifest.Since > manifest.Timestamp {
-		return fmt.Errorf("--since is %d, which is above the export's timestamp %d", manifest.Since, manifest.Timestamp)
+		return permanentError{fmt.Errorf("--since is %d, which is above the export's timestamp %d", manifest.Since, manifest.Timestamp)}
 	}
 	info, err := j.GetCatalogInfo(ctx, manifest.Timestamp)
 	if err != nil {
 		return err
 	}
 	if info.IsRestoring {
-		return fmt.Errorf("the cluster has an incomplete restore at timestamp %d, so its data is partial; "+
-			"wait for 'driftproof restore' or repeat it, and then export at a later timestamp", manifest.Timestamp)
+		return permanentError{fmt.Errorf("the cluster has an incomplete restore at timestamp %d, so its data is partial; "+
+			"wait for 'driftproof restore' or repeat it, and then export at a later timestamp", manifest.Timestamp)}
 	}
 	if manifest.ClusterID != "" && (manifest.ClusterID != info.ClusterID || manifest.CatalogChecksum != info.Checksum) {
-		return fmt.Errorf("the incomplete export in %s is of cluster %s, but this is cluster %s or has been rolled back since; choose a new directory",
-			directory.Name(), manifest.ClusterID, info.ClusterID)
+		return permanentError{fmt.Errorf("the incomplete export in %s is of cluster %s, but this is cluster %s or has been rolled back since; "+
+			"choose a new directory", directory.Name(), manifest.ClusterID, info.ClusterID)}
 	}
 	manifest.ClusterID, manifest.CatalogChecksum = info.ClusterID, info.Checksum
 	return nil

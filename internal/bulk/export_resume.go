@@ -5,9 +5,12 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/driftproof/driftproof/client"
 )
 
 const (
@@ -17,28 +20,48 @@ const (
 	resumeTTL = resumeWindow * renewalsPerTTL / (renewalsPerTTL - 1)
 )
 
+// permanentError is a failure that a repeat of the command would meet too, so no snapshot is kept for one.
+type permanentError struct{ error }
+
+func isPermanent(err error) bool {
+	_, isMarked := errors.AsType[permanentError](err)
+	return isMarked || errors.Is(err, client.ErrBelowWatermark)
+}
+
 // renewResumeSnapshots replaces manifest's snapshots, and stores it. A Timestamp of 0 becomes a fresh one.
-func (j Job) renewResumeSnapshots(ctx context.Context, directory exportDirectory, manifest *Manifest) error {
+// The new snapshots outlast a failure, recorded or not, because resumeWindow starts again then. held has their IDs, or is nil.
+func (j Job) renewResumeSnapshots(ctx context.Context, directory exportDirectory, manifest *Manifest) (held *Manifest, err error) {
 	// A canceled request could leave a snapshot whose ID is unknown.
 	ctx = context.WithoutCancel(ctx)
 	next := *manifest
-	err := j.createResumeSnapshots(ctx, &next)
+	err = j.createResumeSnapshots(ctx, &next)
 	if err == nil {
 		err = j.bindManifest(ctx, directory, &next)
 	}
-	if err != nil {
-		j.releaseResumeSnapshots(ctx, &next)
-		return err
+	if err == nil {
+		err = j.replaceManifest(ctx, directory, manifest, &next)
 	}
-	if err := directory.writeIncompleteManifest(&next); err != nil {
-		// A resumed export keeps the unrecorded snapshots, because its resumeWindow starts again at this failure.
-		if manifest.ClusterID == "" {
-			j.releaseResumeSnapshots(ctx, &next)
-		}
+	switch {
+	case err == nil || next.ResumeSnapshotID == 0:
+		return nil, err
+	case isPermanent(err) || manifest.getOldestTimestamp() == 0: // In the second case a repeat selects a fresh timestamp.
+		j.releaseResumeSnapshots(ctx, &next)
+		return nil, err
+	case next.Since != 0 && next.ResumeEndSnapshotID == 0 && next.ClusterID == "":
+		// Only Since is held, and no file is written. Recording the snapshot lets the next run release it.
+		next.Timestamp = 0
+		err = errors.Join(err, j.replaceManifest(ctx, directory, manifest, &next))
+	}
+	return &next, err
+}
+
+// replaceManifest stores next, releases the snapshots of manifest, and sets manifest to next.
+func (j Job) replaceManifest(ctx context.Context, directory exportDirectory, manifest, next *Manifest) error {
+	if err := directory.writeIncompleteManifest(next); err != nil {
 		return err
 	}
 	j.releaseResumeSnapshots(ctx, manifest)
-	*manifest = next
+	*manifest = *next
 	return nil
 }
 
@@ -73,7 +96,7 @@ func (j Job) startResumeRenewal(ctx context.Context, directory exportDirectory, 
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		RenewPeriodically(ctx, resumeTTL, func() {
-			if err := j.renewResumeSnapshots(ctx, directory, manifest); err != nil {
+			if _, err := j.renewResumeSnapshots(ctx, directory, manifest); err != nil {
 				j.Progress.Printf("warning: snapshot %d was not renewed: %v", manifest.ResumeSnapshotID, err)
 			}
 		})
