@@ -195,6 +195,8 @@ func listIndexes(count int) []int {
 type WriteResult struct {
 	Timestamp hlc.Timestamp
 	Err       error
+	// RevealedTimestamp is Timestamp, or that of the shard's state which caused Err, or 0.
+	RevealedTimestamp hlc.Timestamp
 }
 
 // WriteBatch applies independent writes in parallel, and returns one result for each, in order.
@@ -234,7 +236,9 @@ func (t *Tenant) writeChain(ctx context.Context, writes []Write, indexes []int, 
 		if result.Err = cmp.Or(writes[index].validate(), skipError); result.Err != nil {
 			continue
 		}
-		result.Timestamp, result.Err = t.Write(ctx, writes[index])
+		response := t.sendValidWrite(ctx, &writes[index])
+		result.Timestamp, result.Err = t.finishWrite(response)
+		result.RevealedTimestamp = getRevealedTimestamp(response)
 		switch code := wire.CodeOf(result.Err); {
 		case code == wire.Code_CODE_OK, code == wire.Code_CODE_CONDITION_FAILED:
 		case code == wire.Code_CODE_TENANT_NOT_FOUND && t.pinnedID != 0: // A fence is permanent.

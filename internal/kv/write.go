@@ -65,7 +65,11 @@ func (t *Tenant) Write(ctx context.Context, write Write) (hlc.Timestamp, error) 
 	if err := write.validate(); err != nil {
 		return 0, err
 	}
-	return t.finishWrite(write.IfMatch.correctMessage(t.sendWrite(ctx, write.fillRequest)))
+	return t.finishWrite(t.sendValidWrite(ctx, &write))
+}
+
+func (t *Tenant) sendValidWrite(ctx context.Context, write *Write) *wire.Response {
+	return write.IfMatch.correctMessage(t.sendWrite(ctx, write.fillRequest))
 }
 
 // sendWrite sends the write that fillRequest describes to the pinned tenant, or to the one that has the name (N3).
@@ -139,13 +143,19 @@ func (t *Tenant) findEarlierResult(ctx context.Context, request *wire.Request, a
 }
 
 func (t *Tenant) finishWrite(response *wire.Response) (hlc.Timestamp, error) {
-	timestamp := hlc.Timestamp(response.Timestamp)
-	switch response.Code {
-	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED:
-		t.session.Observe(timestamp)
-		return timestamp, response.Err()
-	case wire.Code_CODE_TENANT_NOT_FOUND, wire.Code_CODE_INVALID_ARGUMENT: // These reveal a fence, or an earlier use of the idempotency key.
-		t.session.Observe(timestamp)
+	timestamp := getRevealedTimestamp(response)
+	t.session.Observe(timestamp)
+	if response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_CONDITION_FAILED {
+		return 0, response.Err()
 	}
-	return 0, response.Err()
+	return timestamp, response.Err()
+}
+
+// getRevealedTimestamp returns the timestamp of the write, its failed condition, a fence, or an earlier use of its idempotency key.
+func getRevealedTimestamp(response *wire.Response) hlc.Timestamp {
+	switch response.Code {
+	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_TENANT_NOT_FOUND, wire.Code_CODE_INVALID_ARGUMENT:
+		return hlc.Timestamp(response.Timestamp)
+	}
+	return 0
 }

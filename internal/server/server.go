@@ -106,14 +106,16 @@ func writeBatch(ctx context.Context, tenant *kv.Tenant, writes []kv.Write) (apij
 	results, err := tenant.WriteBatch(ctx, writes)
 	batch := apijson.WriteBatch{Results: make([]apijson.WriteResult, len(results))}
 	for index, result := range results {
-		batch.Timestamp = max(batch.Timestamp, result.Timestamp)
+		batch.Timestamp = max(batch.Timestamp, result.RevealedTimestamp)
 		if result.Err == nil {
 			batch.Results[index].Timestamp = result.Timestamp
 			continue
 		}
 		code, message := describeError(result.Err)
 		batch.Results[index].Error = &apijson.Error{Code: code.Name(), Message: message}
-		batch.Timestamp = max(batch.Timestamp, getNewTimestamp(tenant.GetSessionTimestamp(), after))
+		if code == wire.Code_CODE_TENANT_NOT_FOUND { // Only this result reveals a catalog read that the session has observed.
+			batch.Timestamp = max(batch.Timestamp, getNewTimestamp(tenant.GetSessionTimestamp(), after))
+		}
 	}
 	return batch, err
 }

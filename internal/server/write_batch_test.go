@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const earlierResultTimestamp, fenceTimestamp, catalogReadTimestamp = 100, 200, 300
+
+// deletedTenantCaller is a cluster whose tenant is deleted. It sheds the requests for key "shed", and has an earlier result for each other put.
+type deletedTenantCaller struct{}
+
+func (deletedTenantCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
+	switch {
+	case request.Operation == wire.Operation_OPERATION_CONTROL:
+		payload, err := (&wire.ControlResponse{Timestamp: catalogReadTimestamp}).MarshalVT()
+		return &wire.Response{Value: payload}, err
+	case string(request.Key) == "shed":
+		return wire.Refusef(wire.Code_CODE_OVERLOADED, "the node is overloaded"), nil
+	case request.Operation == wire.Operation_OPERATION_PUT:
+		return &wire.Response{Timestamp: earlierResultTimestamp}, nil
+	default:
+		return &wire.Response{Code: wire.Code_CODE_TENANT_NOT_FOUND, Timestamp: fenceTimestamp}, nil
+	}
+}
+
+func TestBatchTimestampIsOneThatAResultReveals(t *testing.T) {
+	const tenantID = 2
+	shed, repeated := kv.Write{Key: []byte("shed"), IdempotencyKey: "1"}, kv.Write{Key: []byte("repeated"), IdempotencyKey: "2"}
+	for name, test := range map[string]struct {
+		writes   []kv.Write
+		expected hlc.Timestamp
+	}{
+		"overloaded":       {[]kv.Write{shed}, 0},
+		"malformed":        {[]kv.Write{shed, {}}, 0},
+		"earlier result":   {[]kv.Write{shed, repeated}, earlierResultTimestamp},
+		"tenant_not_found": {[]kv.Write{shed, repeated, {Key: []byte("new")}}, catalogReadTimestamp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shardRouter, span := router.New(router.Config{Caller: deletedTenantCaller{}, Runtime: task.System{}}), keyspace.FullSpan()
+			shardRouter.Learn(&wire.Directory{
+				Nodes: []*wire.Node{{Id: 1, Address: "node:1"}},
+				Routes: []*wire.Route{{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{
+					ShardId: 1, Generation: 1, StartKey: span.Start, EndKey: span.End, Replicas: []*wire.Replica{{NodeId: 1}},
+				}}},
+			})
+			batch, err := writeBatch(t.Context(), kv.New(shardRouter, task.System{}).NewSession(0).Tenant("acme", tenantID), test.writes)
+			require.NoError(t, err)
+			require.Equal(t, "overloaded", batch.Results[0].Code)
+			require.Equal(t, test.expected, batch.Timestamp)
+		})
+	}
+}
