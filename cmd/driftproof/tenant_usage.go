@@ -62,12 +62,15 @@ func measureTenants(ctx context.Context, job bulk.Job, selected *client.Tenant, 
 	defer hold.Release()
 	report, pageToken := usageReport{Timestamp: hold.Timestamp, Tenants: []apijson.Usage{}}, ""
 	for {
-		page, err := bulk.Fetch(ctx, job, func(ctx context.Context) (client.UsagePage, error) {
+		var page client.UsagePage
+		err := job.CallWithoutDeadline(ctx, func(ctx context.Context) (err error) {
 			if selected == nil {
-				return job.Cluster.ListUsage(ctx, pageToken, client.At(hold.Timestamp))
+				page, err = job.Cluster.ListUsage(ctx, pageToken, client.At(hold.Timestamp))
+				return err
 			}
 			usage, err := selected.GetUsage(ctx, client.At(hold.Timestamp))
-			return client.UsagePage{Tenants: []client.Usage{usage}}, err
+			page.Tenants = []client.Usage{usage}
+			return err
 		})
 		if err != nil {
 			return usageReport{}, err

@@ -21,8 +21,9 @@ var errQueueFull = fmt.Errorf("%w: the send queue stayed full until the timeout"
 // call is one outstanding request. Whoever removes it from connection.calls sends its one result.
 type call struct {
 	result chan callResult
-	// expiryTick is the watchdog tick at which the call fails.
+	// expiryTick is the watchdog tick at which the call fails, unless the router.IdleTimeout of ctx has recent progress.
 	expiryTick uint64
+	ctx        context.Context
 	size       int
 }
 
@@ -84,7 +85,11 @@ func notify(channel chan struct{}) {
 
 func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	pending := c.callPool.Get().(*call)
-	defer c.callPool.Put(pending)
+	pending.ctx = ctx
+	defer func() {
+		pending.ctx = nil
+		c.callPool.Put(pending)
+	}()
 	idleStream, err := c.enqueueCall(ctx, request, pending)
 	if err != nil {
 		return nil, err

@@ -93,7 +93,8 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	c.tick++
 	if c.tick%expiryScanTicks == 0 {
 		for id, pending := range c.calls {
-			if pending.expiryTick <= c.tick {
+			// A repeat of a request that still waits for a slow link would only queue behind it.
+			if pending.expiryTick <= c.tick && !router.GetIdleTimeout(pending.ctx).HasRecentProgress(time.Now()) {
 				c.finishCall(id, callResult{err: fmt.Errorf("node at %s: %w", c.address, router.ErrExpired)})
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/router"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // Job is what all steps of one command share. It is safe for concurrent use.
 type Job struct {
 	Cluster *client.Client
-	// Timeout bounds each request, and the time for which refused requests are repeated while no record is transferred.
+	// Timeout bounds each request. For a write, a page read and a refused request it counts only while no record is transferred.
 	Timeout  time.Duration
 	Progress *Progress
 }
@@ -30,12 +31,30 @@ func (j Job) Call(ctx context.Context, request func(context.Context) error) erro
 	return j.callWithBackoff(ctx, maxOverloadDelay, request)
 }
 
+// CallWithoutDeadline is Call with withIdleTimeout for each request of operation, and no timeout for their sum.
+func (j Job) CallWithoutDeadline(ctx context.Context, operation func(context.Context) error) error {
+	return j.repeatWhileOverloaded(ctx, maxFetchDelay, func() error { return operation(j.withIdleTimeout(ctx)) })
+}
+
+// withIdleTimeout lets a request under the returned context continue while the job completes other transfers.
+func (j Job) withIdleTimeout(ctx context.Context) context.Context {
+	return router.WithIdleTimeout(ctx, router.IdleTimeout{Duration: j.Timeout, GetProgressTime: j.Progress.window.getCompletionTime})
+}
+
 func (j Job) callWithBackoff(ctx context.Context, maxDelay time.Duration, request func(context.Context) error) error {
+	return j.repeatWhileOverloaded(ctx, maxDelay, func() error { return j.callWithTimeout(ctx, request) })
+}
+
+func (j Job) callWithTimeout(ctx context.Context, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	return request(ctx)
+}
+
+func (j Job) repeatWhileOverloaded(ctx context.Context, maxDelay time.Duration, attempt func() error) error {
 	totals, progressedAt := j.Progress.GetTotals(), time.Now()
 	for delay := minOverloadDelay; ; delay = min(2*delay, maxDelay) {
-		attemptContext, cancel := context.WithTimeout(ctx, j.Timeout)
-		err := request(attemptContext)
-		cancel()
+		err := attempt()
 		if !errors.Is(err, client.ErrOverloaded) {
 			return err
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/driftproof/driftproof/client"
 )
 
-// pageItems is the most that a shard returns. It also ends a page at about 1 MiB.
-const pageItems = 10_000
+// A shard ends a page at pageItems, or at about pageBytes.
+const pageItems, pageBytes = 10_000, 1 << 20
 
 // ScanSummary is the read timestamp of a scan, and the sums of its pages' checksums.
 type ScanSummary struct {
@@ -37,7 +37,7 @@ func (j Job) ReadPages(ctx context.Context, tenant *client.Tenant, query client.
 	}
 	var delivery errgroup.Group
 	for {
-		page, err := Fetch(ctx, j, func(ctx context.Context) (client.Page, error) { return tenant.ScanPage(ctx, query, options...) })
+		page, err := j.fetchPage(ctx, tenant, query, options)
 		if err := errors.Join(delivery.Wait(), err); err != nil {
 			return ScanSummary{}, err
 		}
@@ -48,4 +48,14 @@ func (j Job) ReadPages(ctx context.Context, tenant *client.Tenant, query client.
 		}
 		delivery.Go(func() error { return deliver(page.Items) })
 	}
+}
+
+func (j Job) fetchPage(ctx context.Context, tenant *client.Tenant, query client.ScanQuery, options []client.ReadOption) (page client.Page, err error) {
+	err = j.CallWithoutDeadline(ctx, func(ctx context.Context) error {
+		return j.Progress.window.runTransfer(pageBytes, j.Timeout, func() (err error) {
+			page, err = tenant.ScanPage(ctx, query, options...)
+			return err
+		})
+	})
+	return page, err
 }

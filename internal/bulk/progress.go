@@ -31,6 +31,7 @@ type Progress struct {
 	startedAt              time.Time
 	cancel                 context.CancelFunc
 	reporter               sync.WaitGroup
+	window                 transferWindow
 
 	// mutex serializes the output.
 	mutex  sync.Mutex

@@ -17,6 +17,8 @@ const (
 	queueLength = 16
 	// maxPendingBytes bounds the keys and values that are queued or in flight.
 	maxPendingBytes = 32 << 20
+	// writeOverheadBytes estimates a request without its key and value.
+	writeOverheadBytes = 64
 )
 
 // Write is one put or delete.
@@ -32,6 +34,15 @@ type Write struct {
 }
 
 func (w *Write) measure() int { return len(w.Key) + len(w.Value) }
+
+func (w *Write) sendRequest(ctx context.Context) (err error) {
+	if w.IsDelete {
+		_, err = w.Tenant.Delete(ctx, w.Key, client.IdempotencyKey(w.IdempotencyKey))
+	} else {
+		_, err = w.Tenant.Put(ctx, w.Key, w.Value, w.PutOption, client.IdempotencyKey(w.IdempotencyKey))
+	}
+	return err
+}
 
 // WriteError says how far the writes got. It assumes that their lines did not decrease.
 type WriteError struct {
@@ -64,9 +75,10 @@ type Writer struct {
 // ErrWriterStopped is Submit's error after a failure or Close. Close returns the cause.
 var ErrWriterStopped = errors.New("the writer has stopped")
 
-// StartWriter returns a writer whose requests end with ctx. The caller must close it.
+// StartWriter returns a writer whose requests end with ctx, which has no deadline. The caller must close it.
 func (j Job) StartWriter(ctx context.Context) *Writer {
 	w := &Writer{job: j, seed: maphash.MakeSeed(), pendingBytes: semaphore.NewWeighted(maxPendingBytes)}
+	ctx = j.withIdleTimeout(ctx)
 	for index := range w.queues {
 		w.queues[index] = make(chan Write, queueLength)
 		w.senders.Go(func() {
@@ -99,17 +111,17 @@ func (w *Writer) Submit(write Write) error {
 }
 
 func (w *Writer) send(ctx context.Context, write *Write) {
-	if !w.admit(write.Line) {
-		return
-	}
-	err := w.job.Call(ctx, func(ctx context.Context) (err error) {
-		if write.IsDelete {
-			_, err = write.Tenant.Delete(ctx, write.Key, client.IdempotencyKey(write.IdempotencyKey))
-		} else {
-			_, err = write.Tenant.Put(ctx, write.Key, write.Value, write.PutOption, client.IdempotencyKey(write.IdempotencyKey))
+	_ = w.job.Progress.window.runTransfer(write.measure()+writeOverheadBytes, w.job.Timeout, func() error { // Close reports the failure.
+		if !w.admit(write.Line) {
+			return ErrWriterStopped
 		}
+		err := w.job.repeatWhileOverloaded(ctx, maxOverloadDelay, func() error { return write.sendRequest(ctx) })
+		w.recordResult(write, err)
 		return err
 	})
+}
+
+func (w *Writer) recordResult(write *Write, err error) {
 	if err == nil {
 		w.job.Progress.addRecord(write.measure())
 		return

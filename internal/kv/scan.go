@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -159,8 +160,11 @@ func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ReadOpti
 		}
 		keys, options.At = query.computeRemainder(keys, token.position), Explicit(token.timestamp)
 	}
-	ctx, cancel := t.session.db.router.WithDefaultTimeout(ctx)
-	defer cancel()
+	if router.GetIdleTimeout(ctx) == nil { // Progress cannot extend a context's deadline.
+		var cancel context.CancelFunc
+		ctx, cancel = t.session.db.router.WithDefaultTimeout(ctx)
+		defer cancel()
+	}
 	response, tenant := t.read(ctx, keys.start, options, func(ctx context.Context, view readView) *wire.Response {
 		view, err := t.restrictToChanges(ctx, view, &query)
 		if err != nil {

@@ -64,7 +64,9 @@ type delivery struct {
 	isStarted      bool
 	// deadline is the caller's deadline less the response margin. No attempt starts after it.
 	deadline time.Time
-	backoff  time.Duration
+	// idleTimeout, unless it is nil, extends deadline.
+	idleTimeout *IdleTimeout
+	backoff     time.Duration
 	// ownsRequestID is set if the ID was drawn here, so no other sender can have used it.
 	ownsRequestID bool
 	// isFirstAttemptFixed is set by WithFirstAttempt. The request's FirstAttempt is then at most its After.
@@ -80,12 +82,15 @@ type delivery struct {
 
 func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class retryClass) delivery {
 	now, timeout := r.runtime.Now(), wire.DefaultTimeout
+	var idleTimeout *IdleTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = deadline.Sub(now)
+	} else if idleTimeout = GetIdleTimeout(ctx); idleTimeout != nil {
+		timeout = idleTimeout.Duration
 	}
 	d := delivery{
 		router: r, request: request, class: class, now: now, startedAt: now, backoff: minBackoff,
-		deadline: now.Add(timeout - min(responseMargin, timeout/2)),
+		deadline: computeDeadline(now, timeout), idleTimeout: idleTimeout,
 	}
 	if class == classDeduplicated || request.Operation == wire.Operation_OPERATION_GET {
 		d.receipt = GetReceipt(ctx)
@@ -100,6 +105,10 @@ func (r *Router) startDelivery(ctx context.Context, request *wire.Request, class
 		}
 	}
 	return d
+}
+
+func computeDeadline(start time.Time, timeout time.Duration) time.Time {
+	return start.Add(timeout - min(responseMargin, timeout/2))
 }
 
 // NewRequestID returns 16 random bytes that are not all zero.
@@ -118,6 +127,7 @@ func (d *delivery) close() {
 func (d *delivery) canAttempt(ctx context.Context) bool {
 	if d.isStarted {
 		d.now = d.router.runtime.Now()
+		d.extendDeadline()
 	}
 	d.isStarted = true
 	return d.now.Before(d.deadline) && ctx.Err() == nil && !errors.Is(d.callError, ErrClosed)

@@ -27,7 +27,7 @@ var ErrExpired = errors.New("no response arrived by the request's timeout")
 // Caller exchanges one request for one response. It is safe for concurrent use.
 type Caller interface {
 	// Call returns when ctx is done and, because ctx may have no deadline, shortly after
-	// request.TimeoutMs at the latest. It keeps no reference to request after it returns.
+	// request.TimeoutMs at the latest, unless WithIdleTimeout extends that. It keeps no reference to request after it returns.
 	// After an error other than ErrNotSent, the node may have executed the request.
 	Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error)
 }
@@ -174,10 +174,13 @@ func (r *Router) Refresh(ctx context.Context) error {
 	}
 }
 
-// WithDefaultTimeout applies wire.DefaultTimeout unless ctx has a deadline, so that several requests can share it.
+// WithDefaultTimeout applies wire.DefaultTimeout, or the Duration of WithIdleTimeout, unless ctx has a deadline, so that several requests can share it.
 func (r *Router) WithDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return ctx, func() {}
+	}
+	if timeout := GetIdleTimeout(ctx); timeout != nil {
+		return r.runtime.WithTimeout(ctx, timeout.Duration)
 	}
 	return r.runtime.WithTimeout(ctx, wire.DefaultTimeout)
 }
