@@ -35,6 +35,8 @@ type fixture struct {
 	clock   *catalogtest.Clock
 	plan    *wire.BootstrapPlan
 	cluster *catalogtest.Cluster
+	// controllerClock is that of the next handle.
+	controllerClock hlc.Clock
 	// catalog is the handle that was acquired last.
 	catalog      *catalog.Catalog
 	term         uint64
@@ -59,12 +61,12 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 	clock := catalogtest.NewClock()
 	// A router's directory refresh may outlast the test function.
 	t.Cleanup(func() { time.Sleep(time.Second) })
-	return &fixture{T: t, ctx: t.Context(), clock: clock, plan: plan, cluster: catalogtest.NewCluster(plan, clock)}
+	return &fixture{T: t, ctx: t.Context(), clock: clock, controllerClock: clock, plan: plan, cluster: catalogtest.NewCluster(plan, clock)}
 }
 
 func (f *fixture) acquire(term uint64) (*catalog.Catalog, error) {
 	return catalog.Acquire(f.ctx, catalog.Config{
-		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
+		Router: f.cluster.NewRouter(), Runtime: task.System{}, Clock: f.controllerClock, Logger: slog.New(slog.DiscardHandler),
 		Retention: retention, GCInterval: tick, MaxClockSkew: catalogtest.MaxClockSkew, CoverTimestamp: func(hlc.Timestamp) {},
 	}, term, f.plan)
 }

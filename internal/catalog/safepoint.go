@@ -50,6 +50,10 @@ func (c *Catalog) AdvanceSafePoint(ctx context.Context) (*wire.SafePoint, error)
 	_, err := c.submit(ctx, 0, func(t *transaction) error {
 		t.isDirty = true
 		safePoint, _ = getRecord[wire.SafePoint](t, safePointKey)
+		// A clock that is behind would lower every sample, and so pause the safe point for a whole retention.
+		if t.clock.IsUnverified {
+			return nil
+		}
 		// The margin covers the jitter of calls that are a whole number of ticks apart.
 		if safePoint != nil && time.Duration(t.root.RunningNs-t.root.AdvancedAtNs) < c.config.GCInterval-c.config.GCInterval/100 {
 			return nil

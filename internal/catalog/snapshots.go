@@ -30,6 +30,9 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, origin Origin, request *wi
 		if prepareErr != nil {
 			return prepareErr
 		}
+		if t.clock.IsUnverified {
+			return wire.Errorf(wire.Code_CODE_CLOCK_SKEW, "the controller's clock is not verified, so it cannot set the snapshot's expires_at")
+		}
 		stored := &wire.SnapshotRecord{
 			Snapshot: &wire.Snapshot{
 				Id: t.root.LastSnapshotId + 1, TenantId: request.TenantId, Exact: request.Exact,
