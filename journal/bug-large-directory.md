@@ -22,6 +22,7 @@ A report above 512 KiB bypasses the relays. Inventories and inspections have pag
 because a span that a merge moved between pages would look lost.
 
 **Tests.** `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestLeaderlessReplicasWithLongBoundsAreReportedInTurn`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` and `TestMergeBetweenPagesOfAnInventoryLosesNoSpan`.
+`TestNodeWithDescriptorsAbove64MiBReportsAndAnswersARebuild` runs real processes with `-heavy`.
 
 **Cost.** A new controller needs 17 reports to learn of all shards of such a node. A node of `457dfda` asks for, and answers with, a single page.
 

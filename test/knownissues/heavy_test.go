@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -144,8 +146,8 @@ func TestLargestGRPCBatchesStayWithinMemory(t *testing.T) {
 	require.LessOrEqual(knownissue.ExpectFailure(t), f.readPeakMiB(), maxResidentMiB)
 }
 
-func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
-	skipUnlessHeavy(t)
+// startNodeWithLongBounds returns one node whose descriptors exceed 64 MiB.
+func startNodeWithLongBounds(t *testing.T) *fixture {
 	f := startFixture(t, localcluster.Config{NodeCount: 1, ShardCount: 32, Memory: "2GiB"})
 	splits, ctx := errgroup.WithContext(makeContext(t, 8*time.Minute))
 	for _, tenant := range f.createTenants(32) {
@@ -157,6 +159,46 @@ func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
 		})
 	}
 	require.NoError(t, splits.Wait())
+	return f
+}
+
+func TestNodeWithDescriptorsAbove64MiBReportsAndAnswersARebuild(t *testing.T) {
+	skipUnlessHeavy(t)
+	f, ctx := startNodeWithLongBounds(t), makeContext(t, 5*time.Minute)
+	// The cluster grows only once the first node's --join names the second.
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	_, err := f.AddNode(canceled)
+	require.ErrorIs(t, err, context.Canceled)
+	command := f.Nodes[0].Command
+	command[slices.Index(command, "--join")+1] += "," + f.Nodes[1].Address
+	f.Nodes[1].Kill()
+	require.NoError(t, f.Nodes[0].Restart())
+	require.Eventually(t, func() bool {
+		status, err := f.Nodes[0].GetStatus(ctx)
+		return err == nil && status.ShardCount > 32*265 && status.UnavailableShardCount == 0
+	}, 2*time.Minute, time.Second, "the controller accepts no report")
+	require.NoError(t, f.Nodes[1].Restart())
+	require.Eventually(t, func() bool {
+		status, err := f.admin.Status(ctx)
+		return err == nil && len(status.Nodes) == 2
+	}, time.Minute, time.Second, "the second node has not joined")
+	third, err := f.AddNode(ctx)
+	require.NoError(t, err)
+	third.Kill()
+	// A node's request to itself has no size limit, so the second node coordinates.
+	coordinator, err := client.Connect(ctx, []string{f.Nodes[1].Address})
+	require.NoError(t, err)
+	defer coordinator.Close()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := coordinator.PlanRebuild(ctx, 3)
+		assert.NoError(t, err)
+	}, time.Minute, time.Second)
+}
+
+func TestClientConnectsWithADirectoryAbove64MiB(t *testing.T) {
+	skipUnlessHeavy(t)
+	f := startNodeWithLongBounds(t)
 	connection, err := client.Connect(makeContext(t, 10*time.Second), f.Endpoints())
 	require.NoError(t, err)
 	defer connection.Close()
