@@ -18,11 +18,13 @@ keys, and learns no other. The timeout of a directory page doubles after a live 
 With 8,400 such shards on one node, its complete report and its inventory for a rebuild each had 69 MB. Its answer to an inspection, which precedes a rebuild, lists the same descriptors.
 
 **Fix.** A report has at most 4 MiB of served shards and 4 MiB of leaderless ones, and later reports have the rest in turn. A shard whose new term or descriptor is omitted counts as stopped until then.
-A report above 512 KiB bypasses the relays. Inventories and inspections have pages of 16 MiB. The cursor holds a hash of all descriptors, and any change restarts the list,
+A report above 512 KiB bypasses the relays. Inventories and inspections have pages of 16 MiB. The node keeps the list until its last page is read,
 because a span that a merge moved between pages would look lost.
 
+**Rejected.** The first version kept nothing, and restarted the list after any change of a descriptor. On real processes beside running repairs, no plan arrived within a minute.
+
 **Tests.** `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestLeaderlessReplicasWithLongBoundsAreReportedInTurn`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` and `TestMergeBetweenPagesOfAnInventoryLosesNoSpan`.
-`TestNodeWithDescriptorsAbove64MiBReportsAndAnswersARebuild` runs real processes with `-heavy`.
+`TestNodeWithDescriptorsAbove64MiBReportsAndAnswersARebuild` runs real processes with `-heavy`. Without pages, the rebuild says that the large node does not answer.
 
 **Cost.** A new controller needs 17 reports to learn of all shards of such a node. A node of `457dfda` asks for, and answers with, a single page.
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -15,17 +14,31 @@ type Survey struct {
 	takenAt time.Time
 }
 
+// InspectionPager divides a node's answers to surveys into pages.
+type InspectionPager struct {
+	pager wire.ReplicaPager[inspectedReplica]
+}
+
+type inspectedReplica struct {
+	*wire.Route
+	isServing bool
+}
+
 // AddStoreState completes a node's answer to a survey, with the page of replicas at cursor.
-func AddStoreState(report *wire.NodeReport, local Store, cursor *wire.ReplicaCursor) (err error) {
-	offset, isHealthy := local.ClockStatus()
-	replicas := local.ListReplicas()
+func (p *InspectionPager) AddStoreState(report *wire.NodeReport, store Store, cursor *wire.ReplicaCursor, drawID func() uint64) (err error) {
+	offset, isHealthy := store.ClockStatus()
+	replicas := store.ListReplicas()
 	report.ClockOffsetMs, report.ClockHealthy, report.WaitingReplicas = offset.Milliseconds(), isHealthy, listWaitingReplicas(replicas)
-	replicas, report.NextCursor, err = wire.SelectReplicaPage(cursor, replicas, func(replica store.ReplicaStatus) *wire.Descriptor { return replica.Route.Shard })
-	for _, replica := range replicas {
-		if replica.IsLeader && replica.IsServing {
+	page := make([]inspectedReplica, len(replicas))
+	for index, replica := range replicas {
+		page[index] = inspectedReplica{Route: replica.Route, isServing: replica.IsLeader && replica.IsServing}
+	}
+	page, report.NextCursor, err = p.pager.SelectPage(cursor, page, drawID)
+	for _, replica := range page {
+		if replica.isServing {
 			report.Serving = append(report.Serving, &wire.ShardReport{Route: replica.Route})
 		} else {
-			report.Unconfirmed = append(report.Unconfirmed, replica.Route.Shard)
+			report.Unconfirmed = append(report.Unconfirmed, replica.Shard)
 		}
 	}
 	return err

@@ -14,15 +14,18 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// inventoryCaller answers each request with a page of the replicas that it returns.
-type inventoryCaller func() []*wire.ReplicaProgress
+// inventoryCaller answers each request with a page of the result of listReplicas.
+type inventoryCaller struct {
+	listReplicas func() []*wire.ReplicaProgress
+	pager        wire.ReplicaPager[*wire.ReplicaProgress]
+}
 
-func (c inventoryCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
+func (c *inventoryCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
 	step := &wire.RebuildStep{}
 	if err := step.UnmarshalVT(request.Value); err != nil {
 		return nil, err
 	}
-	replicas, next, err := wire.SelectReplicaPage(step.Cursor, c(), (*wire.ReplicaProgress).GetShard)
+	replicas, next, err := c.pager.SelectPage(step.Cursor, c.listReplicas(), task.System{}.Uint64)
 	return wire.EncodeResult(&wire.ReplicaInventory{Replicas: replicas, NextCursor: next}, err), nil
 }
 
@@ -39,23 +42,29 @@ func makeReplicasWithLongBounds(shardCount uint64) (replicas []*wire.ReplicaProg
 	return replicas
 }
 
-func requirePlan(t *testing.T, caller inventoryCaller) *wire.RebuildResult {
+func requirePlan(t *testing.T, caller *inventoryCaller) *wire.RebuildResult {
 	plan, err := (&Rebuild{Nodes: []*wire.Node{{Id: 1}}, Caller: caller, Runtime: task.System{}}).Plan(t.Context())
 	require.NoError(t, err)
 	return plan
 }
 
 func TestMergeBetweenPagesOfAnInventoryLosesNoSpan(t *testing.T) {
-	replicas, callCount := makeReplicasWithLongBounds(2200), 0
-	plan := requirePlan(t, func() []*wire.ReplicaProgress {
-		if callCount++; callCount == 2 {
-			replicas[1].Shard.StartKey, replicas[1].Shard.Generation = replicas[0].Shard.StartKey, 2
-			replicas = replicas[1:]
+	for restartsNode, expectedCallCount := range map[bool]int{false: 2, true: 4} {
+		replicas, callCount, caller := makeReplicasWithLongBounds(2200), 0, &inventoryCaller{}
+		caller.listReplicas = func() []*wire.ReplicaProgress {
+			if callCount++; callCount == 2 {
+				merged := replicas[0].CloneVT()
+				merged.Shard.EndKey, merged.Shard.Generation = replicas[1].Shard.EndKey, 2
+				replicas = append([]*wire.ReplicaProgress{merged}, replicas[2:]...)
+				if restartsNode {
+					caller.pager = wire.ReplicaPager[*wire.ReplicaProgress]{}
+				}
+			}
+			return replicas
 		}
-		return replicas
-	})
-	assert.Equal(t, 4, callCount, "two pages, before and after the merge")
-	require.Zero(t, plan.SizeVT(), "size of the plan, although every shard has its majority")
+		assert.Zero(t, requirePlan(t, caller).SizeVT(), "size of the plan, although every shard has its majority")
+		assert.Equal(t, expectedCallCount, callCount)
+	}
 }
 
 func TestPlanOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
@@ -63,7 +72,7 @@ func TestPlanOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
 	for _, replica := range replicas[1:] {
 		replica.Shard.Replicas = append(replica.Shard.Replicas, &wire.Replica{NodeId: 2, ReplicaId: 2})
 	}
-	plan := requirePlan(t, func() []*wire.ReplicaProgress { return replicas })
+	plan := requirePlan(t, &inventoryCaller{listReplicas: func() []*wire.ReplicaProgress { return replicas }})
 	require.NotEmpty(t, plan.Shards)
 	require.LessOrEqual(knownissue.ExpectFailure(t), plan.SizeVT(), wire.MaxMessageBytes)
 }

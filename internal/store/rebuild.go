@@ -27,9 +27,9 @@ func (s *Store) runForReplica(descriptor *wire.Descriptor, action func(*worker, 
 	})
 }
 
-// ListProgress describes the page of replicas at cursor. All pages have the descriptors of one moment.
-func (s *Store) ListProgress(cursor *wire.ReplicaCursor) (inventory *wire.ReplicaInventory, err error) {
-	inventory = &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted), Excluded: s.tombstones.listExcluded()}
+// ListProgress describes every replica, with the descriptors that they had at one moment.
+func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
+	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted), Excluded: s.tombstones.listExcluded()}
 	if now := s.config.Clock.Read(); !now.IsUnverified {
 		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
 	}
@@ -51,8 +51,7 @@ func (s *Store) ListProgress(cursor *wire.ReplicaCursor) (inventory *wire.Replic
 			return nil, err
 		}
 	}
-	inventory.Replicas, inventory.NextCursor, err = wire.SelectReplicaPage(cursor, inventory.Replicas, (*wire.ReplicaProgress).GetShard)
-	return inventory, err
+	return inventory, nil
 }
 
 // describeProgress reads the log up to its end, or to the replica's own removal.

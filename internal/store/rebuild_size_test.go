@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,27 +22,22 @@ func TestInventoryOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
 		spans = append(spans, &wire.ReplicaProgress{Shard: shard, NodeId: 1, IsRemainder: true})
 	}
 	runWithStore(t, func(f *storeFixture) {
-		listPage := func(held []*wire.ReplicaProgress, cursor *wire.ReplicaCursor) (page *wire.ReplicaInventory, err error) {
-			f.store.remainders.mutex.Lock()
-			f.store.remainders.spans = held
-			f.store.remainders.mutex.Unlock()
-			f.runUnlocked(func() { page, err = f.store.ListProgress(cursor) })
-			return page, err
-		}
-		unpaged, err := listPage(spans, nil)
+		f.store.remainders.mutex.Lock()
+		f.store.remainders.spans = spans
+		f.store.remainders.mutex.Unlock()
+		var inventory *wire.ReplicaInventory
+		var err error
+		f.runUnlocked(func() { inventory, err = f.store.ListProgress() })
 		require.NoError(f, err)
-		require.Greater(f, unpaged.SizeVT(), wire.MaxMessageBytes)
-		remaining := unpaged.Replicas
-		for cursor := (&wire.ReplicaCursor{}); cursor != nil; {
-			page, err := listPage(spans, cursor)
+		require.Greater(f, inventory.SizeVT(), wire.MaxMessageBytes)
+		var pager wire.ReplicaPager[*wire.ReplicaProgress]
+		remaining := inventory.Replicas
+		for page := (&wire.ReplicaInventory{NextCursor: &wire.ReplicaCursor{}}); page.NextCursor != nil; remaining = remaining[len(page.Replicas):] {
+			page.Replicas, page.NextCursor, err = pager.SelectPage(page.NextCursor, inventory.Replicas, rand.Uint64)
 			require.NoError(f, err)
 			require.LessOrEqual(f, page.SizeVT(), wire.MaxMessageBytes)
 			for index, replica := range page.Replicas {
 				require.Equal(f, remaining[index].Shard.ShardId, replica.Shard.ShardId)
-			}
-			if remaining, cursor = remaining[len(page.Replicas):], page.NextCursor; cursor != nil {
-				_, err = listPage(spans[1:], cursor)
-				require.Equal(f, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(err), "the page would skip a replica")
 			}
 		}
 		require.Empty(f, remaining)

@@ -426,9 +426,8 @@ func (x *ReplicaInventory) GetNextCursor() *ReplicaCursor {
 // Cluster version 2 ignores it, and returns all replicas as one page.
 type ReplicaCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// The hash of all descriptors at the time of the first page.
-	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Valid for one request.
+	PageId        uint64 `protobuf:"fixed64,1,opt,name=page_id,json=pageId,proto3" json:"page_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,16 +462,9 @@ func (*ReplicaCursor) Descriptor() ([]byte, []int) {
 	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ReplicaCursor) GetIndex() uint64 {
+func (x *ReplicaCursor) GetPageId() uint64 {
 	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *ReplicaCursor) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
+		return x.PageId
 	}
 	return 0
 }
@@ -826,10 +818,9 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\x12F\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +
-	"nextCursor\"A\n" +
-	"\rReplicaCursor\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"j\n" +
+	"nextCursor\"(\n" +
+	"\rReplicaCursor\x12\x17\n" +
+	"\apage_id\x18\x01 \x01(\x06R\x06pageId\"j\n" +
 	"\tShownPlan\x12$\n" +
 	"\x0enamed_node_ids\x18\x01 \x03(\x04R\fnamedNodeIds\x127\n" +
 	"\x05spans\x18\x02 \x03(\v2!.driftproof.internal.v1.ShownSpanR\x05spans\"h\n" +

@@ -1,29 +1,59 @@
 package wire
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+	"sync"
+)
 
-// replicaPageBytes bounds the descriptors of a page, apart from the last. An inventory may add a logged one to each.
-const replicaPageBytes = 16 << 20
+const (
+	// replicaPageBytes bounds the replicas of a page, apart from the last.
+	replicaPageBytes = 16 << 20
+	// maxPagedListCount bounds the lists that callers are reading, or have abandoned.
+	maxPagedListCount = 8
+)
 
-// SelectReplicaPage returns the replicas from cursor on, and the cursor of the next page or nil. A nil cursor selects all.
-// It fails if the descriptors have changed since the first page, because the pages could then omit a span.
-func SelectReplicaPage[Replica any](cursor *ReplicaCursor, replicas []Replica, getShard func(Replica) *Descriptor) ([]Replica, *ReplicaCursor, error) {
+// ReplicaPager keeps a list of replicas until its last page is read. Pages from different moments could omit a span,
+// and a caller that started again after each change would not finish during repairs. It is safe for concurrent use.
+type ReplicaPager[Replica interface{ SizeVT() int }] struct {
+	mutex sync.Mutex
+	// lists has the least recently read first.
+	lists []pagedList[Replica]
+}
+
+type pagedList[Replica any] struct {
+	pageID    uint64
+	remaining []Replica
+}
+
+// IsFirst reports whether c, which may be nil, asks for a new list.
+func (c *ReplicaCursor) IsFirst() bool { return c.GetPageId() == 0 }
+
+// SelectPage returns the page at cursor, and the cursor of the next one or nil. It uses replicas only
+// if cursor.IsFirst, and returns them all for a nil cursor. drawID must not repeat after a restart.
+func (p *ReplicaPager[Replica]) SelectPage(cursor *ReplicaCursor, replicas []Replica, drawID func() uint64) ([]Replica, *ReplicaCursor, error) {
 	if cursor == nil {
 		return replicas, nil, nil
 	}
-	digest := xxhash.New()
-	for _, replica := range replicas {
-		_, _ = digest.Write(Marshal(getShard(replica))) // It never fails.
-	}
-	if cursor.Index > uint64(len(replicas)) || (cursor.Index > 0 && cursor.Checksum != digest.Sum64()) {
-		return nil, nil, Errorf(Code_CODE_UNAVAILABLE, "its replicas have changed since the first page")
-	}
-	remaining, byteCount := replicas[cursor.Index:], 0
-	for index, replica := range remaining {
-		if byteCount >= replicaPageBytes {
-			return remaining[:index], &ReplicaCursor{Index: cursor.Index + uint64(index), Checksum: digest.Sum64()}, nil
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !cursor.IsFirst() {
+		index := slices.IndexFunc(p.lists, func(list pagedList[Replica]) bool { return list.pageID == cursor.PageId })
+		if index < 0 {
+			return nil, nil, Errorf(Code_CODE_UNAVAILABLE, "it no longer has page %d of its replicas", cursor.PageId)
 		}
-		byteCount += getShard(replica).SizeVT()
+		replicas = p.lists[index].remaining
+		p.lists = slices.Delete(p.lists, index, index+1)
 	}
-	return remaining, nil, nil
+	byteCount := 0
+	for index, replica := range replicas {
+		if byteCount >= replicaPageBytes {
+			next := pagedList[Replica]{pageID: drawID() | 1, remaining: replicas[index:]}
+			if p.lists = append(p.lists, next); len(p.lists) > maxPagedListCount {
+				p.lists = slices.Delete(p.lists, 0, 1)
+			}
+			return replicas[:index], &ReplicaCursor{PageId: next.pageID}, nil
+		}
+		byteCount += replica.SizeVT()
+	}
+	return replicas, nil, nil
 }

@@ -191,6 +191,8 @@ func TestNodeWithDescriptorsAbove64MiBReportsAndAnswersARebuild(t *testing.T) {
 	require.NoError(t, err)
 	defer coordinator.Close()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(ctx, 55*time.Second)
+		defer cancel()
 		_, err := coordinator.PlanRebuild(ctx, 3)
 		assert.NoError(t, err)
 	}, time.Minute, time.Second)

@@ -138,9 +138,17 @@ func (c *incarnation) handleRebuildStep(request *wire.Request) (*wire.ReplicaInv
 		c.node.shownPlan.Store(step.ShownPlan)
 		return &wire.ReplicaInventory{}, nil
 	}
-	inventory, err := c.store.ListProgress(step.Cursor)
-	if err == nil {
-		inventory.ShownPlan = c.node.shownPlan.Load()
+	return c.getInventoryPage(step.Cursor)
+}
+
+func (c *incarnation) getInventoryPage(cursor *wire.ReplicaCursor) (inventory *wire.ReplicaInventory, err error) {
+	inventory = &wire.ReplicaInventory{}
+	if cursor.IsFirst() {
+		if inventory, err = c.store.ListProgress(); err != nil {
+			return nil, err
+		}
 	}
+	inventory.ShownPlan = c.node.shownPlan.Load()
+	inventory.Replicas, inventory.NextCursor, err = c.surveyCache.inventoryPager.SelectPage(cursor, inventory.Replicas, c.node.config.Runtime.Uint64)
 	return inventory, err
 }

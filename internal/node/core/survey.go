@@ -30,6 +30,10 @@ const (
 type surveyCache struct {
 	mutex  sync.Mutex
 	latest *statusSurvey
+
+	// The pagers keep the unread pages of this node's own answers.
+	inspectionPager controller.InspectionPager
+	inventoryPager  wire.ReplicaPager[*wire.ReplicaProgress]
 }
 
 type statusSurvey struct {
@@ -65,7 +69,7 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 	}
 	report := c.node.describeProcess()
 	report.Declarations, report.LivePeerIds = declarations, c.store.ListLivePeerIDs()
-	return report, controller.AddStoreState(report, c.store, request.Cursor)
+	return report, c.surveyCache.inspectionPager.AddStoreState(report, c.store, request.Cursor, runtime.Uint64)
 }
 
 // fetchInspection joins the pages of one answer. With an error, report has the pages before it, or is nil.
