@@ -74,6 +74,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
 | | A full node returns, needs Raft snapshots, and has little garbage, all at once | Open, not examined | Each is fixed alone: `TestFullNodeFreesATenantThatWasDeletedInItsAbsence`, `TestCatchUpFitsOnADiskThatIsTwoThirdsFull`, `TestFullDiskReturnsATwentiethOfItsValues` |
 | 35 | A minority of clocks steps backwards for over 64 s | [Fixed](bug-minority-of-wrong-clocks-verified.md) | `TestClockSeeds` draws steps of a minority by minus an hour or 10 s, for 80 s and longer |
+| | A clock that steps back gives a snapshot an `expires_at` in the past | [Fixed](bug-snapshot-expiry-from-unverified-clock.md) | `TestUnverifiedClockSetsNoSnapshotExpiry`, `TestUnverifiedClockDoesNotDelayTheSafePoint` |
 | | A node starts with a wrong wall clock | [Fixed](bug-contested-boot-clock-is-followed.md) | `TestStartedNodesRememberThatTheirClockWasContested`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
 | | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](bug-missed-decommission-blocks-clock.md) |
 | 36 | A follower answers a read that an idle leader refuses | Refuted | By reading: a follower needs the catalog's confirmation from the last 2 s, and a leader refuses by a safe point that is 3 s old. `TestIsolatedFollowerAnswersNoReadBelowTheWatermark` |
