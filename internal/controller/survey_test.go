@@ -30,3 +30,17 @@ func TestSurveyUsesANewerDescriptorOfTheDirectory(t *testing.T) {
 	survey.AddDirectory(&wire.Directory{Routes: []*wire.Route{{Shard: moved}}})
 	require.ErrorContains(t, survey.CheckLoss([]uint64{silentID}), "no majority of shard 2")
 }
+
+func TestSurveyCountsAMemberThatHasMissedAMergeAndASplit(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	absorbed := plan.Shards[1]
+	// The members of a merged shard have the replica IDs of its left half.
+	successor := absorbed.CloneVT()
+	successor.ShardId, successor.Generation = 100, absorbed.Generation+3
+	for _, member := range successor.Replicas {
+		member.ReplicaId = member.ReplicaId%3 + 1
+	}
+	reports := makeRestartReports(plan, 3)
+	reports[0].Unconfirmed[slices.Index(reports[0].Unconfirmed, absorbed)] = successor
+	require.NoError(t, NewSurvey(plan.ClusterId, plan.Nodes, reports, startTime).CheckLoss([]uint64{3}))
+}

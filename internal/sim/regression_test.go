@@ -52,6 +52,8 @@ var failedSeeds = []uint64{
 	501339,
 	// TestDriftJustAfterAStartAtTheBoundIsNoStep in package clustertime
 	501455,
+	// TestSurveyCountsAMemberThatHasMissedAMergeAndASplit in package controller
+	602347,
 }
 
 func TestSweepAfterSplit(t *testing.T) {

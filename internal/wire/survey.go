@@ -15,10 +15,10 @@ func (r *NodeReport) ListDeclaredIDs() []uint64 {
 type HeldDescriptors map[uint64][]*Descriptor
 
 // Find returns the descriptor under which member's node holds that member of shard, or nil.
-// It is of another shard if the node has yet to apply the split that creates shard.
+// It is of another shard if the node has yet to apply the split that creates shard. After a merge, that has other replica IDs.
 func (h HeldDescriptors) Find(shard *Descriptor, member *Replica) *Descriptor {
 	for _, held := range h[member.NodeId] {
-		if (held.ShardId == shard.ShardId || shard.isSplitFrom(held)) && held.FindByNode(member.Node()).ID() == member.ID() {
+		if (held.ShardId == shard.ShardId && held.FindByNode(member.Node()).ID() == member.ID()) || shard.isSplitFrom(held) {
 			return held
 		}
 	}
@@ -27,5 +27,5 @@ func (h HeldDescriptors) Find(shard *Descriptor, member *Replica) *Descriptor {
 
 func (d *Descriptor) isSplitFrom(parent *Descriptor) bool {
 	start := d.Span().Start
-	return parent.Generation < d.Generation && parent.Span().Contains(start.Tenant(), start.UserKey())
+	return parent.ShardId != d.ShardId && parent.Generation < d.Generation && parent.Span().Contains(start.Tenant(), start.UserKey())
 }
