@@ -14,5 +14,4 @@ It keeps the node's memory, and is aborted if anyone waits for that. Once comple
 
 **Cost.** Slow uploads that complete together can exceed their tenant's share until their writes end.
 
-**Left.** Slow uploads that together exceed the node's memory for large requests still abort each other, as in the released version.
-`TestSlowUploadsAboveTheBudgetComplete` shows it: of four uploads of 20 s, of which three fit, none completes in ten minutes. No fix was tried. Sparing the oldest upload would let a stalled one keep its memory.
+Slow uploads that together exceed the node's memory are [another bug](bug-slow-uploads-abort-each-other.md).

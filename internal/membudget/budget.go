@@ -41,7 +41,8 @@ type Budget struct {
 
 	mutex sync.Mutex
 	// shares has the tenants with a large request in progress or waiting.
-	shares map[any]*tenantShare
+	shares    map[any]*tenantShare
+	exemption exemption
 }
 
 type waitCounter struct {
@@ -83,6 +84,10 @@ func (b *Budget) TryAcquire(byteCount int64) bool { return b.large.TryAcquire(by
 
 // Acquire takes byteCount large bytes, or fails with CODE_OVERLOADED after timeout or when ctx is done. The caller holds none.
 func (b *Budget) Acquire(ctx context.Context, byteCount int64, timeout time.Duration) error {
+	if b.TryAcquire(byteCount) {
+		return nil
+	}
+	b.recordWait(byteCount)
 	return b.acquireFrom(ctx, b.large, &b.largeWaits, byteCount, timeout)
 }
 
@@ -117,13 +122,17 @@ func (b *Budget) DescribeShortage(byteCount int64) error {
 // WatchTransfer calls abort, on another goroutine, if a transfer of byteCount bytes is too slow while others wait for memory.
 // The caller calls stop when the transfer has ended.
 func (b *Budget) WatchTransfer(byteCount int64, abort func()) (stop func()) {
+	return b.watchUnlessExempt(byteCount, abort, func() bool { return false })
+}
+
+func (b *Budget) watchUnlessExempt(byteCount int64, abort func(), tryExempt func() bool) (stop func()) {
 	var isStopped atomic.Bool
 	waitCount := b.largeWaits.endedCount.Load()
 	var checkWaiters func()
 	checkWaiters = func() {
 		switch {
 		case isStopped.Load():
-		case b.largeWaits.activeCount.Load() > 0 || b.largeWaits.endedCount.Load() != waitCount:
+		case (b.largeWaits.activeCount.Load() > 0 || b.largeWaits.endedCount.Load() != waitCount) && !tryExempt():
 			abort()
 		default:
 			time.AfterFunc(stallTimeout, checkWaiters)

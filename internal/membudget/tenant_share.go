@@ -65,17 +65,17 @@ func (b *Budget) AdmitRequest(ctx context.Context, tenant any, byteCount int64, 
 	}
 	AwaitHeap(byteCount)
 	return Grant{ByteCount: heldBytes, hold: hold, release: func() {
-		b.Release(heldBytes)
+		b.Release(heldBytes - b.endExemption(hold))
 		b.leaveShare(tenant, hold)
 	}}, nil
 }
 
 // WatchRequest is WatchTransfer for the request that AdmitRequest returned grant for. After stallTimeout the transfer stops counting
-// toward its tenant, whose other requests would otherwise wait for it. It still yields to any waiter for the budget.
+// toward its tenant, whose other requests would otherwise wait for it. Unless it is exempt, it still yields to any waiter for the budget.
 // stop makes the request count again if the share has room.
 func (b *Budget) WatchRequest(grant Grant, byteCount int64, abort func()) (stop func()) {
-	hold, isStopped := grant.hold, false
-	stopWatch := b.WatchTransfer(byteCount, abort)
+	hold, isStopped, startedAt := grant.hold, false, time.Now()
+	stopWatch := b.watchUnlessExempt(byteCount, abort, func() bool { return time.Since(startedAt) < maxExemptDuration && b.tryExempt(grant) })
 	timer := time.AfterFunc(stallTimeout, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()

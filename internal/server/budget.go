@@ -59,14 +59,16 @@ func (r *reservation) AcquireWorkers(maxCount int) (grantedCount int, release fu
 	return r.budget.AcquireWorkers(maxCount)
 }
 
-// receiveLargeRequest waits up to timeout for the memory of a request of byteCount bytes, and then calls read.
-func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, timeout time.Duration, read func() ([]byte, error)) ([]byte, error) {
+// receiveLargeRequest waits up to timeout for the memory of a request of byteCount bytes, and then calls read. abort must make read return.
+func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, timeout time.Duration,
+	abort func(), read func() ([]byte, error),
+) ([]byte, error) {
 	grant, err := r.budget.AdmitRequest(ctx, r.tenant, byteCount, timeout)
 	if err != nil {
 		return nil, err
 	}
 	r.requestGrant, r.largeBytes, r.usedBytes, r.hasLargeRequest = grant, grant.ByteCount, byteCount, true
-	defer r.budget.WatchRequest(grant, byteCount, r.connection.Abort)()
+	defer r.budget.WatchRequest(grant, byteCount, abort)()
 	return read()
 }
 

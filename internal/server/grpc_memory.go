@@ -161,9 +161,27 @@ func receiveMessage(ctx context.Context, memory *reservation, reader messageRead
 		return nil, err
 	}
 	memory.tenant = findTenantName(prefix)
-	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() ([]byte, error) {
-		return readMessage(reader, prefix, int(length))
+	aborted := make(chan struct{})
+	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() { close(aborted) }, func() ([]byte, error) {
+		return readUntilAborted(reader, prefix, int(length), aborted)
 	})
+}
+
+// readUntilAborted is readMessage for a call that can end without its connection, which may carry an exempt upload. The read ends with the call.
+func readUntilAborted(reader messageReader, prefix []byte, length int, aborted <-chan struct{}) ([]byte, error) {
+	var data []byte
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = readMessage(reader, prefix, length)
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return data, err
+	case <-aborted:
+		return nil, describeFailedTransfer(errors.New("it was too slow while other requests waited for memory"))
+	}
 }
 
 // findTenantName returns the first field of the request that starts with prefix, or "" if that is not its tenant.

@@ -36,7 +36,7 @@ func receiveBody(request *http.Request, route *route, timeout time.Duration, mem
 	if length <= membudget.SmallBytes {
 		return readBody(reader, request.ContentLength, route)
 	}
-	return memory.receiveLargeRequest(request.Context(), length, timeout, func() ([]byte, error) {
+	return memory.receiveLargeRequest(request.Context(), length, timeout, memory.connection.Abort, func() ([]byte, error) {
 		return readBody(reader, request.ContentLength, route)
 	})
 }
