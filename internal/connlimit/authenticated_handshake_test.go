@@ -1,12 +1,14 @@
 package connlimit
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func TestHandshakesOfOneTokenAreLimited(t *testing.T) {
@@ -23,5 +25,41 @@ func TestHandshakesOfOneTokenAreLimited(t *testing.T) {
 		connection.EndRequest()
 		require.NoError(t, connection.Close())
 	}
-	require.Less(knownissue.ExpectFailure(t), admittedCount, attemptCount, "admitted handshakes")
+	require.Less(t, admittedCount, attemptCount, "admitted handshakes")
+}
+
+// connectClient waits as a new connection of owner does, and returns for how long.
+func connectClient(t *testing.T, limiter *Limiter, owner any) time.Duration {
+	startedAt := time.Now()
+	assert.NoError(t, limiter.handshakes.awaitTurn(floodingHost, nil))
+	time.Sleep(limiter.attributeHandshake(owner))
+	return time.Since(startedAt)
+}
+
+func TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{handshakes: newHandshakeLimiter(1)}
+		for range 1000 {
+			require.Zero(t, connectClient(t, limiter, "fleet"), "a fleet that starts at once")
+		}
+		time.Sleep(time.Minute)
+
+		const clientCount, duration = 50, 20 * time.Second
+		deadline := time.Now().Add(duration)
+		var connectionCount atomic.Int64
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() {
+				for ; time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+					connectClient(t, limiter, "fleet")
+					connectionCount.Add(1)
+				}
+			})
+		}
+		for ; time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			assert.Zero(t, connectClient(t, limiter, "other"))
+		}
+		clients.Wait()
+		require.InDelta(t, (ownerBurst+duration).Seconds()*ownerRateFactor*handshakesPerCore, connectionCount.Load(), 2*clientCount)
+	})
 }

@@ -26,6 +26,8 @@ type Connection struct {
 	usedAt atomic.Int64
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int32
+	// isAwaitingTurn is set during AwaitHandshake.
+	isAwaitingTurn atomic.Bool
 	// hasHandshakeTurn is set from AwaitHandshake until the first authenticated request.
 	hasHandshakeTurn atomic.Bool
 	// aborted is closed by Abort.
@@ -53,6 +55,8 @@ func (c *Connection) AwaitHandshake() error {
 	if c == nil {
 		return nil
 	}
+	c.isAwaitingTurn.Store(true)
+	defer c.isAwaitingTurn.Store(false)
 	err := c.limiter.handshakes.awaitTurn(c.getHost(), c.aborted)
 	c.hasHandshakeTurn.Store(err == nil)
 	return err
@@ -60,7 +64,7 @@ func (c *Connection) AwaitHandshake() error {
 
 // BeginRequest marks the connection as busy until EndRequest, and moves it up to class. owner is a comparable
 // identity of the caller, or nil for its host. After an error, which means that class is full, the request has not begun.
-// Both methods do nothing on a nil connection.
+// The first request waits if owner exceeds its rate of handshakes. Both methods do nothing on a nil connection.
 func (c *Connection) BeginRequest(class Class, owner any) error {
 	if c == nil {
 		return nil
@@ -69,8 +73,9 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	if c.getClass() >= class {
 		return nil
 	}
+	var delay time.Duration
 	if c.hasHandshakeTurn.Swap(false) {
-		c.limiter.handshakes.refundTurn()
+		delay = c.limiter.attributeHandshake(owner)
 	}
 	if owner == nil {
 		owner = c.getHost()
@@ -78,6 +83,11 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	err := c.limiter.promoteConnection(c, class, owner)
 	if err != nil {
 		c.EndRequest()
+	} else if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-c.aborted:
+		}
 	}
 	return err
 }
@@ -141,6 +151,15 @@ func (c *Connection) Abort() {
 		_ = c.TCPConn.Close() // It fails only if the server has closed it too.
 		c.abortOnce.Do(func() { close(c.aborted) })
 	}
+}
+
+// getGraceEnd returns when an Unauthenticated connection may be evicted. It requires limiter.mutex.
+// Protecting the waiters for a turn would hold every new connection, of peers too, in the kernel's backlog beyond its timeout.
+func (c *Connection) getGraceEnd() time.Duration {
+	if _, isIdle := c.owner.(idleHost); isIdle || c.isAwaitingTurn.Load() {
+		return c.graceStart + c.limiter.gracePeriod
+	}
+	return c.graceStart + c.limiter.handshakePeriod
 }
 
 func (c *Connection) getClass() Class { return Class(c.class.Load()) }

@@ -59,3 +59,22 @@ func TestOnlyHandshakesWithoutAnAuthenticatedRequestCount(t *testing.T) {
 	aborted.Abort()
 	require.ErrorIs(t, aborted.AwaitHandshake(), errHandshakeRate)
 }
+
+func TestWaiterForAHandshakeTurnDoesNotDelayANewConnection(t *testing.T) {
+	f := startFixture(t, 2)
+	f.handshakes.interval, f.handshakePeriod = time.Hour, time.Hour
+	admitted, waiting := f.acceptConnection(), f.acceptConnection()
+	admitted.RecordUse()
+	waiting.RecordUse()
+	require.NoError(t, admitted.AwaitHandshake())
+	var waiter sync.WaitGroup
+	t.Cleanup(waiter.Wait)
+	waiter.Go(func() {
+		for t.Context().Err() == nil && listOpen(waiting)[0] { // A wait ends after maxHandshakeWait.
+			_ = waiting.AwaitHandshake()
+		}
+	})
+	next := &Connection{TCPConn: admitted.TCPConn, limiter: f.Limiter}
+	require.Eventually(t, func() bool { return f.admitNew(next) == 0 }, 4*maxHandshakeWait, time.Millisecond)
+	require.Equal(t, []bool{true, false}, listOpen(admitted, waiting))
+}

@@ -61,9 +61,10 @@ type Limiter struct {
 	origin time.Time
 	// gracePeriod protects a connection that was just accepted or used. With it, a full backlog drains within maxBacklogDelay.
 	gracePeriod time.Duration
-	// handshakePeriod replaces it from a connection's first byte until EndHandshake. handshakePeriod >= gracePeriod.
+	// handshakePeriod replaces it from a connection's first byte until EndHandshake, except while it waits for a turn. handshakePeriod >= gracePeriod.
 	handshakePeriod time.Duration
 	handshakes      *handshakeLimiter
+	ownerRates      ownerRates
 
 	mutex   sync.Mutex
 	classes [ClassCount]classState
@@ -120,12 +121,8 @@ func (l *Limiter) admitNew(accepted *Connection) (delay time.Duration) {
 	accepted.graceStart = l.readClock()
 	if state := &l.classes[Unauthenticated]; state.OpenCount == state.Limit {
 		// Activity does not count here, because it needs no credentials.
-		oldest := findOldest(state.findLargestSet(nil), func(c *Connection) (time.Duration, bool) { return c.graceStart, true })
-		period := l.handshakePeriod
-		if _, isIdle := oldest.owner.(idleHost); isIdle {
-			period = l.gracePeriod
-		}
-		delay = oldest.graceStart + period - accepted.graceStart
+		oldest := findOldest(state.findLargestSet(nil), func(c *Connection) (time.Duration, bool) { return c.getGraceEnd(), true })
+		delay = oldest.getGraceEnd() - accepted.graceStart
 		if delay > 0 {
 			return delay
 		}

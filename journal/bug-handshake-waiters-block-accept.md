@@ -1,0 +1,13 @@
+# Waiters for a handshake's turn kept new connections out
+
+**Found by** the developers, who ran `TestIdleConnectionsBeyondTheDescriptorLimitStopNoService` with `GOMAXPROCS=2`. The [limit on handshakes](bug-handshake-flood.md) caused it, so it was never released.
+
+**Symptom.** Beside 768 leaked connections, with or without a token, clients and peers of a node with 512 open files could not connect. A put failed after 90 s with "no response for 2s".
+
+**Cause.** A connection that only waited for its turn had the 250 ms of protection of a handshake in progress. The node then accepted so slowly that new connections timed out in the kernel's backlog.
+
+**Fix.** A waiter has the grace period of an idle connection, with which a full backlog drains in a second.
+
+**Tests.** `TestWaiterForAHandshakeTurnDoesNotDelayANewConnection` fails without the fix. So did both secured cases of the first test on two cores.
+
+**Cost.** On a node with fewer than 1,024 `unauthenticated` connections, a flood closes more new connections from its own address, whose clients must dial again.
