@@ -15,7 +15,22 @@ Peak resident MiB at `--memory 256MiB` with 16 callers for 30 s, on a busy machi
 | gRPC, 15 values of 4 MiB | 305 | 236, 249, and in runs of up to 50 s 260, 283, 348 and 441 |
 
 **Still open.** In the two highest runs, heap profiles of the called node had over 100 MiB of log buffers and peers' frames, which nothing bounds until a sync has taken a second.
-Dropping appends above a number of unsynced bytes was not tried. Delaying that node's syncs by 700 ms did not show the excess, in three runs.
+Delaying that node's syncs by 700 ms did not show the excess, in three runs.
+
+**Second attempt, not kept.** Raft permits 8 MiB in flight for each shard, and the tenant's shard probably splits under this load. A follower therefore dropped appends with entries of 256 KiB or more
+while those in its workers' queues and its unsynced log reached 16 MiB. Each row is one run, at load averages of 100 to 180.
+
+| Build | Seconds | Batches | Peak MiB | Log buffers and frames in the last heap profile, MiB |
+| --- | --- | --- | --- | --- |
+| Unchanged | 90 | 45 | 319 | 57 |
+| Unchanged | 100 | 80 | 589 | 233 |
+| Dropping appends | 150 | 85 | 384 | 53 |
+| Also copying the tenant's name, which aliases the request | 150 | 97 | 443 | 12 |
+| Also delaying large frames for 10 s after the heap was full, instead of 1 s | 150 | 60 | 355 | Not read |
+
+Dropping bounds that live data, but not the peak, so it did not justify a change of replication. In the fourth run the heap had 302 MiB, and its profile about 110 MiB of live objects.
+The rest is garbage: the node allocated 6.5 bytes for each byte of a batch, over half of them in frames and log buffers. A fix needs to reuse those buffers.
+In the first and third runs, two batches were also briefly live at once. What retained the earlier one was not found.
 
 **Tests.** With `-heavy`, `TestLargestGRPCBatchesStayWithinMemory` is expected to fail. `TestLargestBatchesStayWithinMemory`, for HTTP, passes, but also did once before the change.
 
