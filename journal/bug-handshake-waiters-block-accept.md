@@ -9,5 +9,7 @@
 **Fix.** A waiter has the grace period of an idle connection, with which a full backlog drains in a second.
 
 **Tests.** `TestWaiterForAHandshakeTurnDoesNotDelayANewConnection` fails without the fix. So did both secured cases of the first test on two cores.
+With its restored deadlines, the case without a token passed two of three runs there, at a load average of 100. It failed its one run without the fix.
 
 **Cost.** On a node with fewer than 1,024 `unauthenticated` connections, a flood closes more new connections from its own address, whose clients must dial again.
+`TestHandshakesCompleteBesideAFloodFromTheirAddress` had 26 failures of 30 in 8 s, against 17 in 56 s, in one run each.
