@@ -55,11 +55,11 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A delayed registration retires a rejoined node | [Fixed](bug-delayed-registration.md) | `TestDelayedRegistrationDoesNotDisplaceTheRejoinedNode` |
 | 25 | A node that restarts beside outdated token logs refuses every token | [Fixed](bug-outdated-token-log-refuses-all.md) | `TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens` |
 | 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
-| | So do handshakes with a valid token | [Open](bug-handshake-flood.md) | They have no limit. The test of that flood failed with its original deadlines, and keeps the longer ones. Marked: `TestHandshakesOfOneTokenAreLimited` |
+| | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) | `TestHandshakesOfOneTokenAreLimited` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
-| 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
+| 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheLog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
 | | So do the results of a token's loop of snapshots | [Fixed](bug-snapshot-result-growth.md) | `TestTokenLoopOfSnapshotsStoresBoundedResults` |
