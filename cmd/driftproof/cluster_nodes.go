@@ -64,8 +64,7 @@ func newNodeModeCommand(use, summary string, mode client.NodeMode, modeName stri
 				return err
 			}
 			if progress, err = awaitNodeMode(ctx, cluster.Client, id, progress, command.ErrOrStderr()); err != nil {
-				return fmt.Errorf("node %d is not %s yet (%s): %w\nThe cluster keeps trying until 'driftproof cluster undrain %d'",
-					id, modeName, formatProgress(progress), err, id)
+				return fmt.Errorf("node %d is not %s yet (%s): %w\n%s", id, modeName, formatProgress(progress), err, formatPendingAdvice(id, progress))
 			}
 			if progress.Mode != mode {
 				return fmt.Errorf("node %d is not %s: it has restarted, or another command has changed its mode", id, modeName)
@@ -118,6 +117,14 @@ func formatProgress(progress client.NodeProgress) string {
 		return fmt.Sprintf("%d leaderships and %d replicas left", progress.LeaderCount, progress.ReplicaCount)
 	}
 	return fmt.Sprintf("%d leaderships left", progress.LeaderCount)
+}
+
+// formatPendingAdvice omits undrain during a wait that ends by itself, because the node's ID may be retired by then.
+func formatPendingAdvice(id uint64, progress client.NodeProgress) string {
+	if progress.WaitCause != "" {
+		return "The cluster completes the decommission without this command"
+	}
+	return fmt.Sprintf("The cluster keeps trying until 'driftproof cluster undrain %d'", id)
 }
 
 // awaitNodeMode prints each change of the progress, and returns the last once it is complete or has another mode.

@@ -23,9 +23,9 @@ type SecurityFiles struct {
 	AdminTokenFile string
 }
 
-var credentialVariablePattern = regexp.MustCompile(`^DRIFTPROOF_(CA_FILE|TOKEN|TOKEN_FILE|CERT_DIR|NODE_CERT_DIR)=`)
+var credentialVariablePattern = regexp.MustCompile(`^DRIFTPROOF_(CA_FILE|TOKEN|TOKEN_FILE|CERT_DIR|NODE_CERT_DIR|NODE_INSECURE)=`)
 
-// listNodeEnvironment omits the credentials that the user has set for some other cluster.
+// listNodeEnvironment omits the credentials and the --insecure that the user has set for some other cluster.
 func listNodeEnvironment() []string {
 	return slices.DeleteFunc(os.Environ(), credentialVariablePattern.MatchString)
 }

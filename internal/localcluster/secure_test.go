@@ -12,3 +12,8 @@ func TestNodesInheritNoCertificatesOfAnotherCluster(t *testing.T) {
 	require.NotContains(t, listNodeEnvironment(), "DRIFTPROOF_NODE_CERT_DIR=/etc/driftproof/certs")
 	require.Contains(t, listNodeEnvironment(), "DRIFTPROOF_NODE_MERGE_DELAY=1s")
 }
+
+func TestNodesDoNotInheritInsecure(t *testing.T) {
+	t.Setenv("DRIFTPROOF_NODE_INSECURE", "true")
+	require.NotContains(t, listNodeEnvironment(), "DRIFTPROOF_NODE_INSECURE=true")
+}
