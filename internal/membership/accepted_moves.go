@@ -1,13 +1,13 @@
 package membership
 
 // The nodes of a cluster of two share no shard, so they exchange no frames and have no witnesses (S4). Each therefore stores
-// the first sync of the other's latest run, also at an unchanged address, which another machine may have taken over. That witness
-// counts only against a run at another address than the accepted one, so an operator can still restore an older directory there.
+// the other's address, and the last sync that the other has announced from there.
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -16,15 +16,31 @@ import (
 
 // saveAcceptedMove must precede the change of the address book, after which the sole voters of moved may serve.
 func (m *Member) saveAcceptedMove(moved *wire.Announcement) error {
-	runs, node := lease.RunHistory(moved.PeerRecord.GetRuns()), moved.Sender
-	if len(runs) == 0 {
+	witness, node := makeSenderWitness(moved), moved.Sender
+	if witness == nil {
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(m.config.Storage.GetAcceptedMoves()), func(other *wire.AcceptedMove) bool { return other.Node.GetId() == node.Id })
-	return m.config.Storage.SaveAcceptedMoves(append(others, &wire.AcceptedMove{Node: node, Witness: runs.MakeStartWitness(keyspace.NodeID(node.Id))}))
+	return m.config.Storage.SaveAcceptedMoves(append(others, &wire.AcceptedMove{Node: node, Witness: witness}))
 }
 
-// queueRun makes verifyMoves store the run of an admitted sender, unless that is stored. It does not block.
+// makeSenderWitness returns the last sync of the sender of announcement, or nil if that has no history.
+func makeSenderWitness(announcement *wire.Announcement) *wire.Witness {
+	runs := lease.RunHistory(announcement.PeerRecord.GetRuns())
+	if len(runs) == 0 {
+		return nil
+	}
+	witness := runs.MakeStartWitness(keyspace.NodeID(announcement.Sender.Id))
+	witness.Sequence = max(witness.Sequence, announcement.PeerRecord.SyncedSequence)
+	return witness
+}
+
+// findSavedWitness returns the stored witness of the node with nodeID, or nil.
+func (m *Member) findSavedWitness(nodeID uint64) *wire.Witness {
+	return m.addMoveWitnesses(nil).FindWitness(nodeID)
+}
+
+// queueRun makes verifyMoves store the last sync of an admitted sender, unless that is stored. It does not block.
 func (m *Member) queueRun(admitted *wire.Announcement) {
 	if m.isRunUnsaved(admitted) {
 		m.pendingRun.Store(admitted)
@@ -33,11 +49,10 @@ func (m *Member) queueRun(admitted *wire.Announcement) {
 }
 
 func (m *Member) isRunUnsaved(admitted *wire.Announcement) bool {
-	runs, sender := lease.RunHistory(admitted.PeerRecord.GetRuns()), admitted.Sender
-	return len(runs) > 0 && sender.Id != 0 && sender.Id != m.config.Storage.Identity().NodeId && !m.IsReplicated() &&
-		!slices.ContainsFunc(m.config.Storage.GetAcceptedMoves(), func(accepted *wire.AcceptedMove) bool {
-			return accepted.Node.GetId() == sender.Id && accepted.Witness.GetBootId() == uint64(runs.GetBoot())
-		})
+	id := admitted.Sender.Id
+	saved := m.findSavedWitness(id)
+	return id != 0 && id != m.config.Storage.Identity().NodeId && makeSenderWitness(admitted).GetSequence() > saved.GetSequence() &&
+		lease.RunHistory(admitted.PeerRecord.GetRuns()).Includes(saved) && !m.IsReplicated()
 }
 
 // savePendingRun stores pendingRun, unless its node has moved since it was queued.
@@ -49,7 +64,9 @@ func (m *Member) savePendingRun() error {
 	if address, _ := m.config.Router.FindAddress(keyspace.NodeID(admitted.Sender.Id)); address != admitted.Sender.Address {
 		return nil
 	}
-	if err := m.saveAcceptedMove(admitted); err != nil {
+	if err := m.saveAcceptedMove(admitted); errors.Is(err, syscall.ENOSPC) {
+		m.warn("the disk has no space for the witness of the other node: retrying at the next exchange", "peer", admitted.Sender.Id)
+	} else if err != nil {
 		return fmt.Errorf("save the run of node %d: %w", admitted.Sender.Id, err)
 	}
 	return nil
@@ -69,29 +86,12 @@ func (m *Member) applyAcceptedMoves(saved []*wire.Node) []*wire.Node {
 }
 
 // addMoveWitnesses returns record, which may be nil, with the witnesses of the accepted moves that are later than its own.
-// It adds none for omittedID.
-func (m *Member) addMoveWitnesses(record *wire.PeerRecord, omittedID uint64) *wire.PeerRecord {
+func (m *Member) addMoveWitnesses(record *wire.PeerRecord) *wire.PeerRecord {
 	for _, accepted := range m.config.Storage.GetAcceptedMoves() {
-		if accepted.Node.GetId() == omittedID {
-			continue
-		}
 		if earlier := record.FindWitness(accepted.Node.GetId()); earlier.GetSequence() < accepted.Witness.GetSequence() {
 			others := slices.DeleteFunc(slices.Clone(record.GetWitnesses()), func(witness *wire.Witness) bool { return witness == earlier })
-			record = &wire.PeerRecord{Runs: record.GetRuns(), Witnesses: append(others, accepted.Witness)}
+			record = &wire.PeerRecord{Runs: record.GetRuns(), SyncedSequence: record.GetSyncedSequence(), Witnesses: append(others, accepted.Witness)}
 		}
 	}
 	return record
-}
-
-// CheckOwnHistory asks the known nodes once, and returns an error if one lists this node at another address, with a witness that runs lacks.
-func (m *Member) CheckOwnHistory(ctx context.Context, runs []*wire.Run) error {
-	identity := m.config.Storage.Identity()
-	for _, answer := range m.exchangeWith(ctx, slices.DeleteFunc(collectAddresses(m.ListActiveNodes()), func(address string) bool { return address == m.config.Address })) {
-		peer := answer.announcement
-		listed := m.findOtherAddress(peer, identity.NodeId)
-		if peer.GetClusterId() == identity.ClusterId && listed != "" && isOutdated(identity.NodeId, &wire.PeerRecord{Runs: runs}, peer.PeerRecord) {
-			return describeCopy(identity.NodeId, listed)
-		}
-	}
-	return ctx.Err()
 }

@@ -30,10 +30,6 @@ func (m *Member) HandleExchange(request *wire.Announcement) (*wire.Announcement,
 		return nil, wire.InvalidArgumentf("%v", err)
 	}
 	response := m.makeAnnouncement()
-	if caller := findByToken(response.Nodes, request.Sender.DiskToken); caller.GetAddress() == request.Sender.Address {
-		// At its listed address, only the witness of a frame counts against the caller.
-		response.PeerRecord = m.addMoveWitnesses(m.config.MakePeerRecord(), caller.Id)
-	}
 	switch {
 	case response.ClusterId == "":
 		response.Contacts, response.Initiators = m.recordCaller(request)
@@ -67,7 +63,7 @@ func (m *Member) makeAnnouncement() *wire.Announcement {
 		announcement.Nodes = m.config.Router.ListNodes()
 		announcement.LostNodeIds = m.config.Storage.GetAbsentNodes().GetLostNodeIds()
 		announcement.AbsentNodes = m.getInactiveNodes()
-		announcement.PeerRecord = m.addMoveWitnesses(m.config.MakePeerRecord(), 0)
+		announcement.PeerRecord = m.addMoveWitnesses(m.config.MakePeerRecord())
 	}
 	return announcement
 }
@@ -83,9 +79,11 @@ func (m *Member) mergeAnnouncement(clusterID string, announcement *wire.Announce
 		m.mergeInactiveNodes(announcement.AbsentNodes)
 		m.config.Router.Learn(&wire.Directory{ClusterId: clusterID, Nodes: announcement.Nodes})
 		m.AddLostNodes(announcement.LostNodeIds)
-		m.queueRun(announcement)
-		if m.checkLaterNode(announcement, m.config.MakePeerRecord()) != nil {
+		if ownRecord := m.config.MakePeerRecord(); m.checkPeerWitness(announcement, ownRecord) != nil {
 			m.RequestRefresh() // Only a response is conclusive.
+		} else if ownRecord != nil {
+			// A directory that may be refused stores no witness, which would refuse the peer's copy from the same time.
+			m.queueRun(announcement)
 		}
 	}
 	return true, isAdmitted

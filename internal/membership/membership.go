@@ -3,7 +3,8 @@
 // Nodes exchange announcements. An uninitialized node polls its seeds until Init creates a cluster or
 // an initialized node answers. It then adopts the bootstrap plan if its own disk token is in it, and
 // otherwise asks the controller for a new ID. A wiped disk has a new token, so it never inherits its
-// predecessor's ID or replicas (S3). A member exchanges at start and when a peer is unreachable.
+// predecessor's ID or replicas (S3). A member exchanges at start, when a peer is unreachable, and
+// periodically in a cluster of two.
 //
 // The router's cache is the address book; this package feeds it and persists it. The package is
 // deterministic: see package task.
@@ -98,9 +99,9 @@ type Member struct {
 	isFoundSmall atomic.Bool
 	// moveQueued is notified after a change of pendingMoves, pendingRun, pendingRefusal or pendingExit.
 	moveQueued notifier
-	// pendingRun awaits verifyMoves. It is from an admitted peer whose run is not stored.
+	// pendingRun awaits verifyMoves. It is from an admitted peer whose last sync is not stored.
 	pendingRun atomic.Pointer[wire.Announcement]
-	// pendingExit is an error of checkLaterNode, which verifyMoves returns.
+	// pendingExit is an error of checkPeerWitness, which verifyMoves returns.
 	pendingExit atomic.Pointer[error]
 	// pendingRefusal awaits verifyMoves. It is from a peer that has refused this run, and knows its ID at another address.
 	pendingRefusal atomic.Pointer[wire.Announcement]

@@ -247,10 +247,18 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 
 func TestExchangesAreRateLimited(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		nodes := network.startCluster("a:1", "b:1")
+		replicated := network.startCluster("x:1", "y:1", "z:1")
 		network.takeExchangeCount()
 		time.Sleep(time.Hour)
 		require.Zero(t, network.takeExchangeCount())
+		for _, node := range replicated {
+			node.stop()
+		}
+
+		nodes := network.startCluster("a:1", "b:1")
+		network.takeExchangeCount()
+		time.Sleep(time.Minute)
+		require.LessOrEqual(t, network.takeExchangeCount(), 2*60, "each node of two exchanges once a second")
 
 		nodes[1].stop()
 		failConnections(nodes[0], nodes[1])

@@ -182,7 +182,8 @@ func isOutdated(nodeID uint64, record, witnessRecord *wire.PeerRecord) bool {
 // admitAnnouncement reports whether the sender is the run that this node knows under its ID, and knows this one likewise.
 func (m *Member) admitAnnouncement(announcement *wire.Announcement) bool {
 	sender, self, ownRecord := announcement.Sender, m.config.Storage.Identity().NodeId, m.config.MakePeerRecord()
-	if isOutdated(sender.Id, announcement.PeerRecord, ownRecord) {
+	if isOutdated(sender.Id, announcement.PeerRecord, ownRecord) ||
+		(isOutdated(sender.Id, announcement.PeerRecord, m.addMoveWitnesses(nil)) && !m.IsReplicated()) {
 		// Its witnesses may be of other copies, so they are no evidence against this run.
 		m.warn("refusing a node whose data directory is an outdated copy", "peer", sender.Id, "address", sender.Address)
 		return false

@@ -31,28 +31,6 @@ func TestOriginalIsRefusedAfterTheMovedNodeKeptItsAddress(t *testing.T) {
 	})
 }
 
-func TestOlderDirectoryServesAtItsAddressAndThenMoves(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		first := network.startCluster("a")[0]
-		second := network.startEmpty("b", "a")
-		waitUntilIdle()
-		id, olderDisk := first.getIdentity().NodeId, first.disk.CrashClone(noUnsyncedData)
-		first = network.start(first.crash(), "a", "b")
-		first.peerRecord.Store(makeRunRecord(3))
-		waitUntilIdle()
-		first.stop()
-
-		restored := network.start(olderDisk, "a", "b")
-		restored.peerRecord.Store(makeRunRecord(4))
-		waitUntilIdle()
-		require.True(t, restored.IsUnreplicated())
-
-		network.start(restored.crash(), "moved", "b").peerRecord.Store(makeRunRecord(4))
-		waitUntilIdle()
-		second.requireAddress(t, id, "moved")
-	})
-}
-
 func TestDirectoryFromBeforeTheSecondNodeExitsUntilThatIsEmptied(t *testing.T) {
 	for name, seeds := range map[string][]string{"with seeds": {"b"}, "without seeds": nil} {
 		t.Run(name, func(t *testing.T) {
@@ -67,10 +45,8 @@ func TestDirectoryFromBeforeTheSecondNodeExitsUntilThatIsEmptied(t *testing.T) {
 
 				restored := network.start(olderDisk, "a", seeds...)
 				waitUntilIdle()
-				second.RequestRefresh()
-				waitUntilIdle()
 				require.Len(t, exitErrors, 1)
-				require.ErrorContains(t, <-exitErrors, "from before replicas moved between this node and node 100 at b")
+				require.ErrorContains(t, <-exitErrors, "which node 100 at b has witnessed")
 				require.Equal(t, seeds == nil, restored.IsUnreplicated())
 
 				second.stop()

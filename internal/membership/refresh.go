@@ -93,7 +93,14 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 			}
 			interval = min(2*interval, maxRefreshInterval)
 		}
-		if err := m.pollRequested.wait(ctx, saveInterval); err != nil {
+		timeout := saveInterval
+		if !m.IsReplicated() {
+			timeout = witnessInterval
+			if !isDue {
+				m.runExchangeRound(ctx, m.listPeerAddresses())
+			}
+		}
+		if err := m.pollRequested.wait(ctx, timeout); err != nil {
 			return err
 		}
 	}
@@ -101,8 +108,13 @@ func (m *Member) maintainAddresses(ctx context.Context) error {
 
 // refreshAddresses runs one round. It reports false if there are other nodes to ask and no member answered.
 func (m *Member) refreshAddresses(ctx context.Context, isConnected bool) bool {
+	return m.runExchangeRound(ctx, m.selectTargets(collectAddresses(m.config.Router.ListNodes()), isConnected))
+}
+
+// runExchangeRound merges the answers from addresses. It reports whether addresses is empty or a member answered.
+func (m *Member) runExchangeRound(ctx context.Context, addresses []string) bool {
 	identity := m.config.Storage.Identity()
-	answers := m.exchangeWith(ctx, m.selectTargets(collectAddresses(m.config.Router.ListNodes()), isConnected))
+	answers := m.exchangeWith(ctx, addresses)
 	hasAnswer := len(answers) == 0
 	for _, answer := range answers {
 		if peer := answer.announcement; peer.GetClusterId() != "" && peer.Sender.DiskToken != identity.DiskToken {

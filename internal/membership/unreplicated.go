@@ -2,10 +2,8 @@ package membership
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -59,32 +57,4 @@ func (m *Member) confirmClusterSize(ctx context.Context) error {
 		}
 	}
 	return m.config.Runtime.NewSignal().Wait(ctx) // Run ends with the first of its loops.
-}
-
-// isLaterWitness reports whether the sender of admitted has joined this cluster of two after this node, and has a witness of it.
-func (m *Member) isLaterWitness(admitted *wire.Announcement) bool {
-	self := m.config.Storage.Identity().NodeId
-	return !admitted.IsFounder && admitted.Sender.Id > self && admitted.PeerRecord.FindWitness(self) != nil &&
-		!m.IsLost(keyspace.NodeID(admitted.Sender.Id)) && !m.IsReplicated()
-}
-
-// checkLaterNode returns an error if ownRecord lacks a sync that a later node has witnessed. Replicas may have moved to
-// that node since, so both would hold the only voter of a shard.
-func (m *Member) checkLaterNode(admitted *wire.Announcement, ownRecord *wire.PeerRecord) error {
-	if !isOutdated(m.config.Storage.Identity().NodeId, ownRecord, admitted.PeerRecord) || !m.isLaterWitness(admitted) {
-		return nil
-	}
-	return fmt.Errorf("the data directory is from before replicas moved between this node and node %d at %s: restore the newest directory, "+
-		"or accept the loss of the later writes and of that node's data by stopping that node and emptying its directory", admitted.Sender.Id, admitted.Sender.Address)
-}
-
-// verifyOwnDirectory reports whether an admitted response lets this node's sole voters serve. It ends Run if checkLaterNode fails.
-func (m *Member) verifyOwnDirectory(response *wire.Announcement) bool {
-	ownRecord := m.config.MakePeerRecord()
-	if err := m.checkLaterNode(response, ownRecord); err != nil {
-		m.pendingExit.Store(&err)
-		m.moveQueued.notify()
-		return false
-	}
-	return ownRecord != nil || !m.isLaterWitness(response)
 }

@@ -15,6 +15,14 @@ import (
 	"github.com/driftproof/driftproof/internal/node/datadir"
 )
 
+func (f *fixture) getBootMemory(node *localcluster.Node) *bootmemory.File {
+	identity, err := datadir.ReadIdentity(vfs.Default, node.DataDirectory)
+	require.NoError(f.t, err)
+	bootDirectory, err := bootmemory.CreateDirectory()
+	require.NoError(f.t, err)
+	return bootmemory.NewFile(vfs.Default, bootDirectory, identity.DiskToken)
+}
+
 // The two nodes share no shard, so they exchange no frames.
 func TestOriginalOfAMovedNodeIsRefusedInAClusterOfTwo(t *testing.T) {
 	f := startConfiguredFixture(t, localcluster.Config{NodeCount: 2})
@@ -23,11 +31,7 @@ func TestOriginalOfAMovedNodeIsRefusedInAClusterOfTwo(t *testing.T) {
 	require.NoError(t, moved.CopyData(originalDirectory))
 	original := slices.Clone(moved.Command[1:])
 	original[slices.Index(original, moved.DataDirectory)] = originalDirectory
-	identity, err := datadir.ReadIdentity(vfs.Default, originalDirectory)
-	require.NoError(t, err)
-	bootDirectory, err := bootmemory.CreateDirectory()
-	require.NoError(t, err)
-	bootPath := bootmemory.NewFile(vfs.Default, bootDirectory, identity.DiskToken).GetPath()
+	bootPath := f.getBootMemory(moved).GetPath()
 	originalBootMemory, err := os.ReadFile(bootPath)
 	require.NoError(t, err)
 

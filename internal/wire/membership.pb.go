@@ -148,7 +148,7 @@ func (x *Identity) GetClusterVersion() *ClusterVersion {
 	return nil
 }
 
-// AcceptedMoves is a node's durable record of the last move of each peer in a cluster of two, whose nodes exchange no frames (S10).
+// AcceptedMoves is a node's durable record of the address and last known sync of its peer in a cluster of two, whose nodes exchange no frames (S10).
 type AcceptedMoves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -204,7 +204,7 @@ func (x *AcceptedMoves) GetMoves() []*AcceptedMove {
 type AcceptedMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The first sync of the run at the new address.
+	// The last sync that the node has announced from that address.
 	Witness       *Witness `protobuf:"bytes,2,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

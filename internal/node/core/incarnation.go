@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/bootmemory"
 	"github.com/driftproof/driftproof/internal/clustertime"
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
@@ -55,6 +56,8 @@ type incarnation struct {
 	surveyCache surveyCache
 	// learnedVersion is the controller's cluster version until it is saved, or nil.
 	learnedVersion atomic.Pointer[wire.ClusterVersion]
+	// hasConfirmedSoleVoter is set by close after a rollback, if a replica may have acknowledged writes that no other node holds.
+	hasConfirmedSoleVoter bool
 }
 
 // runIncarnation serves under the identity's node ID, and returns why it stopped: nil after ctx is done.
@@ -75,7 +78,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	err := current.closeWithTimeout()
 	// A disk error is the cause of any error in closing.
 	if cause := current.tasks.getFailure(); err == nil || (cause != nil && !isIdentityLost(cause)) {
-		return cause
+		return current.refuseQuarantine(ctx, cause)
 	}
 	return err
 }
@@ -293,8 +296,11 @@ func (c *incarnation) close() (err error) {
 		c.network.Close()
 	}
 	c.tasks.group.Wait()
+	if c.store != nil && errors.Is(c.tasks.getFailure(), consensus.ErrRolledBack) {
+		c.hasConfirmedSoleVoter, err = c.findConfirmedSoleVoter()
+	}
 	if c.log != nil {
-		err = errors.Join(c.log.Close(), c.bootMemory.Close())
+		err = errors.Join(err, c.log.Close(), c.bootMemory.Close())
 	}
 	if c.engine != nil {
 		err = errors.Join(err, c.engine.Close())

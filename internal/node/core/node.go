@@ -162,7 +162,9 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) makePeerRecord() *wire.PeerRecord {
 	if current := n.current.Load(); current != nil {
-		return current.store.MakePeerRecord()
+		record := current.store.MakePeerRecord()
+		record.SyncedSequence = uint64(current.log.SyncedSequence())
+		return record
 	}
 	return nil
 }

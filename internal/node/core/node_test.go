@@ -37,6 +37,10 @@ func (peerlessNetwork) Call(context.Context, keyspace.NodeID, []byte) ([]byte, e
 	return nil, errors.New("no peer exists")
 }
 
+func (peerlessNetwork) Exchange(context.Context, string, *wire.Announcement) (*wire.Announcement, error) {
+	return nil, errors.New("no peer exists")
+}
+
 type testNode struct {
 	*core.Node
 	t   *testing.T
@@ -44,6 +48,8 @@ type testNode struct {
 	// stopped is closed after runError is set.
 	stopped  chan struct{}
 	runError error
+	// peerHandler is that of the last identity.
+	peerHandler atomic.Pointer[core.PeerHandler]
 }
 
 func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
@@ -60,8 +66,12 @@ func startNode(t *testing.T, fileSystem vfs.FS) *testNode {
 		WorkerCount: 1, Engine: mvcc.Options{MemoryBytes: 16 << 20}, SegmentBytes: 64 << 10,
 		FS: fileSystem, BootFS: vfs.NewMem(), BootDirectory: "/",
 		Clock: hlc.NewSystemClock(), Runtime: task.System{}, Caller: pool,
-		OpenNetwork: func(core.NetworkConfig) core.Network { return peerlessNetwork{} },
-		Logger:      slog.New(slog.DiscardHandler),
+		OpenNetwork: func(config core.NetworkConfig) core.Network {
+			n.peerHandler.Store(&config.Handler)
+			return peerlessNetwork{}
+		},
+		Exchanger: peerlessNetwork{},
+		Logger:    slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	go func() {

@@ -5,7 +5,7 @@
 //	addresses        the address book, which is only a hint
 //	absent-nodes     the IDs of the nodes that are lost or inactive
 //	reservations     the declarations of lost nodes that are in progress (S3)
-//	accepted-moves   the peer's last move, in a cluster of two (S10)
+//	accepted-moves   the peer's address and last known sync, in a cluster of two (S10)
 //	engine/, log/    storage; each has an OWNER file with the disk token
 //	*.staging/       storage under construction
 //	*.quarantine-N/  rolled-back storage of the former node ID N (S4)

@@ -1,0 +1,57 @@
+package core_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/clusterversion"
+	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func (n *testNode) getAnnouncedRecord() *wire.PeerRecord {
+	response, err := n.Member().HandleExchange(&wire.Announcement{MinimumVersion: uint32(clusterversion.Fenced), Sender: n.Member().DescribeSelf()})
+	require.NoError(n.t, err)
+	return response.PeerRecord
+}
+
+func TestAnnouncementCoversAnAcknowledgedWrite(t *testing.T) {
+	n := startNode(t, vfs.NewMem()).initialize()
+	require.Equal(t, wire.Code_CODE_OK, n.execute(wire.Operation_OPERATION_PUT))
+	earlierSequence := n.getAnnouncedRecord().SyncedSequence
+	require.Equal(t, wire.Code_CODE_OK, n.execute(wire.Operation_OPERATION_PUT))
+	require.Greater(t, n.getAnnouncedRecord().SyncedSequence, earlierSequence)
+}
+
+// A peer of cluster version 2 announces no witness, so its refusal can arrive as late as the growth to three nodes.
+func TestRefusedSoleVoterExitsAndKeepsItsData(t *testing.T) {
+	const rolledBackFrameKind, peerBootID, peerSequence, witnessedSequence = 3, 1, 1, 1000
+	for _, nodeCount := range []uint64{2, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			disk := vfs.NewMem()
+			n := startNode(t, disk).initialize()
+			require.Equal(t, wire.Code_CODE_OK, n.execute(wire.Operation_OPERATION_PUT))
+			for id := uint64(2); id <= nodeCount; id++ {
+				n.Router().PutNode(&wire.Node{Id: id, Address: fmt.Sprint("node.test:", id), DiskToken: fmt.Sprint(id)})
+			}
+			bootID := uint64(lease.RunHistory(n.getAnnouncedRecord().Runs).GetBoot())
+			var frame []byte
+			for _, number := range []uint64{rolledBackFrameKind, peerBootID, peerSequence, bootID, witnessedSequence} {
+				frame = binary.AppendUvarint(frame, number)
+			}
+			(*n.peerHandler.Load()).HandleFrame(2, frame)
+
+			<-n.stopped
+			require.ErrorContains(t, n.runError, membership.SoleVoterRollbackHint)
+			names, err := disk.List("/data")
+			require.NoError(t, err)
+			require.Subset(t, names, []string{"engine", "log"})
+			require.NotContains(t, names, "engine.quarantine-1")
+		})
+	}
+}
