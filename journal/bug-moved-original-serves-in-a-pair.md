@@ -19,3 +19,5 @@ A node whose boot memory confirms its disk also asks its peer once before it ope
 **Limit.** An original that has not rebooted and cannot reach the peer serves until it does, because a restart must not depend on other nodes.
 Only a copy from before the [last start](bug-original-evicts-node-that-kept-its-address.md) has a witness against it. A later one is accepted while the node is down, as a move.
 After a deliberate rollback to before the move, the node is accepted only at that address.
+
+**Later.** [One rule for either node](bug-rolled-back-node-of-two-serves.md) now refuses every witnessed rollback, at any address.

@@ -14,3 +14,5 @@ At the moved node's next restart the peer accepted the original as a move, and t
 **Cost.** One small synced write for each start of the peer. A copy from before a node's last start is refused at a new address, until the peer restarts without `accepted-moves`.
 
 **Limit.** The witness is stored just after the run starts to serve, and only once the two nodes reach each other.
+
+**Later.** [One rule for either node](bug-rolled-back-node-of-two-serves.md) now refuses every witnessed rollback, at any address.

@@ -17,3 +17,5 @@ A response to a caller at its listed address omits the witness from `accepted-mo
 **Cost.** Such a rollback needs the second node to be stopped and emptied.
 
 **Limit.** Without `--join`, or if the second node answers before its store is open, the first serves until their next exchange.
+
+**Later.** [One rule for either node](bug-rolled-back-node-of-two-serves.md) now refuses every witnessed rollback, at any address.

@@ -10,6 +10,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 1 | A cluster of one or two nodes serves an old copy of its disk | [Fixed](bug-sole-voter-serves-old-disk.md) | `TestSoleVoterRefusesOlderDisk` |
 | | The same after a reboot | Impossible | The boot memory is gone and the shard has no other replica, so the node's state is that of one that was stopped at the copy's time |
 | | The original of a moved one-node cluster serves alone after the cluster has grown | Open | Without `--join` it knows no peer. [A cluster of two](bug-moved-original-serves-in-a-pair.md) is fixed. Marked: `TestOriginalOfAMovedNodeDoesNotServeAlone` |
+| | A rolled-back node of two serves beside a peer that has seen its later state | [Fixed](bug-rolled-back-node-of-two-serves.md) | `TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync`, `TestNodeOfTwoIsRolledBackOnlyTogetherWithItsPeer`, `TestRefusedSoleVoterExitsAndKeepsItsData` |
+| | So does a copy from after their last exchange | [Open](bug-rolled-back-node-of-two-serves.md) | Not attempted. Marked: `TestNodeOfTwoRefusesADirectoryWithoutASyncAfterTheLastExchange` |
 | 2 | An idle shard answers a read that it has refused as below the watermark | [Fixed](bug-refused-read-is-answered-later.md) | `TestRefusedReadIsNeverAnsweredLater` |
 | 3 | One simulated write was stamped an hour ahead | [Fixed](bug-brief-clock-error-reaches-timestamps.md) | `TestRequestFarAheadOfTheClusterTimeIsRefused`, `TestClockSeeds`. They cover every known cause. The seed is lost, so that run cannot be repeated |
 | | Timestamps lead by 2.2 and 5.7 s after slow links | [Fixed](cluster-time.md#the-lead-of-57-s) | `TestSlowLinkMovesNoTimestampBeyondTheBound`, `TestSuccessiveFloorsDoNotAddUpRoundTrips`. Neither uses real processes |
@@ -93,3 +95,5 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A node's report and its inventory exceed 64 MiB | [Fixed](bug-large-directory.md#reports-and-inventories) | `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` |
 | | So do the plan of a rebuild, and a node's status answer | [Open](bug-large-directory.md#reports-and-inventories) | No attempt is recorded. Marked: `TestPlanOfShardsWithLongBoundsFitsAMessage` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
+| | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
+| | A timed-out `decommission` advises `undrain` for a retired node | [Fixed](bug-undrain-advised-for-retired-node.md) | `TestUndrainIsNotAdvisedForARetiredNode` |
