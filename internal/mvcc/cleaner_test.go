@@ -209,6 +209,25 @@ func TestLogDoesNotOverwriteALinkedSegment(t *testing.T) {
 	}
 }
 
+func TestCleanerDoesNotCopyFilesThatTheRecoveredLogShares(t *testing.T) {
+	f, fullHost := newFixture(t, eagerOptions), makeCleanerHost(0)
+	for index := 1; index <= sparseKeyCount; index++ {
+		f.putLogged(formatTestKey(index), hlc.Timestamp(index))
+		if index == sparseKeyCount/2 {
+			f.sealSegments()
+		}
+	}
+	f.deleteAlternateKeys(1, sparseDeletedAt)
+	require.NoError(t, f.Flush())
+	droppedCount, linkedCount := len(f.valueFiles.ListSealed()), len(f.listValueFiles())
+	f.restart()
+	f.openGroup()
+	require.Equal(t, droppedCount, f.cleanWithHost(fullHost), "retired files while the log has its segments")
+	f.sealSegments()
+	require.Equal(t, linkedCount-droppedCount, f.cleanWithHost(fullHost), "retired files after the log has dropped its segments")
+	require.Equal(t, sparseKeyCount/2, f.countIntactValues())
+}
+
 func TestCleanerFindsValuesThatWerePurgedBeforeTheirFlush(t *testing.T) {
 	f := newFixture(t, eagerOptions)
 	for index := 1; index <= sparseKeyCount; index++ {

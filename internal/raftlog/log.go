@@ -129,7 +129,11 @@ func Open(directory string, options Options) (*Log, error) {
 		abort:        options.Abort,
 		groups:       map[GroupID]*Group{},
 	}
-	if err := l.load(cmp.Or(options.Logger, slog.Default())); err != nil {
+	err := l.load(cmp.Or(options.Logger, slog.Default()))
+	if err == nil {
+		err = l.holdEarlierLinks()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", directory, err), l.closeFiles())
 	}
 	return l, nil

@@ -43,8 +43,9 @@ type segment struct {
 	values        *valuefile.Segment // nil without Options.ValueFiles, and in a segment of an earlier process
 
 	// Only the caller of Sync and Truncate uses these.
-	usedBytes      int64 // the end of the last frame; usedBytes <= allocatedBytes
-	allocatedBytes int64 // the file has no hole below; allocatedBytes <= fileBytes
+	earlierLink    valuefile.FileReferences // the value file that an earlier process has linked to this segment
+	usedBytes      int64                    // the end of the last frame; usedBytes <= allocatedBytes
+	allocatedBytes int64                    // the file has no hole below; allocatedBytes <= fileBytes
 
 	// referenceCount is 1 for the log plus 1 for each read in progress. The file is closed at 0.
 	referenceCount atomic.Int32

@@ -37,9 +37,28 @@ func (l *Log) offerValues(offered *segment) {
 	}
 }
 
+// holdEarlierLinks keeps the cleaner from the value files of the recovered segments, until the log drops those.
+func (l *Log) holdEarlierLinks() (err error) {
+	if l.valueFiles == nil {
+		return nil
+	}
+	firstSectors := make([][]byte, len(l.segments))
+	for index, recovered := range l.segments {
+		if firstSectors[index], err = valuefile.ReadFirstSector(recovered.file); err != nil {
+			return err
+		}
+	}
+	holds, err := l.valueFiles.HoldEarlierLinks(firstSectors)
+	for index, hold := range holds {
+		l.segments[index].earlierLink = hold
+	}
+	return err
+}
+
 // closeValues ends the offer of a dropped segment, and reports whether the engine may have pointers to it (G7).
 func (l *Log) closeValues(dropped *segment, isRecyclable bool) bool {
 	if dropped.values == nil {
+		dropped.earlierLink.Release()
 		return l.valueFiles != nil && l.valueFiles.HasEarlierLinks()
 	}
 	return dropped.values.Close(isRecyclable)

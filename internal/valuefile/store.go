@@ -44,7 +44,7 @@ type file struct {
 	isLinked bool
 	// isRecyclable is set if this process's log has made the file and has closed it. Its inode then has no other name.
 	isRecyclable atomic.Bool
-	// holdCount never rises from 0, at which the file is sealed.
+	// holdCount rises from 0, at which the file is sealed, only in HoldEarlierLinks, which permits no pointer.
 	holdCount       atomic.Int32
 	referencedBytes atomic.Int64
 
@@ -89,7 +89,7 @@ type Store struct {
 	pinCounts             map[Epoch]int
 }
 
-// Open finds the files in config.Directory. All of them are sealed.
+// Open finds the files in config.Directory. All of them are sealed until HoldEarlierLinks.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, files: map[ID]*file{}, pinCounts: map[Epoch]int{}}
 	names, err := config.FS.List(config.Directory)
