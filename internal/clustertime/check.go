@@ -101,7 +101,9 @@ func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
 			return
 		}
 	}
-	if same, other := p.compareTimes(t.acceptedOffset); t.isVerified && p.isFinal() && other.count >= same.count {
+	// Outside a holdover the node stamps with its wall clock, which may have drifted from acceptedOffset since the last result.
+	isStampDisputed := c.isVerified(t, now) && t.heldCorrection == 0 && disagreeing.count >= agreeing.count && p.isTimeDisputed(p.offset)
+	if t.isVerified && p.isFinal() && (isStampDisputed || p.isTimeDisputed(t.acceptedOffset)) {
 		t.isVerified, c.nextQueryAt = false, 0
 	}
 }

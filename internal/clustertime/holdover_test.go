@@ -288,3 +288,16 @@ func TestDriftJustAfterAStartAtTheBoundIsNoStep(t *testing.T) {
 	c.run(2 * checkInterval)
 	require.Empty(t, c.listUnverified())
 }
+
+func TestDriftFromTheOnlyAnsweringPeerEndsTheVerificationAtTheBound(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	c.run(time.Second)
+	c.nodes[2].partition = 1
+	drifting := c.nodes[0]
+	for drifting.wallOffset > -1200*time.Millisecond {
+		drifting.wallOffset -= testTickInterval / 50
+		c.run(testTickInterval)
+	}
+	c.run(checkInterval)
+	require.True(t, drifting.Read().IsUnverified)
+}

@@ -58,6 +58,11 @@ func (p *poll) followsWall(a answer) bool {
 	return a.hasTime && a.accepted.Admits(p.offset, p.maxSkew) && (!hasStepped || !p.hasSameWall(a))
 }
 
+// confirmsWall is followsWall for every time that the round trip allows.
+func (p *poll) confirmsWall(a answer) bool {
+	return p.followsWall(a) && a.accepted.Low >= p.offset-p.maxSkew && a.accepted.High <= p.offset+p.maxSkew
+}
+
 func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
 
 // removeAmbiguousAnswers counts a node as silent if its round trip leaves open whether it agrees
@@ -90,6 +95,12 @@ func (p *poll) compareWalls() (agreeing, disagreeing tally) {
 func (p *poll) compareTimes(offset time.Duration) (agreeing, disagreeing tally) {
 	return p.sumAnswers(func(a answer) bool { return a.hasTime && a.accepted.Admits(offset, p.maxSkew) }),
 		p.sumAnswers(func(a answer) bool { return a.hasTime && !a.accepted.Admits(offset, p.maxSkew) })
+}
+
+// isTimeDisputed reports whether at least as many nodes stamp with another time as with that of offset.
+func (p *poll) isTimeDisputed(offset time.Duration) bool {
+	same, other := p.compareTimes(offset)
+	return other.count >= same.count
 }
 
 // isQuorum requires that own outnumbers other, and is half of the zones and most of the nodes. Of three zones, one alone is too
@@ -125,6 +136,9 @@ func (p *poll) isWallUncontested() bool {
 	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
 	if following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew {
 		return false // The silence of the contradicting node does not make this clock right.
+	}
+	if following > 0 && !slices.ContainsFunc(p.answers, p.confirmsWall) {
+		return false // A slow answer fits a clock that is wrong by its round trip.
 	}
 	if contradicting == 0 {
 		return len(p.answers) == len(p.nodes) || p.waitDuration >= startTimeout || (following > 0 && p.waitDuration >= joinTimeout)

@@ -53,3 +53,15 @@ func TestSlowAnswerDoesNotDecideBetweenTwoClocksThatItAdmits(t *testing.T) {
 		require.Equal(t, testCase.isQuorum, p.isQuorum(p.compareWalls()), name)
 	}
 }
+
+func TestSlowAnswerAloneDoesNotConfirmTheClockOfStartedNodes(t *testing.T) {
+	const offset = time.Hour
+	started := answer{measurement: measurement{wall: hlc.OffsetEstimate{Low: offset, High: offset}}}
+	for roundTrip, expected := range map[time.Duration]bool{testMaxClockSkew: true, 3 * time.Second: false} {
+		estimate := hlc.OffsetEstimate{Low: offset, High: offset + roundTrip}
+		running := answer{measurement: measurement{wall: estimate, accepted: estimate, hasTime: true}}
+		s := &sample{nodes: make([]sampledNode, 3), waitDuration: startTimeout}
+		p := poll{sample: s, answers: []answer{started, started, running}, offset: offset, maxSkew: testMaxClockSkew}
+		require.Equal(t, expected, p.isWallUncontested(), "with a round trip of %v", roundTrip)
+	}
+}
