@@ -50,6 +50,15 @@ func (p *peers) CanSync(member *wire.Replica) bool {
 	return peer.IsAlive() && !peer.DiskSlow
 }
 
+// CanGrant reports whether member is alive, and the cluster accepts its clock.
+func (p *peers) CanGrant(member *wire.Replica) bool {
+	if member.ID() == p.id {
+		return p.host.Conditions().IsClockHealthy()
+	}
+	peer := p.getPeer(member.Node())
+	return peer.IsAlive() && !peer.ClockUnhealthy
+}
+
 // AgreesWithClock reports whether member's clock is within the bound of this node's.
 func (p *peers) AgreesWithClock(member *wire.Replica) bool {
 	conditions := p.host.Conditions()

@@ -165,10 +165,13 @@ func (p *planner) needsLastingTarget(descriptor *wire.Descriptor, source *nodeLo
 }
 
 // computeCost is target's replica count, plus a penalty if the replica would give it a new peer.
-// A node on which the shard's last learner timed out costs more than any other.
+// A node on which the shard's last learner timed out costs more than any other, and a degraded one more than the rest.
 func (p *planner) computeCost(shard *shardView, source, target *nodeLoad) int {
 	if target.id == shard.stalledNode {
 		return math.MaxInt
+	}
+	if target.isDegraded {
+		return math.MaxInt/2 + target.replicaCount
 	}
 	for _, node := range shard.members {
 		if node != source && !p.arePeers(node, target) {

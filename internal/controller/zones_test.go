@@ -127,3 +127,18 @@ func TestMoveOfASoleVoterDoesNotDelayItsReplication(t *testing.T) {
 	m.shards[0].isReady = false
 	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 2}}, m.plan())
 }
+
+func TestRepairPrefersATargetThatIsNotDegraded(t *testing.T) {
+	m := newModel(t, 4, 1, 1, 1)
+	m.addNode("c")
+	m.addNode("c")
+	m.shards[0].isReady, m.nodes[3].isDegraded = false, true
+	m.setState(nodeRetired, 3)
+	var targets []keyspace.NodeID
+	for _, planned := range m.plan() {
+		if planned.operation == wire.Operation_OPERATION_CHANGE_REPLICAS {
+			targets = append(targets, planned.add)
+		}
+	}
+	require.Equal(t, []keyspace.NodeID{5}, slices.Compact(targets))
+}

@@ -25,9 +25,13 @@ func (l *leadership) hasPendingDescriptor() bool {
 	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.changesDescriptor() })
 }
 
-// keepsQuorum reports whether next has a live majority. It may depend on a slow disk only if the present majority does.
+// keepsQuorum reports whether next has a live majority. It may depend on a slow disk or a wrong clock only if the present majority does.
 func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
-	return next.HasQuorum(r.member.IsAlive) && (next.HasQuorum(r.member.CanSync) || !r.state.Shard.HasQuorum(r.member.CanSync))
+	isKept := func(counts func(*wire.Replica) bool) bool {
+		return next.HasQuorum(counts) || !r.state.Shard.HasQuorum(counts)
+	}
+	isHealthy := func(member *wire.Replica) bool { return r.member.CanSync(member) && r.member.CanGrant(member) }
+	return next.HasQuorum(r.member.IsAlive) && isKept(r.member.CanSync) && isKept(r.member.CanGrant) && isKept(isHealthy)
 }
 
 func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
@@ -48,7 +52,7 @@ func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descr
 	case added == 0:
 		removed.Role = wire.Role_ROLE_OUTGOING
 		if !r.keepsQuorum(next) {
-			return nil, "the remaining voters have no live majority with working disks"
+			return nil, "the remaining voters have no live majority with working disks and clocks"
 		}
 	case next.FindByNode(added) != nil:
 		return nil, "add_node_id already has a replica"

@@ -187,3 +187,18 @@ func TestMoveToASlowDiskWaitsIfTheMajorityWouldNeedIt(t *testing.T) {
 		})
 	})
 }
+
+func TestMoveToAWrongClockWaitsIfTheMajorityWouldNeedIt(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.acknowledging)
+		added.SetClockOffset(5 * time.Second)
+		f.lagging.Kill()
+		c.Sleep(3 * time.Second)
+		descriptor, _ := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, f.acknowledging.id))
+		c.Sleep(10 * time.Second)
+		require.True(c, isWritableWithin(f.client, f.tenant, "right", 10*time.Second), "the shard needs the wrong clock")
+		added.SetClockOffset(0)
+	})
+}
