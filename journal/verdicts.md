@@ -31,7 +31,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | gRPC stores an unset value as empty | [Fixed](bug-grpc-unset-value.md) | `TestGRPC`, case `bad_input` |
 | 9 | A current read is stale if the monotonic clock freezes | [Fixed](bug-stale-read-after-frozen-clock.md) | `TestLeaderWithAFrozenClockServesNoStaleReadByDefault`. A caller can still ask for `consistency=lease` |
 | 10 | A deposed controller gives an outdated status and shard list | [Fixed](bug-deposed-controller-status.md) | `TestDeposedControllerGivesNoStatusOrShardList` |
-| | Under load on 252 and 600 machines, the status briefly counted shards as unavailable | Open, not examined | The status now [asks the nodes](bug-status-after-emptied-node.md). No run of that size has followed |
+| | Under load on 252 and 600 machines, the status briefly counted shards as unavailable | Open, not reproduced | The status now [asks the nodes](bug-status-after-emptied-node.md). With 60 nodes on one machine, none of 282 statuses counted an unavailable shard during 108,548 puts and 459 elections. No larger run has followed |
 | 11 | A stale cached name fails a request to the successor | [Fixed](bug-stale-name.md) | `TestStaleNameReachesTheSuccessorWithoutTheCatalog`, `TestUnavailablePredecessorsDoNotBlockManyNames` |
 | 12 | Two wrong clocks give `overloaded` | [Fixed](bug-wrong-clocks-reported-as-overload.md) | `TestTwoWrongClocksAreNotReportedAsOverload` |
 | 13 | Shards wait with one node missing and another rebooted | [Impossible](restart-recovery.md) | If the rebooted disk is an old copy, only the missing node has an acknowledged write, and neither running node can tell. `TestDiskLossDuringARebootIsDeclaredAndRepaired` has the operator's step |
@@ -74,14 +74,14 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
 | 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
-| | A full node returns, needs Raft snapshots, and has little garbage, all at once | Open, not examined | Each is fixed alone: `TestFullNodeFreesATenantThatWasDeletedInItsAbsence`, `TestCatchUpFitsOnADiskThatIsTwoThirdsFull`, `TestFullDiskReturnsATwentiethOfItsValues` |
+| | A full node returns, needs Raft snapshots, and has little garbage, all at once | Not reproduced | In two runs of real processes, a full node with 2 GiB missed the deletion of 9% of its data. It installed 7 snapshots, kept over 310 MiB free, and accepted a put after 23 and 34 s. In one run it was full again at once, and was not watched further; in the other, 30 of 30 later puts succeeded. No test combines the three |
 | 35 | A minority of clocks steps backwards for over 64 s | [Fixed](bug-minority-of-wrong-clocks-verified.md) | `TestClockSeeds` draws steps of a minority by minus an hour or 10 s, for 80 s and longer |
 | | A clock that steps back gives a snapshot an `expires_at` in the past | [Fixed](bug-snapshot-expiry-from-unverified-clock.md) | `TestUnverifiedClockSetsNoSnapshotExpiry`, `TestUnverifiedClockDoesNotDelayTheSafePoint` |
 | | A node starts with a wrong wall clock | [Fixed](bug-contested-boot-clock-is-followed.md) | `TestStartedNodesRememberThatTheirClockWasContested`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
 | | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](bug-missed-decommission-blocks-clock.md) |
 | 36 | A follower answers a read that an idle leader refuses | Refuted | By reading: a follower needs the catalog's confirmation from the last 2 s, and a leader refuses by a safe point that is 3 s old. `TestIsolatedFollowerAnswersNoReadBelowTheWatermark` |
 | 37 | A reboot just after a repair adds its learner stops the shard | [Fixed](bug-reboot-during-repair-waits.md) | The script `internal/consensus/testdata/checkpoint_before_learner` |
-| 38 | A node lost 900 leaderships at once while another caught up with 4,000 shards | Open, not examined | Seen once. Backlogs now [have a budget](bug-catch-up-memory.md). Only the slow catch-up has a marked test: `TestNodeWith4000ShardsCatchesUpWithinTwoMinutes` |
+| 38 | A node lost 900 leaderships at once while another caught up with 4,000 shards | Open | In 5 of 10 runs on shared cores, one node lost hundreds of leaderships at once, 80 to 130 s into the catch-up. Once it was not the lagging node. The cause was not traced: the two runs with debug logs did not show it. It is too irregular for a marked test |
 | 39 | A multi-get above the rate limit never succeeds | [Fixed](bug-multi-get-above-rate-limit.md) | `TestMultiGetAboveTheRateLimitContinuesWhileItProgresses` |
 | | A gRPC request above 64 MiB gets no code | [Fixed](bug-transient-failure-codes.md) | `TestOversizedGRPCRequestIsTooLarge` |
 | 40 | `Idempotency-Key` is ignored when a tenant or a snapshot is created | [Fixed](bug-ignored-input.md) | `TestIdempotencyKeyIsRefusedWhereItHasNoEffect` |
