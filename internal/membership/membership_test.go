@@ -257,8 +257,8 @@ func TestExchangesAreRateLimited(t *testing.T) {
 
 		nodes := network.startCluster("a:1", "b:1")
 		network.takeExchangeCount()
-		time.Sleep(time.Minute)
-		require.LessOrEqual(t, network.takeExchangeCount(), 2*60, "each node of two exchanges once a second")
+		time.Sleep(time.Hour)
+		require.LessOrEqual(t, network.takeExchangeCount(), 2*3600, "each node of two exchanges once a second")
 
 		nodes[1].stop()
 		failConnections(nodes[0], nodes[1])

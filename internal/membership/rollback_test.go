@@ -38,7 +38,7 @@ func TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync(t *testing.T) {
 					node.syncFirstRun(20)
 					waitUntilIdle()
 					disk := node.crash()
-					network.start(peer.crash(), peer.address, "a", "b")
+					peer = network.start(peer.crash(), peer.address, "a", "b")
 
 					// The older copy has synced past the witness, which must not be replaced.
 					older := network.start(disk.CrashClone(noUnsyncedData), node.address, "a", "b")
@@ -55,6 +55,11 @@ func TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync(t *testing.T) {
 					waitUntilIdle()
 					require.Empty(t, exitErrors)
 					require.True(t, newest.IsUnreplicated())
+
+					moved := network.start(newest.crash(), "moved", peer.address)
+					moved.peerRecord.Store(newest.peerRecord.Load())
+					waitUntilIdle()
+					peer.requireAddress(t, moved.getIdentity().NodeId, "moved")
 				})
 			})
 		}

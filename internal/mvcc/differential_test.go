@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -49,36 +50,56 @@ func splitChunks(t *testing.T, random *rand.Rand, chunks [][]byte) (split [][]by
 	return append(split, sealChunk(chunk, chunkHeader{index: uint32(len(split)), isLast: true}))
 }
 
-// listLogicalEntries returns the keys and values in chunks, without what each replica decides for itself: separation and predecessors.
-func listLogicalEntries(t *testing.T, chunks [][]byte) (fields []any) {
+type exportedEntry struct {
+	key []byte
+	// An entry of the garbage index has record in place of value.
+	value  []byte
+	record garbageRecord
+}
+
+func decodeEntries(t *testing.T, chunks [][]byte) (decoded []exportedEntry) {
 	for _, chunk := range chunks {
 		_, entries, err := openChunk(chunk)
 		require.NoError(t, err)
 		for len(entries) > 0 {
 			key, afterKey, _ := cutField(entries)
 			value, rest, _ := cutField(afterKey)
-			switch entries = rest; key[0] {
-			case tagVersion:
-				entry := decodeSuffix(key)
-				fields = append(fields, getPrefix(key), entry.timestamp, entry.kind, entry.request, value)
-			case tagGarbage:
-				record, err := decodeRecord(value, nil)
+			entry := exportedEntry{key: key}
+			if key[0] == tagGarbage {
+				entry.record, err = decodeRecord(value, nil)
 				require.NoError(t, err)
-				for index := range record.writes {
-					record.writes[index].previous = predecessor{}
-				}
-				fields = append(fields, key, record)
-			default:
-				fields = append(fields, key, value)
+			} else {
+				entry.value = value
 			}
+			decoded, entries = append(decoded, entry), rest
 		}
 	}
-	return fields
+	return decoded
+}
+
+// predictDifferentialImport returns received with the only two changes that a differential import over stored makes:
+// a version that is stored with the same value keeps its key, and the garbage index has no predecessors.
+func predictDifferentialImport(received, stored []exportedEntry) (expected []exportedEntry) {
+	for _, entry := range received {
+		for _, kept := range stored {
+			if entry.key[0] == tagVersion && kept.key[0] == tagVersion && isSameVersion(kept.key, entry.key) && bytes.Equal(kept.value, entry.value) {
+				entry.key = kept.key
+			}
+		}
+		for index := range entry.record.writes {
+			entry.record.writes[index].previous = predecessor{}
+		}
+		expected = append(expected, entry)
+	}
+	return expected
 }
 
 func TestDifferentialImportEqualsItsSource(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	const seedCount = 40
+	for run := range uint64(2 * seedCount) {
+		// Each seed runs without and with the last three pairs of writes.
+		seed, kindCount := run%seedCount, []int{9, 12}[run/seedCount]
 		random := rand.New(rand.NewPCG(seed, 1))
 		options := eagerOptions
 		options.MemoryBytes = 4 << 20
@@ -86,7 +107,7 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 		// Runs of versions are in both engines, in one, or in both with different values or forms.
 		for index, kind := 0, 0; index < 200; index++ {
 			if random.IntN(1+int(seed)) == 0 {
-				kind = random.IntN(12)
+				kind = random.IntN(kindCount)
 			}
 			key, timestamp := formatTestKey(index/5), hlc.Timestamp(index+1)
 			putInline := func(f *fixture) { f.put(key, timestamp, makeNoise(timestamp, testValueBytes)) }
@@ -107,17 +128,20 @@ func TestDifferentialImportEqualsItsSource(t *testing.T) {
 			writes[1](target)
 		}
 		source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 2)) })
-		shard, expected := source.exportShard(testShard)
-		require.NoError(t, target.stageDifference(shard, splitChunks(t, random, expected)).Install(keyspace.FullSpan()))
+		shard, received := source.exportShard(testShard)
+		target.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+		_, stored := target.exportShard(testShard)
+		expected := predictDifferentialImport(decodeEntries(t, received), decodeEntries(t, stored))
+		require.NoError(t, target.stageDifference(shard, splitChunks(t, random, received)).Install(keyspace.FullSpan()))
 		staged, err := target.fs.List(target.stagingDirectory)
 		require.NoError(t, err)
 		require.Empty(t, staged)
 		target.crash()
 		_, actual := target.exportShard(testShard)
-		require.Equal(t, listLogicalEntries(t, expected), listLogicalEntries(t, actual), "seed %d", seed)
+		require.Equal(t, expected, decodeEntries(t, actual), "run %d", run)
 		// Unlike an export, a scan also sees Pebble's tombstones.
 		for at := hlc.Timestamp(200); at > 195; at-- {
-			require.Equal(t, source.computeChecksum(at), target.computeChecksum(at), "seed %d, timestamp %d", seed, at)
+			require.Equal(t, source.computeChecksum(at), target.computeChecksum(at), "run %d, timestamp %d", run, at)
 		}
 	}
 }

@@ -64,6 +64,7 @@ func TestRestoreOfATenantKeepsALimitSetAfterItAppears(t *testing.T) {
 			defer job.Progress.Stop()
 			restored, err := source.RestoreAs(ctx, job, name, time.Minute)
 			require.NoError(t, err)
+			once.Do(func() { t.Error("the operator set no limit during the restore") })
 			settings, err := f.store.GetSettings(ctx)
 			require.NoError(t, err)
 			require.Equal(t, operatorRate, settings.TenantLimits[restored.ID])
