@@ -9,7 +9,7 @@ At the moved node's next restart the peer accepted the original as a move, and t
 
 **Fix.** It stores the first sync of every run that it admits. That witness still counts only against another address.
 
-**Tests.** `TestOriginalIsRefusedAfterTheMovedNodeKeptItsAddress`. `TestOlderDirectoryServesAtItsAddressAndThenMoves` covers the deliberate rollback.
+**Tests.** `TestOriginalIsRefusedAfterTheMovedNodeKeptItsAddress`. `TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync` covers a move after a refused rollback.
 
 **Cost.** One small synced write for each start of the peer. A copy from before a node's last start is refused at a new address, until the peer restarts without `accepted-moves`.
 

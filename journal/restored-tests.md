@@ -66,3 +66,18 @@ The race detector's run keeps the easier form, as `TestIdleConnectionsUnderTheRa
 | `TestHTTP/cluster`, `TestColdClientsDoNotOverloadTheCatalog` | Unchanged. A status waits up to 1.5 s for a shard's new leader. Of 4,792 statuses of 15 new clusters under light load, at a load average above 100, none had an unavailable or under-replicated shard |
 | `TestHandshakesWithoutATokenLeaveHalfTheThroughput` | Unchanged. It passed 10 of 10, so its two earlier failures were not traced. It compares two periods of 5 s, and so depends on other load. CI does not run it |
 | The marked tests | None passed by chance. Those of `membudget` ran 5,000 times, of `kv` 3,000, of `membership` 200, of `mvcc` 100, of `controller` 20, and of `auth` and the simulator 5 times |
+
+## Changes after `b4b094a`
+
+An independent model read every change of an existing test.
+
+| Test | Verdict |
+| --- | --- |
+| `TestDifferentialImportEqualsItsSource` | Equal bytes required the copy that was the bug. The replacement ignored every separation and predecessor, and changed each seed's workload. It now predicts both exactly, and runs both workloads |
+| `TestOlderDirectoryServesAtItsAddressAndThenMoves` | Removed, because it required [the bug](bug-rolled-back-node-of-two-serves.md). Its move is now in `TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync` |
+| `TestExchangesAreRateLimited` | Two idle nodes now exchange by design, so three must be silent. The rate of two is measured over the original hour |
+| `TestRestoreOfATenantKeepsALimitSetAfterItAppears` | It had lost the check that the operator acts during the restore. Restored |
+| `TestInventoryOfShardsWithLongBoundsFitsAMessage` | The same limit holds for each page. The test calls the pager itself, so only a `-heavy` test shows that a node uses it |
+| The others | As strict, or stricter |
+
+The new `TestBatchTimestampIsOneThatAResultReveals` failed 3 of 400 runs: the router repeated one key's `overloaded` for another key of its shard, as it should. That key now has its own shard.

@@ -47,11 +47,14 @@ func TestBatchTimestampIsOneThatAResultReveals(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			shardRouter, span := router.New(router.Config{Caller: deletedTenantCaller{}, Runtime: task.System{}}), keyspace.FullSpan()
+			// Key "shed" has its own shard, because the router repeats CODE_OVERLOADED for the later requests to a shard.
+			splitKey, replicas := keyspace.MakeKey(tenantID, shed.Key), []*wire.Replica{{NodeId: 1}}
 			shardRouter.Learn(&wire.Directory{
 				Nodes: []*wire.Node{{Id: 1, Address: "node:1"}},
-				Routes: []*wire.Route{{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{
-					ShardId: 1, Generation: 1, StartKey: span.Start, EndKey: span.End, Replicas: []*wire.Replica{{NodeId: 1}},
-				}}},
+				Routes: []*wire.Route{
+					{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{ShardId: 1, Generation: 1, StartKey: span.Start, EndKey: splitKey, Replicas: replicas}},
+					{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{ShardId: 2, Generation: 1, StartKey: splitKey, EndKey: span.End, Replicas: replicas}},
+				},
 			})
 			batch, err := writeBatch(t.Context(), kv.New(shardRouter, task.System{}).NewSession(0).Tenant("acme", tenantID), test.writes)
 			require.NoError(t, err)
