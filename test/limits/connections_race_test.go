@@ -2,13 +2,10 @@
 
 package limits_test
 
-import (
-	"crypto/tls"
-	"testing"
-)
+import "testing"
 
 // With the detector, the flood's default key exchange starves the healthy client, which shares this process.
 // make test-race therefore runs this test in place of the strict one. journal/restored-tests.md has the measurements.
 func TestIdleConnectionsUnderTheRaceDetector(t *testing.T) {
-	testIdleConnections(t, idleOptions{hasTimeoutPerRequest: true, readQuery: "?timeout=1m", floodCurves: []tls.CurveID{tls.CurveP256}})
+	testIdleConnections(t, starvedIdleOptions)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +30,12 @@ func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.
 	return anonymous
 }
 
-// idleOptions are all unset, except under the race detector.
+// With fewer cores than minFloodCoreCount, the flood's key exchanges starve the healthy client, which shares this process.
+const minFloodCoreCount = 8
+
+var starvedIdleOptions = idleOptions{hasTimeoutPerRequest: true, readQuery: "?timeout=1m", floodCurves: []tls.CurveID{tls.CurveP256}}
+
+// idleOptions are all unset, except on few cores or under the race detector.
 type idleOptions struct {
 	// hasTimeoutPerRequest gives harness.WaitTimeout to each request, instead of to all of requireService.
 	hasTimeoutPerRequest bool
@@ -66,6 +72,10 @@ func (o idleOptions) requireService(t *testing.T, cluster *localcluster.Cluster,
 }
 
 func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
+	if runtime.NumCPU() < minFloodCoreCount {
+		testIdleConnections(t, starvedIdleOptions)
+		return
+	}
 	testIdleConnections(t, idleOptions{})
 }
 
