@@ -10,4 +10,7 @@
 
 **Test.** `TestSlowAnswerAloneDoesNotConfirmTheClockOfStartedNodes`. The original case passes on real processes, in both directions.
 
+**What failed.** The first version also waited for a slow node that had only just started itself, so a start of all nodes took 63 s. Another independent model found that.
+A node that has answered without a time is now exempt: `TestSlowAnswerOfAStartedNodeDelaysNoStart`.
+
 **Cost.** Nodes with right clocks cannot tell the difference. They wait for one quick answer, or for 64 s.

@@ -2,6 +2,7 @@ package clustertime
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -76,8 +77,8 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 
 // concludeFromCluster keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
 func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
-	if t.acceptedOffset == 0 && p.sumAnswers(p.contradictsWall).count > 0 {
-		c.sample.contestedOffset = p.offset
+	if index := slices.IndexFunc(p.answers, p.contradictsWall); t.acceptedOffset == 0 && index >= 0 {
+		c.sample.contestedOffset, c.sample.contestingTime = p.offset, p.answers[index].accepted
 	}
 	agreeing, disagreeing := p.compareWalls()
 	if disagreeing.count >= agreeing.count && (p.isFinal() || p.isRefuted(agreeing, disagreeing)) {

@@ -301,3 +301,20 @@ func TestDriftFromTheOnlyAnsweringPeerEndsTheVerificationAtTheBound(t *testing.T
 	c.run(checkInterval)
 	require.True(t, drifting.Read().IsUnverified)
 }
+
+func TestContestedNodesAcceptOnlyTheTimeThatContestedThem(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	c.run(time.Second)
+	started := c.nodes[1:]
+	setWallOffsets(c.nodes, time.Hour)
+	for _, node := range started {
+		node.restart()
+	}
+	c.runChecked(t, 2*time.Second)
+	c.nodes[0].partition = 1
+	setWallOffsets(started, time.Hour+time.Second)
+	c.runChecked(t, 4*startTimeout)
+	setWallOffsets(started, 0)
+	c.runChecked(t, 2*startTimeout)
+	require.Subset(t, []int{0}, c.listUnverified())
+}

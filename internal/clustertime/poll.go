@@ -21,6 +21,8 @@ const (
 type answer struct {
 	measurement
 	zoneWeight float64
+	// isStarted is set if the node is in startedNodes.
+	isStarted bool
 }
 
 // poll judges the local wall clock, whose offset it has, by the answers of one check. answers starts with this node's.
@@ -134,16 +136,22 @@ func (p *poll) isWallEstablished() bool {
 // isWallUncontested reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
 func (p *poll) isWallUncontested() bool {
 	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
-	if following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew {
+	if following == 0 && p.wasContested() {
 		return false // The silence of the contradicting node does not make this clock right.
 	}
-	if following > 0 && !slices.ContainsFunc(p.answers, p.confirmsWall) {
+	keptRunning := func(a answer) bool { return a.hasTime && !a.isStarted }
+	if following > 0 && slices.ContainsFunc(p.answers, keptRunning) && !slices.ContainsFunc(p.answers, p.confirmsWall) {
 		return false // A slow answer fits a clock that is wrong by its round trip.
 	}
 	if contradicting == 0 {
 		return len(p.answers) == len(p.nodes) || p.waitDuration >= startTimeout || (following > 0 && p.waitDuration >= joinTimeout)
 	}
 	return p.isFinal() && following > contradicting
+}
+
+// wasContested reports whether a peer's time has contradicted the wall clock, which has not changed to that time since.
+func (p *poll) wasContested() bool {
+	return p.contestedOffset != 0 && ((p.offset-p.contestedOffset).Abs() <= p.maxSkew || !p.contestingTime.Admits(p.offset, p.maxSkew))
 }
 
 // findHeldOffset returns the offset that a quorum stamps with, or 0. It prefers own, this node's, which may be 0.

@@ -65,3 +65,14 @@ func TestSlowAnswerAloneDoesNotConfirmTheClockOfStartedNodes(t *testing.T) {
 		require.Equal(t, expected, p.isWallUncontested(), "with a round trip of %v", roundTrip)
 	}
 }
+
+func TestSlowAnswerOfAStartedNodeDelaysNoStart(t *testing.T) {
+	s, now := &sample{}, hlc.Reading{Wall: 2 * time.Hour, Monotonic: time.Hour}
+	s.restart(hlc.Reading{})
+	s.drawNodes(1, newTestCluster(3, 3).members)
+	started := &wire.ClockMessage_Answer{Wall: int64(now.Wall), Accepted: int64(now.Wall), HasNoTime: true}
+	s.record(2, started, now.Monotonic, now)
+	s.record(3, started, now.Monotonic-time.Second, now)
+	s.record(3, &wire.ClockMessage_Answer{Wall: started.Wall, Accepted: started.Accepted}, now.Monotonic-time.Second, now)
+	require.True(t, s.makePoll(newMeasurement(started, now.Monotonic, now), now, testMaxClockSkew).isWallUncontested())
+}

@@ -46,6 +46,10 @@ type sample struct {
 	isSoleVoter bool
 	// contestedOffset is the last offset of the local wall clock that a peer's time contradicted while this node had none, or 0.
 	contestedOffset time.Duration
+	// contestingTime is the time of that peer.
+	contestingTime hlc.OffsetEstimate
+	// startedNodes have answered without a time during this check.
+	startedNodes map[keyspace.NodeID]bool
 	// nodes starts with this node. Unless isPartial, it is the whole cluster, which isWidened requires for the rest of the check.
 	nodes                []sampledNode
 	isPartial, isWidened bool
@@ -59,7 +63,7 @@ type sample struct {
 
 func (s *sample) restart(now hlc.Reading) {
 	s.startedAt, s.measurements = now.Monotonic, map[keyspace.NodeID]measurement{}
-	s.nodes, s.isWidened, s.waitDuration = s.nodes[:0], false, 0
+	s.nodes, s.isWidened, s.waitDuration, s.startedNodes = s.nodes[:0], false, 0, map[keyspace.NodeID]bool{}
 }
 
 // drawNodes selects self and, from each zone in turn, nodes in an order that the seed determines. It returns all but self.
@@ -96,16 +100,16 @@ func (s *sample) getRetryInterval() time.Duration {
 
 func (s *sample) record(node keyspace.NodeID, answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) {
 	if askedAt >= max(s.startedAt, s.measurements[node].askedAt) && askedAt <= now.Monotonic && s.measurements != nil {
-		s.measurements[node] = newMeasurement(answer, askedAt, now)
+		s.measurements[node], s.startedNodes[node] = newMeasurement(answer, askedAt, now), s.startedNodes[node] || answer.HasNoTime
 	}
 }
 
 // makePoll returns the recent answers of the drawn nodes, of which there must be one.
 func (s *sample) makePoll(own measurement, now hlc.Reading, maxSkew time.Duration) *poll {
-	p := &poll{sample: s, offset: now.Offset(), maxSkew: maxSkew, answers: []answer{{own, s.nodes[0].zoneWeight}}}
+	p := &poll{sample: s, offset: now.Offset(), maxSkew: maxSkew, answers: []answer{{measurement: own, zoneWeight: s.nodes[0].zoneWeight}}}
 	for _, node := range s.nodes[1:] {
 		if measured, isMeasured := s.measurements[node.id]; isMeasured && now.Monotonic-measured.askedAt < checkInterval {
-			p.answers = append(p.answers, answer{measured, node.zoneWeight})
+			p.answers = append(p.answers, answer{measurement: measured, zoneWeight: node.zoneWeight, isStarted: s.startedNodes[node.id]})
 		}
 	}
 	p.removeAmbiguousAnswers()

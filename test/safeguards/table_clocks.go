@@ -68,7 +68,7 @@ var clockSafeguards = []safeguard{
 		name: "time-contradiction", guard: test{"internal/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
 		edits: []edit{
 			{clockPollFile, "return p.isFinal() && following > contradicting", "return true"},
-			{clockPollFile, "following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew", "false"},
+			{clockPollFile, "following == 0 && p.wasContested()", "false"},
 		},
 	},
 	{
@@ -77,7 +77,7 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-contradiction-memory", guard: test{"internal/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
-		edits: []edit{{clockPollFile, "following == 0 && (p.offset-p.contestedOffset).Abs() <= p.maxSkew", "false"}},
+		edits: []edit{{clockPollFile, "following == 0 && p.wasContested()", "false"}},
 	},
 	{
 		name: "time-grant-limit", guard: test{"internal/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
