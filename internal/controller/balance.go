@@ -276,9 +276,11 @@ func (b *balancer) considerMove(shard *shardView, source, target *nodeLoad, memb
 	if gain <= b.best.score {
 		return
 	}
-	// Load shifts again, whereas a new peer costs heartbeats permanently.
+	// Load shifts again, whereas a new peer costs heartbeats permanently. But a node's first data shard
+	// always adds peers, and a shard with a lost member does not move for size.
+	mayAddPeers := b.metric == metricSize || (!target.hasDataShard() && slices.ContainsFunc(shard.members, (*nodeLoad).isLost))
 	pairCount := b.countNewPairs(members)
-	if score := gain / float64(1+newPairPenalty*pairCount); score > b.best.score && (pairCount == 0 || b.metric == metricSize) {
+	if score := gain / float64(1+newPairPenalty*pairCount); score > b.best.score && (pairCount == 0 || mayAddPeers) {
 		b.best = candidateMove{shard: shard, members: members, score: score}
 	}
 }

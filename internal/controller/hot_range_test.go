@@ -100,3 +100,29 @@ func TestPartsLocateTheHotRange(t *testing.T) {
 	require.InDelta(t, 500, newest.rate, 1)
 	require.Nil(t, measureLoad(func(index int) int { return index%2*1000 + index }).parts, "the head and the tail of a queue")
 }
+
+func TestHotRangeMovesToNodesWithoutADataShardWhileAZoneIsDown(t *testing.T) {
+	const keyCount, rate = 20e3, 30e3
+	m := newTimedModel(t, modelWorkload{
+		zoneSize: 3, shardCount: 1, nodeCapacity: 10_000, keyCount: keyCount,
+		computeRateBelow: func(number, _ float64) float64 { return rate * min(1, number/keyCount) },
+	})
+	m.stopZone(m.nodes[0].agent.config.Node.Zone)
+	require.NotZero(t, m.run(DefaultRepairDelay+time.Minute).refusedCount)
+	require.Zero(t, m.run(time.Minute).refusedCount)
+	copysets := map[uint64][]uint64{}
+	for _, shard := range m.shards[1:] {
+		var liveNodes []uint64
+		for _, replica := range shard.route.Shard.Replicas {
+			if !m.nodes[replica.NodeId-1].isDown {
+				liveNodes = append(liveNodes, replica.NodeId)
+			}
+		}
+		for _, id := range liveNodes {
+			if previous := copysets[id]; previous != nil {
+				require.ElementsMatch(t, previous, liveNodes, "node %d is in two copysets", id)
+			}
+			copysets[id] = liveNodes
+		}
+	}
+}

@@ -61,6 +61,50 @@ func TestStalledLearnerIsNamedAndReplaced(t *testing.T) {
 	require.Equal(t, second, planChange(learnerTimeout).remove)
 }
 
+func TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt(t *testing.T) {
+	// Node 4 has the learner that replaces node 3. Node 5 is in the same zone.
+	for _, test := range []struct {
+		name                       string
+		slowNodes, wrongClockNodes []keyspace.NodeID
+		sourceState                nodeState
+		isBalancing, isReplaced    bool
+	}{
+		{name: "slow disks", slowNodes: []keyspace.NodeID{2, 4}, isReplaced: true},
+		{name: "wrong clocks", wrongClockNodes: []keyspace.NodeID{2, 4}, isReplaced: true},
+		{name: "dead source", slowNodes: []keyspace.NodeID{2}, wrongClockNodes: []keyspace.NodeID{4}, sourceState: nodeDead, isReplaced: true},
+		{name: "balancing", slowNodes: []keyspace.NodeID{2, 4}, isBalancing: true},
+		{name: "healthy majority", slowNodes: []keyspace.NodeID{4}},
+		{name: "healthy learner", slowNodes: []keyspace.NodeID{1, 2}},
+		{name: "no healthy target", slowNodes: []keyspace.NodeID{2, 4, 5}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			m := newModel(t, 1, 1, 1, 1)
+			m.addNode("c")
+			m.addNode("c")
+			m.shards = m.shards[1:]
+			if !test.isBalancing {
+				m.nodes[2].mode = wire.NodeMode_NODE_MODE_DECOMMISSIONED
+			}
+			shard := &m.shards[0]
+			shard.leader = 1
+			m.setState(test.sourceState, 3)
+			for index := range m.nodes {
+				node := &m.nodes[index]
+				node.isDegraded, node.isClockUnhealthy = slices.Contains(test.slowNodes, node.id), slices.Contains(test.wrongClockNodes, node.id)
+			}
+			descriptor := shard.descriptor
+			descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: 4, ReplicaId: descriptor.NextReplicaId, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: 3})
+			if !test.isReplaced {
+				require.Empty(t, m.plan())
+				return
+			}
+			require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 4}}, m.plan())
+			descriptor.Replicas = descriptor.Replicas[:3]
+			require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, add: 5, remove: 3}}, m.plan())
+		})
+	}
+}
+
 func TestRetiredNodeLeavesTheDirectoryWithItsLastReplica(t *testing.T) {
 	plan := makePlan(t, 3, 1, 1, 1)
 	c, reports := loadPlan(plan, 1), makeReports(plan)

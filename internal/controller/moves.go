@@ -25,7 +25,7 @@ func (p *planner) canMoveWithout(shard *shardView, member *nodeLoad) bool {
 	return member.state == nodeDead && shard.nodes.isOverloaded && !shard.isCold && p.selectTarget(shard, member, p.makeRepairFilter(shard, member)) == nil
 }
 
-// retainDeadMembers returns members, with the shard's dead members in place of other dead nodes of their zones.
+// retainDeadMembers returns members, with the shard's dead members in place of other dead nodes of their zones, or of missing ones.
 func retainDeadMembers(shard *shardView, members []*nodeLoad) []*nodeLoad {
 	for _, retained := range shard.members {
 		if retained.state != nodeDead || slices.Contains(members, retained) {
@@ -33,6 +33,8 @@ func retainDeadMembers(shard *shardView, members []*nodeLoad) []*nodeLoad {
 		}
 		if index := slices.IndexFunc(members, func(node *nodeLoad) bool { return node.zone == retained.zone && node.state == nodeDead }); index >= 0 {
 			members = replaceMember(members, members[index], retained)
+		} else if len(members) < len(shard.members) {
+			members = append(slices.Clip(members), retained)
 		}
 	}
 	return members

@@ -53,6 +53,9 @@ func (n *nodeView) isLost() bool { return n.state == nodeDead || n.state == node
 
 func (n *nodeView) isLeaving() bool { return n.mode == wire.NodeMode_NODE_MODE_DECOMMISSIONED }
 
+// isHealthy is true unless the node reports that it is slow or has a wrong clock.
+func (n *nodeView) isHealthy() bool { return !n.isDegraded && !n.isClockUnhealthy }
+
 func (n *nodeView) acceptsRepairs() bool {
 	return (n.state == nodeLive || n.state == nodeStarting) && !n.isClockUnhealthy && !n.isDiskFull && !n.isLeaving() && !n.isReserved
 }
@@ -144,6 +147,10 @@ type nodeLoad struct {
 	transferCount int
 }
 
+func (n *nodeLoad) hasDataShard() bool {
+	return slices.ContainsFunc(n.shards, func(shard *shardView) bool { return !shard.isCatalog() })
+}
+
 // planner is the state of one pass. Its stages run in order of urgency, and share the projected loads
 // and the rate limits. A stage takes a shard by calling emit, which hides it from later stages.
 type planner struct {
@@ -221,8 +228,7 @@ func newPlanner(input planInput) *planner {
 		if zone := zonesByName[view.zone]; node.acceptsRepairs() {
 			zone.targets = append(zone.targets, node)
 		}
-		hasData := slices.ContainsFunc(node.shards, func(shard *shardView) bool { return !shard.isCatalog() })
-		node.isFilling = node.isFilling || !hasData || node.isLost() || node.isLeaving() || node.isReserved
+		node.isFilling = node.isFilling || !node.hasDataShard() || node.isLost() || node.isLeaving() || node.isReserved
 		if node.isActive() {
 			p.active = append(p.active, node)
 		}

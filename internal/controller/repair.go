@@ -40,7 +40,8 @@ func (p *planner) removeLostLearner(shard *shardView) {
 	node := p.getNode(changing.Node())
 	// A learner that only balances is not worth waiting for: the shard cannot be repaired meanwhile.
 	isAbandoned := node.state == nodeSilent && changing.ReplacesNodeId != 0 && p.getNode(keyspace.NodeID(changing.ReplacesNodeId)).state == nodeLive
-	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned || p.delaysRepair(shard, changing) || shard.hasLearnerTimedOut) {
+	if changing.Role == wire.Role_ROLE_LEARNER && (node.isLost() || node.isDiskFull || node.isLeaving() || isAbandoned ||
+		p.delaysRepair(shard, changing) || p.needsHealthyTarget(shard, changing) || shard.hasLearnerTimedOut) {
 		shard.destination = nil
 		p.emitChange(shard, 0, node.id)
 	}
@@ -58,6 +59,38 @@ func (p *planner) delaysRepair(shard *shardView, learner *wire.Replica) bool {
 	return slices.ContainsFunc(shard.members, func(node *nodeLoad) bool {
 		return node.isLost() && (p.findSurplusVoter(shard) == node || p.selectTarget(shard, node, p.makeRepairFilter(shard, node)) != nil)
 	})
+}
+
+// needsHealthyTarget reports whether the shard's majority would depend on learner's unhealthy node, although a healthy one can
+// take the replica. The leader refuses such a promotion. Any other copy continues, because it may be what slows its node.
+func (p *planner) needsHealthyTarget(shard *shardView, learner *wire.Replica) bool {
+	if learner.ReplacesNodeId == 0 || p.getNode(learner.Node()).isHealthy() || shard.hasHealthyMajority() {
+		return false
+	}
+	source := p.getNode(keyspace.NodeID(learner.ReplacesNodeId))
+	// Balancing would add the learner again whenever its node briefly reports no degradation.
+	if !source.isLeaving() && !source.isLost() {
+		return false
+	}
+	withoutLearner := *shard
+	withoutLearner.descriptor = shard.descriptor.CloneVT()
+	withoutLearner.descriptor.Replicas = slices.DeleteFunc(withoutLearner.descriptor.Replicas, func(replica *wire.Replica) bool { return replica.ID() == learner.ID() })
+	accepts := p.makeSpreadFilter(&withoutLearner, source)
+	if source.isLost() {
+		accepts = p.makeRepairFilter(&withoutLearner, source)
+	}
+	target := p.selectTarget(&withoutLearner, source, accepts)
+	return target != nil && target.isHealthy()
+}
+
+func (s *shardView) hasHealthyMajority() bool {
+	healthyCount := 0
+	for _, node := range s.members {
+		if node.state == nodeLive && node.isHealthy() {
+			healthyCount++
+		}
+	}
+	return 2*healthyCount > len(s.members)
 }
 
 func (p *planner) replaceLostVoter(shard *shardView) {

@@ -1,0 +1,16 @@
+# A decommission waited for a slow learner beside a healthy target
+
+**Found by** an independent model that tested moves and slow disks.
+
+**Symptom.** One voter and one of two new nodes had syncs of 400 ms. `cluster decommission` had not returned after 120 s, although the other new node was healthy.
+
+**Cause.** The leader [refuses a promotion](bug-removal-beside-a-stalled-disk.md) that makes the majority depend on a slow disk or [a wrong clock](bug-move-to-a-wrong-clock.md), and the controller kept such a learner for 10 minutes.
+A higher cost for degraded targets did not suffice: balancing had added the learners about a second before their node reported that it was slow, and before the decommission.
+
+**Fix.** The controller removes a learner on an unhealthy node if the shard would have no healthy majority, the replaced node is leaving or lost, and a new move would choose a healthy node. Other copies continue, because a copy can be what slows its node.
+
+**Cost.** The copy starts again. The move still waits if the preferred zone has no healthy target.
+
+**Attempt.** Removing the learners of balancing too made a cycle of about 2 s: the slow node's degradation ended, and filling added them again. They therefore stay for up to 10 minutes, and delay other changes of their shards.
+
+**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`.
