@@ -9,3 +9,6 @@
 **Fix.** A shard gives up no voter if its majority would then need such a node, unless it needs one already.
 
 **Test.** `TestMoveToAWrongClockWaitsIfTheMajorityWouldNeedIt`. Both original cases pass on real processes.
+
+**Open.** Another independent model showed the same for a second voter, which replaces none, for about 12 s. Refusing that promotion alone would leave the shard with one voter until the learner times out, after 10 minutes.
+The controller must give up such a learner too. `TestAdditionalVoterWithAWrongClockStopsNoShard` is expected to fail.

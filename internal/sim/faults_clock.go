@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func (s *swarm) stepClockInsideBound() {
@@ -60,4 +63,28 @@ func (s *swarm) stepClocks(nodes []*Node, step time.Duration) {
 		node.SetClockOffset(node.clock.offset - step)
 	}
 	s.faults.hasClockFault = false
+	if len(nodes) == len(s.Nodes) && step.Abs() > maxClockSkew {
+		s.commonStepAt = s.now
+	}
+}
+
+// holdoverTimeout is the holdover on the slowest monotonic clock, and 12 s for the elections and repairs after it.
+const holdoverTimeout = 80 * time.Second
+
+// isAwaitingHoldover reports whether a node has started during a holdover, and too few nodes hold the earlier time for it to join that (T6).
+func (c *Cluster) isAwaitingHoldover() bool {
+	var holdingCount, startedCount int
+	for _, node := range c.Nodes {
+		if !node.IsOpen() {
+			continue
+		}
+		// The node ignores the minimum of this query, so it changes nothing.
+		switch answer := node.instance.components.Clock.Receive(0, &wire.ClockMessage{MinimumWall: math.MaxInt64}).Answer; {
+		case answer.HasNoTime:
+			startedCount++
+		case time.Duration(answer.Accepted-answer.Wall).Abs() > maxClockSkew:
+			holdingCount++
+		}
+	}
+	return c.commonStepAt != 0 && holdingCount > 0 && startedCount >= holdingCount
 }

@@ -202,3 +202,17 @@ func TestMoveToAWrongClockWaitsIfTheMajorityWouldNeedIt(t *testing.T) {
 		added.SetClockOffset(0)
 	})
 }
+
+func TestAdditionalVoterWithAWrongClockStopsNoShard(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		added := f.findSpare(f.acknowledging)
+		added.SetClockOffset(5 * time.Second)
+		f.lagging.Kill()
+		c.Sleep(3 * time.Second)
+		descriptor, _ := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, 0))
+		isRefused := isTrueWithin(c, 10*time.Second, func() bool { return !f.client.Write(f.tenant, "right", Write{}).IsServed() })
+		require.False(knownissue.ExpectFailure(t), isRefused, "the shard needs the wrong clock")
+	})
+}

@@ -126,6 +126,8 @@ type Cluster struct {
 	monitor     monitor
 	records     []*history.Record
 	hasOperator bool
+	// commonStepAt is the time of the last random step of all clocks beyond the bound, or 0.
+	commonStepAt time.Duration
 	// valueCount and forcedSplitCount make values and shard IDs unique.
 	valueCount, forcedSplitCount uint64
 	counts                       Counts
@@ -262,6 +264,9 @@ func (c *Cluster) waitForSuccess(description string, attempt func() error) {
 		err := attempt()
 		if err == nil {
 			return
+		}
+		if c.now > deadline && c.isAwaitingHoldover() {
+			deadline = c.commonStepAt + holdoverTimeout
 		}
 		if c.now > deadline {
 			c.Errorf("expected within %s that %s: %w\n%s", timeout, description, err, c.describeReplicas())

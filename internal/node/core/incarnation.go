@@ -142,7 +142,7 @@ func (c *incarnation) open() (err error) {
 		return err
 	}
 	if config.OnStoreOpen != nil {
-		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store})
+		config.OnStoreOpen(Components{Node: c.id, Engine: c.engine, Log: c.log, Store: c.store, Clock: c.clock})
 	}
 	c.startControl()
 	c.tasks.start(c.maintainDirectory)

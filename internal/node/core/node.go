@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/driftproof/driftproof/internal/clustertime"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/controller"
 	"github.com/driftproof/driftproof/internal/health"
@@ -109,6 +110,7 @@ type Components struct {
 	Engine *mvcc.Engine
 	Log    *raftlog.Log
 	Store  *store.Store
+	Clock  *clustertime.Clock
 }
 
 // Node is one process's share of the cluster. Its methods are safe for concurrent use, also before and after Run.
