@@ -47,8 +47,8 @@ func (j Job) ExportAll(ctx context.Context, path string, options ExportAllOption
 		j.Progress.Printf("Repairing the export: %v", damage)
 	case isComplete:
 		return nil, fmt.Errorf("%s holds a complete export with %s; choose a new directory", path, manifest.formatFlags())
-	case manifest.Timestamp == 0 && options.Since == manifest.Since:
-		manifest.Timestamp = options.At
+	case manifest.hasHeldOnlySince() && options.Since == manifest.Since:
+		manifest.Timestamp = cmp.Or(options.At, manifest.Timestamp)
 	case cmp.Or(options.At, manifest.Timestamp) != manifest.Timestamp || options.Since != manifest.Since:
 		return nil, fmt.Errorf("%s holds an incomplete export; resume it with only %s, or choose a new directory", path, manifest.formatFlags())
 	default:
@@ -93,6 +93,11 @@ func (m *Manifest) formatFlags() string {
 		return fmt.Sprintf("--since %d", m.Since)
 	}
 	return fmt.Sprintf("--at %d --since %d", m.Timestamp, m.Since)
+}
+
+// hasHeldOnlySince reports whether every run failed before it held Timestamp, and so wrote no file.
+func (m *Manifest) hasHeldOnlySince() bool {
+	return m.Since != 0 && m.ResumeEndSnapshotID == 0 && m.ClusterID == ""
 }
 
 func (m *Manifest) getOldestTimestamp() client.Timestamp { return cmp.Or(m.Since, m.Timestamp) }

@@ -20,7 +20,7 @@ const (
 	firstManifestVersion   = 3
 )
 
-// Manifest describes an export of all tenants. Timestamp is 0 in an incomplete export that has held only Since.
+// Manifest describes an export of all tenants. Timestamp is 0 in an incomplete export without --at that has held only Since.
 type Manifest struct {
 	FormatVersion int              `json:"format_version"`
 	ClusterID     string           `json:"cluster_id"`

@@ -47,9 +47,7 @@ func (j Job) renewResumeSnapshots(ctx context.Context, directory exportDirectory
 	case isPermanent(err) || manifest.getOldestTimestamp() == 0: // In the second case a repeat selects a fresh timestamp.
 		j.releaseResumeSnapshots(ctx, &next)
 		return nil, err
-	case next.Since != 0 && next.ResumeEndSnapshotID == 0 && next.ClusterID == "":
-		// Only Since is held, and no file is written. Recording the snapshot lets the next run release it.
-		next.Timestamp = 0
+	case next.hasHeldOnlySince(): // Recording the snapshot lets the next run release it.
 		err = errors.Join(err, j.replaceManifest(ctx, directory, manifest, &next))
 	}
 	return &next, err
@@ -107,12 +105,20 @@ func (j Job) startResumeRenewal(ctx context.Context, directory exportDirectory, 
 	}
 }
 
-// describeResumption returns cause with the next step.
-func (m *Manifest) describeResumption(cause error) error {
+func (m *Manifest) formatReleaseCommands() string {
 	commands := fmt.Sprintf("'driftproof snapshot delete %d'", m.ResumeSnapshotID)
 	if m.ResumeEndSnapshotID != 0 {
 		commands += fmt.Sprintf(" and 'driftproof snapshot delete %d'", m.ResumeEndSnapshotID)
 	}
+	return commands
+}
+
+// describeResumption returns cause with the next step.
+func (m *Manifest) describeResumption(cause error) error {
+	if errors.Is(cause, errSinceChecksum) {
+		return fmt.Errorf("%w\nUnless --since-checksum is mistyped, choose a new directory, and abandon the incomplete export with %s",
+			cause, m.formatReleaseCommands())
+	}
 	return fmt.Errorf("%w\nThe export is incomplete. Repeat the command with %s within %v to resume it, or abandon it with %s",
-		cause, m.formatFlags(), resumeWindow, commands)
+		cause, m.formatFlags(), resumeWindow, m.formatReleaseCommands())
 }

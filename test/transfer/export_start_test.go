@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,12 +32,25 @@ func TestExportThatFailsAtItsStartHoldsSince(t *testing.T) {
 
 	// A future --at fails the second snapshot, as an unavailable shard does without --at.
 	future := client.TimestampFromTime(time.Now().Add(time.Hour))
-	for range 2 {
-		require.Contains(t, f.requireFailure("", "export-all", directory, sinceFlag, checksumFlag, "--at", future.String()), "future_timestamp")
+	expectedFlags := "--at " + future.String() + " --since " + base.Timestamp.String()
+	for _, atFlags := range [][]string{{"--at", future.String()}, {"--at", future.String()}, nil} {
+		message := f.requireFailure("", append([]string{"export-all", directory, sinceFlag, checksumFlag}, atFlags...)...)
+		require.Contains(t, message, "future_timestamp")
+		require.Contains(t, message, "Repeat the command with "+expectedFlags)
 		require.Equal(t, []client.Timestamp{base.Timestamp}, f.listResumableTimestamps())
 	}
+	require.Contains(t, f.requireFailure("", "export-all", directory), "resume it with only "+expectedFlags)
+	incomplete, err := os.ReadFile(filepath.Join(directory, "incomplete.json"))
+	require.NoError(t, err)
+	changes, _ := f.runExportAll(directory, sinceFlag, checksumFlag, "--at", base.Timestamp.String())
+	require.Equal(t, base.Timestamp, changes.Timestamp, "an explicit --at replaces one that was never held")
+	require.Empty(t, f.listSnapshots())
+
+	// A run without --at records the timestamp 0.
+	directory, incomplete = t.TempDir(), bytes.ReplaceAll(incomplete, []byte(future.String()), []byte("0"))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "incomplete.json"), incomplete, 0o600))
 	require.Contains(t, f.requireFailure("", "export-all", directory), "resume it with only --since "+base.Timestamp.String())
-	changes, _ := f.runExportAll(directory, sinceFlag, checksumFlag)
+	changes, _ = f.runExportAll(directory, sinceFlag, checksumFlag)
 	require.Less(t, changes.Timestamp, future)
 	require.Empty(t, f.listSnapshots())
 
@@ -58,6 +72,9 @@ func TestWrongSinceChecksumAbandonsOnlyANewExport(t *testing.T) {
 
 	manifest, _ := f.runExportAll(directory, "--since", since.String(), uncheckedFlag)
 	require.NoError(t, os.Rename(filepath.Join(directory, "export.json"), filepath.Join(directory, "incomplete.json")))
-	require.Contains(t, f.requireFailure("", arguments...), "start again with a full export")
+	message := f.requireFailure("", arguments...)
+	require.Contains(t, message, "start again with a full export")
+	require.Contains(t, message, "snapshot delete")
+	require.NotContains(t, message, "Repeat the command")
 	require.ElementsMatch(t, []client.Timestamp{since, manifest.Timestamp}, f.listResumableTimestamps(), "the snapshots precede the check")
 }
