@@ -70,11 +70,10 @@ func NewAuthOptions(authenticator *auth.Authenticator) []grpc.ServerOption {
 
 // checkMethod runs before any message is decoded, which an interceptor does not. It must not block.
 func checkMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
-	access := findMethodAccess(info.FullMethodName)
-	if access == auth.AccessNode && !certs.IsNode(getTLSState(ctx)) {
+	if findMethodAccess(info.FullMethodName) == auth.AccessNode && !certs.IsNode(getTLSState(ctx)) {
 		return nil, convertToGRPCError(auth.ErrNodeOnly)
 	}
-	if access == auth.AccessAdmin { // The method may be unknown, and gRPC's own error would quote it.
+	if _, isListed := methodAccess[info.FullMethodName]; !isListed { // The method may be unknown, and gRPC's own error would quote it.
 		if redacted := auth.RedactSecrets(fmt.Sprintf("%.256s", info.FullMethodName)); redacted != info.FullMethodName {
 			return nil, status.Errorf(codes.Unimplemented, "unknown method %q", redacted)
 		}

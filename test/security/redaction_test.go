@@ -64,7 +64,10 @@ func TestErrorsQuoteNoTransformedToken(t *testing.T) {
 	require.NoError(t, err)
 	checkText(string(body))
 
-	for _, method := range []string{healthpb.Health_Check_FullMethodName, "/driftproof.v1.Driftproof/" + token, "/" + token + "/Get"} {
+	for _, method := range []string{
+		healthpb.Health_Check_FullMethodName, "/driftproof.v1.Driftproof/" + token, "/" + token + "/Get",
+		"/grpc.health.v1.Health/" + token, "/grpc.reflection.v1.ServerReflection/" + token,
+	} {
 		checkText(fmt.Sprint(callMethod(f.ctx, f.dial(credentials), method, &healthpb.HealthCheckRequest{Service: token}, &healthpb.HealthCheckResponse{})))
 	}
 }
