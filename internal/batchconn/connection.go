@@ -21,10 +21,12 @@ var errQueueFull = fmt.Errorf("%w: the send queue stayed full until the timeout"
 // call is one outstanding request. Whoever removes it from connection.calls sends its one result.
 type call struct {
 	result chan callResult
-	// expiryTick is the watchdog tick at which the call fails, unless the router.IdleTimeout of ctx has recent progress.
+	// expiryTick is the watchdog tick at which the call fails, unless postponeExpiry keeps it.
 	expiryTick uint64
 	ctx        context.Context
 	size       int
+	// overdueAtID is the connection's lastID when the router.IdleTimeout of ctx passed, or 0.
+	overdueAtID uint64
 }
 
 type callResult struct {
@@ -60,7 +62,8 @@ type connection struct {
 	// timedPingID is the unanswered ping that was queued at timedPingAt, or 0.
 	timedPingID uint64
 	timedPingAt time.Time
-	// roundTripTicks is how long the last timed ping took.
+	// answeredPingID is the last timed ping with a response, and roundTripTicks is how long that took.
+	answeredPingID uint64
 	roundTripTicks int
 	// failure is not nil while the node is unreachable or silent. calls is then empty.
 	failure error
@@ -85,7 +88,7 @@ func notify(channel chan struct{}) {
 
 func (c *connection) call(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	pending := c.callPool.Get().(*call)
-	pending.ctx = ctx
+	pending.ctx, pending.overdueAtID = ctx, 0
 	defer func() {
 		pending.ctx = nil
 		c.callPool.Put(pending)
@@ -237,6 +240,7 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 	c.failure = nil
 	for _, response := range responses {
 		if c.timedPingID != 0 && response.Id == c.timedPingID {
+			c.answeredPingID = response.Id
 			c.timedPingID, c.roundTripTicks = 0, min(int(time.Since(c.timedPingAt)/tickInterval), redialTicks)
 		}
 		buffer = append(buffer, c.calls[response.Id])

@@ -93,8 +93,7 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	c.tick++
 	if c.tick%expiryScanTicks == 0 {
 		for id, pending := range c.calls {
-			// A repeat of a request that still waits for a slow link would only queue behind it.
-			if pending.expiryTick <= c.tick && !router.GetIdleTimeout(pending.ctx).HasRecentProgress(time.Now()) {
+			if pending.expiryTick <= c.tick && !c.postponeExpiry(pending) {
 				c.finishCall(id, callResult{err: fmt.Errorf("node at %s: %w", c.address, router.ErrExpired)})
 			}
 		}
@@ -122,6 +121,29 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 		}
 	}
 	return isIdle, nil
+}
+
+// postponeExpiry keeps an overdue call with a router.IdleTimeout while it may be waiting for a slow link, where a repeat would
+// only queue behind it. A ping's response follows all that the node has queued, and a silence still fails the call. It requires c.mutex.
+func (c *connection) postponeExpiry(pending *call) (isPostponed bool) {
+	timeout := router.GetIdleTimeout(pending.ctx)
+	if timeout == nil {
+		return false
+	}
+	if timeout.HasRecentProgress(time.Now()) {
+		pending.overdueAtID = 0
+		return true
+	}
+	if pending.overdueAtID == 0 {
+		pending.overdueAtID = c.lastID
+	}
+	if c.answeredPingID > pending.overdueAtID {
+		return false
+	}
+	if c.timedPingID == 0 {
+		c.appendPing()
+	}
+	return true
 }
 
 // countUploadTicks returns how far the largest outstanding request extends the silence limit. It requires c.mutex.

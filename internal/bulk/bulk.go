@@ -38,7 +38,7 @@ func (j Job) CallWithoutDeadline(ctx context.Context, operation func(context.Con
 
 // withIdleTimeout lets a request under the returned context continue while the job completes other transfers.
 func (j Job) withIdleTimeout(ctx context.Context) context.Context {
-	return router.WithIdleTimeout(ctx, router.IdleTimeout{Duration: j.Timeout, GetProgressTime: j.Progress.window.getCompletionTime})
+	return router.WithIdleTimeout(ctx, router.IdleTimeout{Duration: j.Timeout, GetProgressTime: j.Progress.window.getProgressTime})
 }
 
 func (j Job) callWithBackoff(ctx context.Context, maxDelay time.Duration, request func(context.Context) error) error {

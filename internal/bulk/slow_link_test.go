@@ -37,8 +37,8 @@ type linkFixture struct {
 	tenant *client.Tenant
 	// A rate of 0 is no limit.
 	uplinkBytesPerSecond, downlinkBytesPerSecond atomic.Int64
-	putCount                                     atomic.Int64
-	isUnavailable                                atomic.Bool
+	putCount, putDelay                           atomic.Int64
+	isUnavailable, isDroppingRequests            atomic.Bool
 	usageLimiter                                 *rate.Limiter
 }
 
@@ -93,10 +93,16 @@ func startLinkFixture(t *testing.T) *linkFixture {
 			switch operation := request.Operation; {
 			case operation == wire.Operation_OPERATION_DIRECTORY:
 				response.Value = directory
+			case f.isDroppingRequests.Load():
+				continue
 			case f.isUnavailable.Load():
 				response.Code = wire.Code_CODE_UNAVAILABLE
 			case operation == wire.Operation_OPERATION_PUT:
 				f.putCount.Add(1)
+				if delay := time.Duration(f.putDelay.Load()); delay > 0 {
+					time.AfterFunc(delay, func() { respond(response) })
+					continue
+				}
 			case request.UsageOnly && !f.usageLimiter.Allow():
 				response.Code = wire.Code_CODE_OVERLOADED
 			case request.UsageOnly:
@@ -191,6 +197,41 @@ func TestPagesCompleteAfterTheDownlinkSlows(t *testing.T) {
 			f.downlinkBytesPerSecond.Store(bytesPerSecond)
 			require.NoError(t, f.readConcurrentPages(t.Context()))
 		}
+	})
+}
+
+// A page arrives this slowly if the window has grown on small pages, and connections to many nodes then share the link.
+func TestArrivingPageOutlastsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLinkFixture(t)
+		f.Timeout = 4 * time.Second
+		f.downlinkBytesPerSecond.Store(100 << 10)
+		page, err := f.fetchPage(t.Context(), f.tenant, client.ScanQuery{}, []client.ReadOption{client.At(1)})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 1)
+	})
+}
+
+func TestFirstWriteOutlastsTheAttemptTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startedAt := startLinkFixture(t), time.Now()
+		f.Timeout = 170 * time.Second
+		f.uplinkBytesPerSecond.Store(16 << 10)
+		writer := f.StartWriter(t.Context())
+		f.putDelay.Store(int64(time.Second))
+		require.NoError(t, writer.Submit(Write{Tenant: f.tenant, Key: []byte("key"), Value: make([]byte, 1<<20)}))
+		require.NoError(t, writer.Close())
+		require.Greater(t, time.Since(startedAt), wire.MaxAttemptTimeout)
+		require.EqualValues(t, 1, f.putCount.Load())
+	})
+}
+
+func TestTransfersFailIfTheNodeAnswersOnlyPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, startedAt := startLinkFixture(t), time.Now()
+		f.isDroppingRequests.Store(true)
+		require.ErrorIs(t, f.writeValues(t.Context(), 16), client.ErrOutcomeUnknown)
+		require.Less(t, time.Since(startedAt), jobTimeout+time.Second)
 	})
 }
 

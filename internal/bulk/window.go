@@ -21,8 +21,8 @@ type transferWindow struct {
 	mutex                     sync.Mutex
 	waiters                   []windowWaiter
 	inFlightBytes, limitBytes int
-	// completedAt is when the last successful transfer returned.
-	completedAt time.Time
+	// progressedAt is when the last successful transfer returned, or one started with no other in flight.
+	progressedAt time.Time
 }
 
 type windowWaiter struct {
@@ -41,7 +41,7 @@ func (w *transferWindow) runTransfer(byteCount int, timeout time.Duration, trans
 	defer w.mutex.Unlock()
 	now := time.Now()
 	if err == nil {
-		w.completedAt = now
+		w.progressedAt = now
 	}
 	ratio := min(float64(timeout/targetLatenciesPerTimeout)/float64(max(now.Sub(startedAt), 1)), maxWindowGrowth)
 	switch targetBytes := int(float64(queuedBytes) * ratio); {
@@ -83,12 +83,15 @@ func (w *transferWindow) tryAcquire(byteCount int) bool {
 	if w.inFlightBytes > 0 && w.inFlightBytes+byteCount > max(w.limitBytes, minWindowBytes) {
 		return false
 	}
+	if w.inFlightBytes == 0 {
+		w.progressedAt = time.Now()
+	}
 	w.inFlightBytes += byteCount
 	return true
 }
 
-func (w *transferWindow) getCompletionTime() time.Time {
+func (w *transferWindow) getProgressTime() time.Time {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.completedAt
+	return w.progressedAt
 }
