@@ -30,7 +30,7 @@ func TestAdminCannotWriteToATenantIDWithAnotherGroupRule(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Config{NodeCount: 1})
 	unissued := f.createTenant("first")
-	unissued.ID = client.TenantID(keyspace.MakeTenantID(uint64(unissued.ID), keyspace.GroupRule{Delimiter: '/', Depth: 1}))
+	unissued.ID = keyspace.MakeTenantID(uint64(unissued.ID), keyspace.GroupRule{Delimiter: '/', Depth: 1})
 	_, err := f.admin.OpenTenant(unissued).Put(f.ctx, []byte("k"), []byte("value"))
 	require.ErrorIs(knownissue.ExpectFailure(t), err, client.ErrTenantNotFound)
 }
