@@ -21,5 +21,19 @@ A repeat by the command would have a new request ID, so a delayed attempt could 
 
 **Cost.** A command reports an unavailable shard only once its other transfers have stopped too. The window starts at 64 KiB or one page, and at most doubles in each round trip.
 
-**Unchanged.** One record or page that takes longer than `--timeout` fails. `GET /v1/usage` of that tenant is `overloaded` at the default `timeout`, and succeeds with `timeout=2m`.
+**Unchanged.** A write that takes longer than `--timeout` can fail. `GET /v1/usage` of that tenant is `overloaded` at the default `timeout`, and succeeds with `timeout=2m`.
 That breaks no promise: the manual says that the deadline must cover the largest tenant, and that a scan's pages count toward the rate limit.
+
+## Two gaps
+
+An independent model that tested the fix found both.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `backup` and `export-all` failed at 150 KiB/s if 40 small tenants preceded 16 of 1 MiB. They now take 111 and 112 s | Small pages opened the window. The full pages then shared the link over nine connections, and none completed within the timeout | An overdue call expires only after the response to a later ping, which follows all that the node has queued | `TestArrivingPageOutlastsTheTimeout`, `TestTransfersFailIfTheNodeAnswersOnlyPings` |
+| A first record that took 75 s failed despite `--timeout 170s`. Its import and export now take 76 and 77 s | An attempt lasts at most a minute without earlier progress | The start of a transfer with no other in flight counts as progress | `TestFirstWriteOutlastsTheAttemptTimeout` |
+
+**Cost.** If a node answers only pings, the failure is reported a round trip and about 100 ms later.
+
+**Open.** Small pages still open the window, so a renewal can time out behind the first full pages, as one did in that backup. Marked: `TestRenewalPassesFullPagesThatFollowEmptyOnes`.
+Growing the window by the bytes received was rejected by reasoning: incremental backups and small tenants would be read one page at a time.

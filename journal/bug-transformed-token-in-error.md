@@ -12,3 +12,6 @@ and unchanged from a gRPC method's name or a health check's service.
 **Test.** `TestErrorsQuoteNoTransformedToken`. Each of its eight cases fails without the fix.
 
 **Cost.** Errors also redact a name such as `dp1_warehouse`.
+
+**A gap**, found by an independent model that tested the fix: an unknown method of the health or reflection service was still quoted, because these have their access by prefix.
+Every method that is not listed by its full name is now checked. The test has two more cases.

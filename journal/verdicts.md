@@ -94,6 +94,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | `cluster shards` names a dead node as a leader | [Fixed](bug-dead-leader-in-shard-list.md) | `TestListOfShardsNamesNoDeadLeader` |
 | | A node's report and its inventory exceed 64 MiB | [Fixed](bug-large-directory.md#reports-and-inventories) | `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` |
 | | So do the plan of a rebuild, and a node's status answer | [Open](bug-large-directory.md#reports-and-inventories) | No attempt is recorded. Marked: `TestPlanOfShardsWithLongBoundsFitsAMessage` |
+| | A snapshot's renewal times out behind full pages that follow small ones | [Open](bug-bulk-commands-on-slow-links.md#two-gaps) | Marked: `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
 | | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
 | | A timed-out `decommission` advises `undrain` for a retired node | [Fixed](bug-undrain-advised-for-retired-node.md) | `TestUndrainIsNotAdvisedForARetiredNode` |

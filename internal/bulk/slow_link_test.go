@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -37,8 +38,8 @@ type linkFixture struct {
 	tenant *client.Tenant
 	// A rate of 0 is no limit.
 	uplinkBytesPerSecond, downlinkBytesPerSecond atomic.Int64
-	putCount, putDelay                           atomic.Int64
-	isUnavailable, isDroppingRequests            atomic.Bool
+	putCount, responseDelay                      atomic.Int64
+	isUnavailable, isDroppingRequests, isEmpty   atomic.Bool
 	usageLimiter                                 *rate.Limiter
 }
 
@@ -99,10 +100,6 @@ func startLinkFixture(t *testing.T) *linkFixture {
 				response.Code = wire.Code_CODE_UNAVAILABLE
 			case operation == wire.Operation_OPERATION_PUT:
 				f.putCount.Add(1)
-				if delay := time.Duration(f.putDelay.Load()); delay > 0 {
-					time.AfterFunc(delay, func() { respond(response) })
-					continue
-				}
 			case request.UsageOnly && !f.usageLimiter.Allow():
 				response.Code = wire.Code_CODE_OVERLOADED
 			case request.UsageOnly:
@@ -110,8 +107,12 @@ func startLinkFixture(t *testing.T) *linkFixture {
 				if len(request.Key)+1 < usagePageCount {
 					response.ResumeKey = append(slices.Clone(request.Key), 'k')
 				}
-			case operation == wire.Operation_OPERATION_SCAN:
+			case operation == wire.Operation_OPERATION_SCAN && !f.isEmpty.Load():
 				response.Items = []*wire.Item{{Key: []byte("key"), Value: make([]byte, 1<<20)}}
+			}
+			if delay := time.Duration(f.responseDelay.Load()); delay > 0 {
+				time.AfterFunc(delay, func() { respond(response) })
+				continue
 			}
 			respond(response)
 		}
@@ -152,6 +153,14 @@ func (f *linkFixture) readConcurrentPages(ctx context.Context) error {
 	return group.Wait()
 }
 
+// simulateRenewal shares the link as the renewal of a snapshot or a reservation does.
+func (f *linkFixture) simulateRenewal(ctx context.Context) error {
+	return f.Call(ctx, func(ctx context.Context) error {
+		_, err := f.tenant.Delete(ctx, []byte("key"))
+		return err
+	})
+}
+
 func TestWritesCompleteOverASlowUplink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startLinkFixture(t)
@@ -159,11 +168,7 @@ func TestWritesCompleteOverASlowUplink(t *testing.T) {
 		var writes errgroup.Group
 		writes.Go(func() error { return f.writeValues(t.Context(), 512) })
 		time.Sleep(20 * time.Second)
-		// This request shares the link as the renewal of a reservation does.
-		err := f.Call(t.Context(), func(ctx context.Context) error {
-			_, err := f.tenant.Delete(ctx, []byte("key"))
-			return err
-		})
+		err := f.simulateRenewal(t.Context())
 		require.NoError(t, writes.Wait())
 		require.NoError(t, err)
 	})
@@ -212,13 +217,31 @@ func TestArrivingPageOutlastsTheTimeout(t *testing.T) {
 	})
 }
 
+func TestRenewalPassesFullPagesThatFollowEmptyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLinkFixture(t)
+		f.downlinkBytesPerSecond.Store(100 << 10)
+		f.isEmpty.Store(true)
+		f.responseDelay.Store(int64(time.Millisecond)) // The reads overlap.
+		for range 2 {
+			require.NoError(t, f.readConcurrentPages(t.Context()))
+		}
+		f.isEmpty.Store(false)
+		var reads errgroup.Group
+		reads.Go(func() error { return f.readConcurrentPages(t.Context()) })
+		time.Sleep(time.Second)
+		require.NoError(knownissue.ExpectFailure(t), f.simulateRenewal(t.Context()))
+		require.NoError(t, reads.Wait())
+	})
+}
+
 func TestFirstWriteOutlastsTheAttemptTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, startedAt := startLinkFixture(t), time.Now()
 		f.Timeout = 170 * time.Second
 		f.uplinkBytesPerSecond.Store(16 << 10)
 		writer := f.StartWriter(t.Context())
-		f.putDelay.Store(int64(time.Second))
+		f.responseDelay.Store(int64(time.Second))
 		require.NoError(t, writer.Submit(Write{Tenant: f.tenant, Key: []byte("key"), Value: make([]byte, 1<<20)}))
 		require.NoError(t, writer.Close())
 		require.Greater(t, time.Since(startedAt), wire.MaxAttemptTimeout)
