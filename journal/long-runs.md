@@ -1,5 +1,14 @@
 # Long runs of the checks
 
+## After `457dfda`
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| `b4b094a` | From 500,000: 1,500 mixed, and 1,500 of splits and merges | A [refused declaration](bug-skipped-split-blocks-declaration.md), and a [needless holdover](bug-start-error-adds-to-a-step.md) |
+| `a7b9e50` | From 600,000: 3,000 mixed, 150 of clocks, 400 of lost nodes, 400 of exact snapshots, and 400 of rebuilds | Another [refused declaration](bug-missed-merge-blocks-declaration.md), and a [wrong deadline](restored-tests.md#the-simulators-deadline-and-the-holdover) |
+| `2ceb228` | From 700,000: 6,000 mixed | None |
+| `80b489a` | From 800,000: 250 of clocks, 400 of lost nodes, and 500 of rebuilds | A [ceiling an hour ahead](bug-contested-clock-changes.md), and the same deadline |
+
 ## After `11d02b0`
 
 None found a violated promise.
