@@ -8,16 +8,16 @@ With a reserve of 1 GiB, three runs survived. More than three nodes were not tes
 **Cause.** A full follower stopped only new puts. It still appended what the others had committed, and each leading node keeps up to 1 GiB of log for it.
 
 **Fix.** An append carries the leader's commit index, so the follower can tell a backlog from new entries. It drops a backlog's append that does not fit, and asks for a Raft snapshot,
-which brings the later deletions without the deleted values. One budget covers all shards and leaders, and counts the appends that the sampled free space may not include yet. The protocol is unchanged.
+which brings the later deletions without the deleted values. One budget covers all shards and leaders, and counts the appends that the sampled free space may not include yet.
 
 | An append of committed entries | May take |
 | --- | --- |
 | With a put | The space above the reserve, and a quarter of what is left of that. A snapshot that frees space then still fits |
-| With a put, while another voter is down or its disk is slow | Two thirds, if the estimated rest of the backlog fits too. The shard could otherwise commit no delete |
+| With a put, while another voter is down or its disk is slow | Two thirds, if the rest of the backlog fits too. The shard could otherwise commit no delete |
 | Without a put, or of the catalog | All but an eighth of the reserve |
 | Of up to 16 KiB | Anything |
 
-While all voters run, a majority has every committed entry, so a dropped backlog blocks no commit.
+While the leader reaches all voters, a majority has every committed entry, so a dropped backlog blocks no commit.
 A leader that is asked for a snapshot offers that backlog again after 5 s, and gives [its grant](bug-catch-up-memory.md) to other shards meanwhile.
 
 **Rejected on paper.**
@@ -40,5 +40,15 @@ A leader that is asked for a snapshot offers that backlog again after 5 s, and g
 **Tests.** `TestLogBacklogDoesNotExhaustTheDisk`, `TestFullFollowerTakesABacklogOfDeletes`, `TestFullFollowerTakesTheBacklogThatBlocksDeletes`, `TestBacklogsLeaveTheirPartOfTheReserve`, `TestBacklogThatDoesNotFitReleasesItsGrant`.
 
 **Cost.** A backlog of live values that needs more than a quarter of the reserve now waits for space, where it could use all of that. The node stays up and full meanwhile, so its shards refuse puts.
+
+**Regressions of the first fix,** found by an independent model that tested it. Each stopped a shard's deletes until space was added.
+
+| Trigger | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The backlog ends in deletes, and the other follower fails | The follower estimated the rest from one append, so each delete counted as a large put | A leader that lacks another voter sends a full follower the real size, in the append's context. That needs cluster version 3 | `TestFullFollowerTakesABlockingBacklogThatEndsInDeletes` |
+| The two current nodes cannot reach each other | The follower saw both as alive | The same context selects the two thirds | `TestFullFollowerTakesTheBacklogOfALeaderThatReachesNoOtherVoter` |
+| The leader fails. Reads stopped too | Only the leader had retained the log, and the backlog had used the quarter that the new leader's snapshot could take | While another voter is down, a differential snapshot may take two thirds, and does not wait out an earlier refusal | `TestFullFollowerTakesTheSnapshotThatBlocksDeletes` |
+
+A snapshot still depends on the follower's own view of the voters. With less than half of the reserve left, other shards' snapshots above 64 KiB wait for space while all of their voters run.
 
 **Limit.** Entries that were uncommitted when they were sent are never dropped. Each leading node queues up to 48 MiB of those for a slow link.

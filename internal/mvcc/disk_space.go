@@ -12,7 +12,8 @@ import (
 )
 
 // A compaction frees its inputs only at its end, so its size is bounded by the free space (S6). Compactions take about a quarter of that.
-// Imports leave half of the reserve to them, to flushes and to the log. On a full disk the cleaner copies one file at a time.
+// Imports leave half of the reserve, or a third if they block commits, to them, to flushes and to the log.
+// On a full disk the cleaner copies one file at a time.
 const (
 	compactionDivisor = 4
 	// A manual compaction takes at most 1/minPartitionCount of the tables at once, however much space is free.
@@ -51,6 +52,12 @@ func (i *Import) FitsInReserve() bool {
 		extraBytes = i.engine.options.GetReserveBytes() / 4
 	}
 	return i.engine.hasSpaceFor(extraBytes, 2)
+}
+
+// FitsWhileBlockingCommits replaces FitsInReserve for an import without which its shard has no majority.
+// A differential one may take two thirds of the reserve.
+func (i *Import) FitsWhileBlockingCommits() bool {
+	return i.FitsInReserve() || (i.IsDifferential() && i.engine.hasSpaceFor(0, 3))
 }
 
 // computePartitionBytes returns the size of the tables that one compaction may rewrite.

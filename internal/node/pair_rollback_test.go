@@ -2,15 +2,18 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 )
 
@@ -63,4 +66,45 @@ func TestNodeOfTwoIsRolledBackOnlyTogetherWithItsPeer(t *testing.T) {
 			f.checkAndWrite(peer)
 		})
 	}
+}
+
+func TestNodeOfTwoOpensItsNewestDirectoryAfterAnOlderCopyHasRun(t *testing.T) {
+	f, copies := startConfiguredFixture(t, localcluster.Config{NodeCount: 2}), t.TempDir()
+	node, peer, older, newest := f.Nodes[0], f.Nodes[1], filepath.Join(copies, "older"), filepath.Join(copies, "newest")
+	bootMemory := f.getBootMemory(node)
+	readBootID := func() uint64 {
+		witness, record, _ := bootMemory.Load()
+		if witness.GetBootId() != record.GetBootId() { // Until a run's first sync, the witness names the previous run.
+			return 0
+		}
+		return witness.GetBootId()
+	}
+	require.NoError(t, node.CopyData(older))
+	f.restartAndWaitForWitness(node, peer)
+	require.NoError(t, peer.PowerOff())
+	require.NoError(t, node.PowerOff())
+	require.NoError(t, node.CopyData(newest))
+
+	require.NoError(t, node.RestoreData(older))
+	require.NoError(t, node.Restart())
+	require.Eventually(t, func() bool { return readBootID() != 0 }, testTimeout, pollInterval, "the older copy did not open its store")
+	require.NoError(t, node.RestoreData(newest))
+	olderBootID := readBootID()
+	require.NoError(t, peer.Restart())
+
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	outputs := make(chan []byte, 1)
+	go func() {
+		output, _ := exec.CommandContext(ctx, node.Command[0], node.Command[1:]...).CombinedOutput()
+		outputs <- output
+	}()
+	hasOpenedStore := func() bool { return !slices.Contains([]uint64{0, olderBootID}, readBootID()) }
+	require.Eventually(t, func() bool { return len(outputs) > 0 || hasOpenedStore() }, testTimeout, pollInterval)
+	cancel()
+	output := string(<-outputs)
+	if !hasOpenedStore() {
+		require.Contains(t, output, "is this one after an older copy has run")
+	}
+	require.True(knownissue.ExpectFailure(t), hasOpenedStore(), "the boot memory of the older copy refuses the newest directory")
 }

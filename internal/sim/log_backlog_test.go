@@ -82,7 +82,7 @@ func TestFullFollowerTakesTheBacklogThatBlocksDeletes(t *testing.T) {
 		c.HealNetwork()
 		c.Sleep(10 * time.Second)
 		c.Nodes[1].Kill()
-		c.WaitUntil("a delete commits", func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
+		waitForDeleteCommit(client, tenant)
 	})
 }
 
@@ -96,5 +96,52 @@ func TestShardAcceptsPutsBesideOneFullFollower(t *testing.T) {
 		result := client.Write(tenant, "key", Write{})
 		require.Contains(c, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_DISK_FULL}, result.Code)
 		require.True(knownissue.ExpectFailure(t), result.IsServed(), "a put is refused although two of three replicas have space")
+	})
+}
+
+func waitForDeleteCommit(client *Client, tenant kv.TenantInfo) {
+	client.cluster.WaitUntil("a delete commits", func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
+}
+
+func TestFullFollowerTakesABlockingBacklogThatEndsInDeletes(t *testing.T) {
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		putValues(client, tenant, 2<<20)
+		for index := range 200 {
+			require.True(c, client.Write(tenant, fmt.Sprint("absent", index), Write{IsDelete: true}).IsServed())
+		}
+		defer reportFreeSpace(lagging, 4<<20, 13<<20)() // No snapshot fits.
+		c.HealNetwork()
+		c.Sleep(10 * time.Second)
+		c.Nodes[1].Kill()
+		waitForDeleteCommit(client, tenant)
+	})
+}
+
+func TestFullFollowerTakesTheBacklogOfALeaderThatReachesNoOtherVoter(t *testing.T) {
+	runScenario(t, retainingConfig, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		putValues(client, tenant, 2<<20)
+		defer reportFreeSpace(lagging, 4<<20, 13<<20)() // No snapshot fits.
+		c.HealNetwork()
+		c.Sleep(10 * time.Second)
+		c.GetLink(c.Nodes[0], c.Nodes[1]).IsCut, c.GetLink(c.Nodes[1], c.Nodes[0]).IsCut = true, true
+		waitForDeleteCommit(client, tenant)
+	})
+}
+
+func TestFullFollowerTakesTheSnapshotThatBlocksDeletes(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		putValues(client, tenant, 2<<20)
+		c.Sleep(30 * time.Second)                       // The other nodes truncate their logs.
+		defer reportFreeSpace(lagging, 6<<20, 10<<20)() // A snapshot that enlarges the shard fits only if it blocks commits.
+		c.HealNetwork()
+		c.Sleep(5 * time.Second)
+		require.Zero(c, countStoredVersions(lagging, tenant, "0"))
+		c.Nodes[0].Kill()
+		c.Sleep(12 * time.Second) // The delay of 20 s after the refused snapshot has not passed.
+		require.Positive(c, countStoredVersions(lagging, tenant, "0"), "the node has not installed the snapshot")
+		waitForDeleteCommit(client, tenant)
 	})
 }

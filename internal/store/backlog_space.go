@@ -1,14 +1,18 @@
 package store
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -23,6 +27,8 @@ const (
 	backlogCopyCount = 2
 	// backlogRetryDelay is how long a leader offers no backlog to a follower that has asked for a snapshot instead.
 	backlogRetryDelay = 5 * time.Second
+	// backlogContextBytes is the length of the context that markBlockingBacklog sets.
+	backlogContextBytes = 8
 )
 
 // backlogClass selects the part of the disk's reserve that a backlog may take.
@@ -127,12 +133,31 @@ func (w *worker) checkBacklog(slot *slot, message *raftpb.Message) backlogVerdic
 		return verdict
 	case slot.id == keyspace.CatalogShard || !slices.ContainsFunc(message.Entries, containsPut):
 		return admitAs(backlogWithoutPuts, byteCount)
+	case len(message.Context) == backlogContextBytes:
+		// Only the whole backlog lets the shard commit again.
+		return min(verdict, admitAs(backlogBlockingCommits, max(int64(binary.LittleEndian.Uint64(message.Context)), byteCount)))
 	case w.hasUnavailableVoter(slot):
-		// Only the whole backlog lets the shard commit again. Its size is estimated from the entries of this append.
+		// The leader has sent no size, as before cluster version 3, so it is estimated from the entries of this append.
 		remainingBytes := byteCount * int64(message.GetCommit()-message.GetIndex()) / int64(len(message.Entries))
 		return min(verdict, admitAs(backlogBlockingCommits, max(remainingBytes, byteCount)))
 	default:
 		return verdict
+	}
+}
+
+// markBlockingBacklog tells a full follower that the leader lacks another voter, which the follower may still reach.
+// It sets the context of an append of committed entries, which Raft does not use, to the size of the remaining backlog.
+func (w *worker) markBlockingBacklog(follower keyspace.NodeID, id keyspace.ShardID, message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgApp || message.GetCommit() <= message.GetIndex() || len(message.Entries) == 0 ||
+		!w.conditions.Peers.GetPeer(follower).DiskFull {
+		return
+	}
+	slot, gate := w.slots[id], w.store.config.VersionGate
+	if slot == nil || slot.replica == nil || gate == nil || !gate.IsActive(clusterversion.Fenced) {
+		return
+	}
+	if hasUnavailableVoterExcept(slot.replica.State().Shard, w.conditions.Peers, w.store.config.Node, follower) {
+		message.Context = binary.LittleEndian.AppendUint64(nil, uint64(slot.log.MeasureSuffix(message.GetIndex(), math.MaxInt64)))
 	}
 }
 
@@ -160,8 +185,12 @@ func containsPut(entry *raftpb.Entry) bool {
 }
 
 func (w *worker) hasUnavailableVoter(slot *slot) bool {
-	return slices.ContainsFunc(slot.replica.Status().Descriptor.Replicas, func(member *wire.Replica) bool {
-		peer := w.conditions.Peers.GetPeer(member.Node())
-		return member.IsVoter() && member.Node() != w.store.config.Node && (!peer.IsAlive() || peer.DiskSlow)
+	return hasUnavailableVoterExcept(slot.replica.Status().Descriptor, w.conditions.Peers, w.store.config.Node)
+}
+
+func hasUnavailableVoterExcept(shard *wire.Descriptor, peers *lease.Snapshot, excluded ...keyspace.NodeID) bool {
+	return slices.ContainsFunc(shard.Replicas, func(member *wire.Replica) bool {
+		peer := peers.GetPeer(member.Node())
+		return member.IsVoter() && !slices.Contains(excluded, member.Node()) && (!peer.IsAlive() || peer.DiskSlow)
 	})
 }

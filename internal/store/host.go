@@ -41,6 +41,7 @@ func (w *worker) RandomDuration(limit time.Duration) time.Duration {
 }
 
 func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message consensus.Message) {
+	w.markBlockingBacklog(to, id, message.Raft)
 	w.outbox.add(envelope{node: to, shard: id, message: message})
 }
 

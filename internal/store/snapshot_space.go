@@ -32,7 +32,13 @@ type snapshotSpace struct {
 	// uncheckedBytes <= maxUncheckedBytes were staged since the disk last had headroom.
 	uncheckedBytes atomic.Uint64
 	// retryTimes has the shards whose last transfer lacked space.
-	retryTimes map[keyspace.ShardID]time.Duration
+	retryTimes map[keyspace.ShardID]retryTime
+}
+
+type retryTime struct {
+	at time.Duration
+	// wasBlockingCommits is set if the transfer had the larger part of the reserve already.
+	wasBlockingCommits bool
 }
 
 func (s *snapshotSpace) acquireReserve(t *transfer) bool {
@@ -58,32 +64,38 @@ func (s *snapshotSpace) admitSmall(stagedBytes uint64, fitsInReserve bool) bool 
 	return true
 }
 
-func (s *snapshotSpace) setRetryTime(id keyspace.ShardID, retryAt time.Duration) {
+func (s *snapshotSpace) setRetryTime(id keyspace.ShardID, retry retryTime) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.retryTimes == nil {
-		s.retryTimes = map[keyspace.ShardID]time.Duration{}
+		s.retryTimes = map[keyspace.ShardID]retryTime{}
 	}
-	s.retryTimes[id] = retryAt
+	s.retryTimes[id] = retry
 }
 
-func (s *snapshotSpace) getRetryTime(id keyspace.ShardID, now time.Duration) (retryAt time.Duration, isFound bool) {
+func (s *snapshotSpace) getRetryTime(id keyspace.ShardID, now time.Duration) (retry retryTime, isFound bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.retryTimes, func(_ keyspace.ShardID, retryAt time.Duration) bool { return now-retryAt > spaceRetryTimeout })
-	retryAt, isFound = s.retryTimes[id]
-	return retryAt, isFound
+	maps.DeleteFunc(s.retryTimes, func(_ keyspace.ShardID, retry retryTime) bool { return now-retry.at > spaceRetryTimeout })
+	retry, isFound = s.retryTimes[id]
+	return retry, isFound
 }
 
 func (s *Store) isForLearner(header *wire.SnapshotHeader) bool {
 	return header.State.Shard.FindByNode(s.config.Node).Role == wire.Role_ROLE_LEARNER
 }
 
+// isBlockingCommits reports whether the shard may have no majority until this node has installed the snapshot.
+func (s *Store) isBlockingCommits(header *wire.SnapshotHeader) bool {
+	return !s.isForLearner(header) && hasUnavailableVoterExcept(header.State.Shard, s.peers.Snapshot(), s.config.Node)
+}
+
 // startImport requires that the header's descriptor lists this node.
 func (s *Store) startImport(header *wire.SnapshotHeader) (*mvcc.Import, error) {
 	engine, descriptor, now := s.config.Engine, header.State.Shard, s.config.Clock.Read().Monotonic
-	retryAt, hasLackedSpace := s.receiver.space.getRetryTime(descriptor.ID(), now)
-	if (hasLackedSpace && now < retryAt) || (s.config.IsDiskFull() && s.isForLearner(header)) {
+	retry, hasLackedSpace := s.receiver.space.getRetryTime(descriptor.ID(), now)
+	isDelayed := hasLackedSpace && now < retry.at && (retry.wasBlockingCommits || !s.isBlockingCommits(header))
+	if isDelayed || (s.config.IsDiskFull() && s.isForLearner(header)) {
 		return nil, fmt.Errorf("node %d cannot receive shard %d: %w", s.config.Node, descriptor.ShardId, mvcc.ErrNoSpace)
 	}
 	shard := mvcc.StoredShard{State: header.State, Fences: header.Fences, Holds: mvcc.DecodeHolds(header.Holds)}
@@ -96,17 +108,20 @@ func (s *Store) writeSnapshotChunk(t *transfer, chunk []byte) error {
 	if err := t.staged.Write(chunk); err != nil {
 		return err
 	}
-	delay := spaceRetryDelay
+	delay, isBlockingCommits, fitsInReserve := spaceRetryDelay, s.isBlockingCommits(t.header), t.staged.FitsInReserve
+	if isBlockingCommits {
+		fitsInReserve = t.staged.FitsWhileBlockingCommits
+	}
 	switch {
 	case engine.HasHeadroom(0):
 		s.receiver.space.uncheckedBytes.Store(0)
 		return nil
-	case s.receiver.space.admitSmall(t.staged.GetStagedBytes(), t.staged.FitsInReserve()):
+	case s.receiver.space.admitSmall(t.staged.GetStagedBytes(), fitsInReserve()):
 		return nil
 	case s.isForLearner(t.header):
 	case !s.receiver.space.acquireReserve(t):
 		delay = reserveRetryDelay
-	case t.staged.FitsInReserve():
+	case fitsInReserve():
 		return nil
 	case !t.staged.IsDifferential():
 		delay = 0
@@ -115,6 +130,6 @@ func (s *Store) writeSnapshotChunk(t *transfer, chunk []byte) error {
 		s.config.Logger.Warn("a Raft snapshot does not fit on the disk", "shard", id, "staged_bytes", t.staged.GetStagedBytes())
 	}
 	t.staged.Abort()
-	s.receiver.space.setRetryTime(id, s.config.Clock.Read().Monotonic+delay)
+	s.receiver.space.setRetryTime(id, retryTime{at: s.config.Clock.Read().Monotonic + delay, wasBlockingCommits: isBlockingCommits})
 	return fmt.Errorf("node %d cannot stage shard %d: %w", s.config.Node, id, mvcc.ErrNoSpace)
 }

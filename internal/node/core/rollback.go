@@ -45,7 +45,8 @@ func (c *incarnation) checkBootMemory(ctx context.Context, runs lease.RunHistory
 		return nil
 	}
 	refusal := fmt.Errorf("data directory %s lacks log sequence number %d, which this node has synced on this machine, and holds the only voter of a shard: "+
-		"restore the newest directory, or accept the loss of the later writes by deleting %s", c.node.config.DataDirectory, witness.Sequence, c.bootMemory.GetPath())
+		"restore the newest directory; if that is gone, or is this one after an older copy has run, accept the loss of the other copy's writes by deleting %s",
+		c.node.config.DataDirectory, witness.Sequence, c.bootMemory.GetPath())
 	// The disk may be from before the cluster grew. The later voters then refuse it, and the node rejoins (S4).
 	c.logger.Warn("checking whether the cluster has grown since this data directory was current", "cause", refusal)
 	for member := c.node.member; !member.IsFoundSmall(); {
