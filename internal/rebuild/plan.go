@@ -71,6 +71,10 @@ type survey struct {
 	floor    uint64
 	// shownPlans is keyed by node ID.
 	shownPlans map[uint64]*wire.ShownPlan
+
+	// planShards sets these, up to and including the span for which it returns an error.
+	hasMajorityByShardID map[uint64]bool
+	spansWithoutMajority []keyspace.Span
 }
 
 type nodeShard struct{ node, shard uint64 }
@@ -129,6 +133,7 @@ func (s *survey) checkInactiveMembers(survivor *wire.ReplicaProgress) error {
 func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
 	// A shard precedes those that have split from it, so hasMajority has its entry before they need it.
 	hasMajority := map[uint64]bool{}
+	s.hasMajorityByShardID, s.spansWithoutMajority = hasMajority, nil
 	for _, segment := range listSegments(s.replicas) {
 		newest := segment.newest
 		if newest.GetIsRemainder() { // A majority may have only logged the removal that left it.
@@ -148,6 +153,7 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 			}
 			continue
 		}
+		s.spansWithoutMajority = append(s.spansWithoutMajority, segment.span)
 		if err := s.checkInactiveMembers(newest); err != nil {
 			return nil, nil, err
 		}

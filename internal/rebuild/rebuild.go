@@ -35,6 +35,10 @@ type Rebuild struct {
 	Caller      router.Caller
 	Runtime     task.Runtime
 	Logger      *slog.Logger
+	// RetiredIDs include the nodes that have left the address book. An outdated descriptor may still list them.
+	RetiredIDs []uint64
+	// ListActiveNodes, if not nil, also returns the nodes that have joined since Nodes was set.
+	ListActiveNodes func() []*wire.Node
 
 	// survey and lagging are from the last Plan.
 	survey  *survey
@@ -42,7 +46,32 @@ type Rebuild struct {
 }
 
 // Plan returns the shards that Execute would create. It changes nothing, and needs no catalog.
+// It reports a span without a majority, as a shard or as an error, only once two consecutive surveys agree on its replicas.
 func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
+	for {
+		current, err := r.fetchSurvey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		shards, lagging, err := current.planShards(r.Nodes[0].Id)
+		if len(current.spansWithoutMajority) > 0 {
+			if err := r.checkJoinedNodes(current); err != nil {
+				return nil, err
+			}
+		}
+		isConfirmed := current.isConfirmedBy(r.survey)
+		r.survey = current
+		r.lagging = lagging
+		if isConfirmed {
+			return &wire.RebuildResult{Shards: shards, Floor: current.floor}, err
+		}
+		if r.Runtime.Sleep(ctx, retryInterval) != nil {
+			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "the replicas of a shard that may lack a majority are still changing")
+		}
+	}
+}
+
+func (r *Rebuild) fetchSurvey(ctx context.Context) (*survey, error) {
 	inventories, errs := make([]*wire.ReplicaInventory, len(r.Nodes)), make([]error, len(r.Nodes))
 	task.RunParallel(r.Runtime, len(r.Nodes), len(r.Nodes), func(index int) {
 		inventories[index], errs[index] = r.fetchInventory(ctx, r.Nodes[index].Id)
@@ -50,19 +79,20 @@ func (r *Rebuild) Plan(ctx context.Context) (*wire.RebuildResult, error) {
 	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
-	r.survey = newSurvey(r.InactiveIDs)
+	answers := newSurvey(r.InactiveIDs)
 	for index, inventory := range inventories {
-		r.survey.addInventory(r.Nodes[index].Id, inventory)
+		answers.addInventory(r.Nodes[index].Id, inventory)
 	}
-	shards, lagging, err := r.survey.planShards(r.Nodes[0].Id)
-	r.lagging = lagging
-	return &wire.RebuildResult{Shards: shards, Floor: r.survey.floor}, err
+	return answers, nil
 }
 
 // checkDirectory refuses a span that has a majority by a newer descriptor than any node has answered with, unless a log may hold that.
 func (r *Rebuild) checkDirectory(ctx context.Context, plan *wire.RebuildResult) error {
 	response, err := r.Router.ListShards(ctx)
 	for _, route := range response.GetDirectory().GetRoutes() {
+		if err := r.checkJoinedMembers(route.Shard); err != nil && len(plan.Shards) > 0 {
+			return err
+		}
 		if r.survey.hasMajority(route.Shard, route.Shard.Span(), nil) && slices.ContainsFunc(plan.Shards, func(shard *wire.RebuiltShard) bool {
 			isNewer := route.Shard.Generation > shard.Survivor.GetShard().GetGeneration()
 			return isNewer && !shard.Survivor.GetHasLogTail() && shard.Shard.Span().Overlaps(route.Shard.Span())
@@ -115,7 +145,7 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 }
 
 // commitLogs makes the survivors apply the writes that they have only logged, which may have been acknowledged.
-// It returns a plan once it has got the same one twice, because nodes answer at different moments.
+// It returns a plan once it has got the same one twice, with no log tail left.
 func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 	for previous := (&wire.RebuildResult{}); ; {
 		plan, err := r.Plan(ctx)

@@ -43,7 +43,7 @@ func makeReplicasWithLongBounds(shardCount uint64) (replicas []*wire.ReplicaProg
 }
 
 func requirePlan(t *testing.T, caller *inventoryCaller) *wire.RebuildResult {
-	plan, err := (&Rebuild{Nodes: []*wire.Node{{Id: 1}}, Caller: caller, Runtime: task.System{}}).Plan(t.Context())
+	plan, err := (&Rebuild{Nodes: []*wire.Node{{Id: 1}}, LostIDs: []uint64{2}, Caller: caller, Runtime: task.System{}}).Plan(t.Context())
 	require.NoError(t, err)
 	return plan
 }

@@ -32,6 +32,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 		return nil, err
 	}
 	attempt.NamedIDs = slices.Compact(slices.Sorted(slices.Values(request.LostNodeIds)))
+	attempt.RetiredIDs, attempt.ListActiveNodes = n.directory.GetAbsentNodes().GetInactiveNodeIds(), n.member.ListActiveNodes
 	plan, err := attempt.Plan(ctx)
 	if err != nil {
 		return nil, err
