@@ -20,6 +20,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | An error of most clocks for over 64 s, or of all nodes that start, reaches the timestamps, which then stay ahead | [Impossible](bug-brief-clock-error-reaches-timestamps.md#what-no-node-can-detect) | The nodes see the same as after a correction or a downtime, and timestamps cannot go back. That a lead lasts ten times its size is [a choice](cluster-time.md) |
 | 5 | A rebuild creates a shard empty although its plan named a survivor | [Fixed](bug-erased-survivor.md) | `TestRebuildUsesTheKeysOfAMissedSplit`, `TestRebuildRefusesAPlanThatHasBecomeWorse` |
 | | Two rebuilds run at once | [Fixed](bug-concurrent-declarations.md) | `TestOnlyOneOfTwoConcurrentRebuildsRuns` |
+| | A rebuild lists or replaces a healthy shard whose replicas move | [Fixed](bug-rebuild-of-moving-shards.md) | `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers`, `TestRebuildDoesNotReplaceAShardThatMovesToJoiningNodes` |
+| | A rebuild replaces a shard whose second live member awaits a snapshot | [Open](bug-rebuild-omits-catching-up-member.md) | Not attempted. Marked: `TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit` |
 | | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
 | | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](bug-live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
 | 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](bug-export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |

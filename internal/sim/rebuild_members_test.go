@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -106,5 +107,20 @@ func TestRebuildWaitsForALoggedChangeThatEndsAMajority(t *testing.T) {
 		c.GetLink(f.leader, f.lagging).BulkDelay = 15 * time.Second
 		c.Sleep(3 * time.Second)
 		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.acknowledging, added), f.original.Span()))
+	})
+}
+
+func TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f := newSplitFixture(c)
+		f.client.MustSplit(f.tenant.ID, "middle")
+		f.skipSplit()
+		f.leader.Kill()
+		c.Sleep(3 * time.Second)
+		plan, err := f.client.Rebuild(false, f.leader)
+		require.NoError(c, err)
+		f.lagging.DropsSnapshot = nil
+		f.waitForWrite("two of three voters take a write without a rebuild")
+		require.Empty(knownissue.ExpectFailure(t), plan.Shards)
 	})
 }
