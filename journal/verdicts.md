@@ -60,7 +60,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A delayed registration retires a rejoined node | [Fixed](bug-delayed-registration.md) | `TestDelayedRegistrationDoesNotDisplaceTheRejoinedNode` |
 | 25 | A node that restarts beside outdated token logs refuses every token | [Fixed](bug-outdated-token-log-refuses-all.md) | `TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens` |
 | 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
-| | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) | `TestHandshakesOfOneTokenAreLimited` |
+| | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) for up to 64 callers for each core, open beyond | `TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner`. Marked: `TestHandshakesOfALargeFleetAreLimited` |
+| | One tenant's excess handshakes keep peers and other tenants out | [Fixed](bug-tenant-handshakes-block-peers.md) | `TestLargeFleetDelaysNoPeerOrOtherTenant` |
+| | Slow downloads above the memory budget abort each other | [Open](bug-slow-downloads-abort-each-other.md) | Not attempted. Marked: `TestSlowDownloadsAboveTheBudgetComplete` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |

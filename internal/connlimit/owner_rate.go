@@ -1,7 +1,8 @@
 package connlimit
 
 // A handshake's token is unknown until its CPU time is spent. An owner above its rate therefore has the first request of each
-// connection delayed, which slows its clients and no others. If that does not suffice, its handshakes keep their turns, as anonymous ones do.
+// connection delayed, which slows its clients and no others. Its turns are refunded even if that does not suffice,
+// because peers and other owners wait in the same queue.
 
 import (
 	"maps"
@@ -26,8 +27,8 @@ type ownerRates struct {
 	sweptAt time.Time
 }
 
-// chargeHandshake returns the delay that keeps owner to one handshake in each interval. isCovered is false if maxOwnerDelay does not.
-func (r *ownerRates) chargeHandshake(owner any, interval time.Duration) (delay time.Duration, isCovered bool) {
+// chargeHandshake returns the delay that keeps owner to one handshake in each interval, or maxOwnerDelay if that is less.
+func (r *ownerRates) chargeHandshake(owner any, interval time.Duration) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -40,21 +41,18 @@ func (r *ownerRates) chargeHandshake(owner any, interval time.Duration) (delay t
 	}
 	backlog := max(r.dueAt[owner].Sub(now), 0)
 	if backlog > ownerBurst+maxOwnerDelay {
-		return maxOwnerDelay, false
+		return maxOwnerDelay
 	}
 	r.dueAt[owner] = now.Add(backlog + interval)
-	return max(backlog-ownerBurst, 0), true
+	return max(backlog-ownerBurst, 0)
 }
 
 // attributeHandshake moves an admitted handshake from the anonymous rate to that of owner, and returns the delay of its first request.
 // A nil owner, which on a secured node is a peer, has no limit.
 func (l *Limiter) attributeHandshake(owner any) (delay time.Duration) {
-	isCovered := true
-	if owner != nil {
-		delay, isCovered = l.ownerRates.chargeHandshake(owner, l.handshakes.interval/ownerRateFactor)
+	l.handshakes.refundTurn()
+	if owner == nil {
+		return 0
 	}
-	if isCovered {
-		l.handshakes.refundTurn()
-	}
-	return delay
+	return l.ownerRates.chargeHandshake(owner, l.handshakes.interval/ownerRateFactor)
 }

@@ -2,7 +2,6 @@ package membudget
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,37 +12,15 @@ import (
 	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
-// countCompletedUploads has each of clientCount clients repeat an upload of 20 s until it completes, for at most ten minutes.
 func countCompletedUploads(t *testing.T, clientCount int, requestBytes int64) int {
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-	defer cancel()
-	budget := New(testCapacity)
-	var completedCount atomic.Int64
-	var clients sync.WaitGroup
-	for tenant := range clientCount {
-		clients.Go(func() {
-			for isComplete := false; !isComplete && ctx.Err() == nil; {
-				grant, err := budget.AdmitRequest(ctx, tenant, requestBytes, testTimeout)
-				if err != nil {
-					continue
-				}
-				transfer, abort := context.WithCancel(ctx)
-				stop := budget.WatchRequest(grant, requestBytes, abort)
-				select {
-				case <-transfer.Done():
-				case <-time.After(20 * time.Second):
-					isComplete = true
-					completedCount.Add(1)
-				}
-				stop()
-				abort()
-				grant.Release()
-			}
-		})
-	}
-	clients.Wait()
-	require.True(t, budget.TryAcquire(testCapacity), "some memory is still held")
-	return int(completedCount.Load())
+	return countCompletedTransfers(t, clientCount, func(ctx context.Context, budget *Budget, tenant int) bool {
+		grant, err := budget.AdmitRequest(ctx, tenant, requestBytes, testTimeout)
+		if err != nil {
+			return false
+		}
+		defer grant.Release()
+		return runSlowTransfer(ctx, func(abort func()) func() { return budget.WatchRequest(grant, requestBytes, abort) })
+	})
 }
 
 func TestSlowUploadsAboveTheBudgetComplete(t *testing.T) {
