@@ -13,4 +13,4 @@ A higher cost for degraded targets did not suffice: balancing had added the lear
 
 **Attempt.** Removing the learners of balancing too made a cycle of about 2 s: the slow node's degradation ended, and filling added them again. They therefore stay for up to 10 minutes, and delay other changes of their shards.
 
-**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`.
+**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`. `TestBalancingLearnerThatCannotBePromotedIsRemoved` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -119,4 +120,14 @@ func TestRetiredNodeLeavesTheDirectoryWithItsLastReplica(t *testing.T) {
 	}
 	response, _ = sendReports(t, c, startTime, reports[0])
 	require.Equal(t, []uint64{3}, response.Directory.RemovedNodeIds)
+}
+
+func TestBalancingLearnerThatCannotBePromotedIsRemoved(t *testing.T) {
+	m := newModel(t, 1, 1, 1, 1)
+	m.addNode("c")
+	m.shards = m.shards[1:]
+	m.shards[0].leader, m.nodes[1].isDegraded, m.nodes[3].isDegraded = 1, true, true
+	descriptor := m.shards[0].descriptor
+	descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: 4, ReplicaId: descriptor.NextReplicaId, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: 3})
+	require.Equal(knownissue.ExpectFailure(t), []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 4}}, m.plan())
 }
