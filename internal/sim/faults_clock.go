@@ -84,6 +84,8 @@ func (c *Cluster) isAwaitingHoldover() bool {
 			startedCount++
 		case time.Duration(answer.Accepted-answer.Wall).Abs() > maxClockSkew:
 			holdingCount++
+		default:
+			return false
 		}
 	}
 	return c.commonStepAt != 0 && holdingCount > 0 && startedCount >= holdingCount

@@ -73,10 +73,16 @@ func (o idleOptions) requireService(t *testing.T, cluster *localcluster.Cluster,
 
 func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
 	if runtime.NumCPU() < minFloodCoreCount {
-		testIdleConnections(t, starvedIdleOptions)
-		return
+		t.Skipf("the flood needs %d cores", minFloodCoreCount)
 	}
 	testIdleConnections(t, idleOptions{})
+}
+
+func TestIdleConnectionsBeyondTheDescriptorLimitOnFewCores(t *testing.T) {
+	if runtime.NumCPU() >= minFloodCoreCount {
+		t.Skip("the strict test runs instead")
+	}
+	testIdleConnections(t, starvedIdleOptions)
 }
 
 func testIdleConnections(t *testing.T, options idleOptions) {

@@ -40,14 +40,17 @@ func TestExportThatFailsAtItsStartHoldsSince(t *testing.T) {
 		require.Equal(t, []client.Timestamp{base.Timestamp}, f.listResumableTimestamps())
 	}
 	require.Contains(t, f.requireFailure("", "export-all", directory), "resume it with only "+expectedFlags)
-	incomplete, err := os.ReadFile(filepath.Join(directory, "incomplete.json"))
-	require.NoError(t, err)
 	changes, _ := f.runExportAll(directory, sinceFlag, checksumFlag, "--at", base.Timestamp.String())
 	require.Equal(t, base.Timestamp, changes.Timestamp, "an explicit --at replaces one that was never held")
 	require.Empty(t, f.listSnapshots())
 
 	// A run without --at records the timestamp 0.
-	directory, incomplete = t.TempDir(), bytes.ReplaceAll(incomplete, []byte(future.String()), []byte("0"))
+	directory = t.TempDir()
+	require.Contains(t, f.requireFailure("", "export-all", directory, sinceFlag, checksumFlag, "--at", future.String()), "future_timestamp")
+	require.Equal(t, []client.Timestamp{base.Timestamp}, f.listResumableTimestamps())
+	incomplete, err := os.ReadFile(filepath.Join(directory, "incomplete.json"))
+	require.NoError(t, err)
+	incomplete = bytes.ReplaceAll(incomplete, []byte(future.String()), []byte("0"))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "incomplete.json"), incomplete, 0o600))
 	require.Contains(t, f.requireFailure("", "export-all", directory), "resume it with only --since "+base.Timestamp.String())
 	changes, _ = f.runExportAll(directory, sinceFlag, checksumFlag)
