@@ -11,6 +11,9 @@ That covers this build's CLI and Go client, and the HTTP and gRPC status of its 
 
 **Tests.** `TestStatusOfAnEarlierBuildCountsAStoppedNode` and `TestStatusOutlastsTheReportsOfAnEarlierBuild`.
 
+**Recurrence.** The first test once got a count of 0 within a second of the stop. By reading, only an unavailable shard, as in the election after that stop, could end the wait with that count.
+It no longer does: `TestElectionDoesNotEndTheWaitForTheReportsOfAnEarlierBuild`.
+
 **Cost.** Such a status takes 3.25 s, and up to 7.75 s above 250 nodes.
 
 **Limit.** With a shorter timeout the counts are the old ones, and the status is `degraded` with a warning. Failing instead would end all monitoring with short timeouts during an upgrade.

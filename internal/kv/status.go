@@ -25,7 +25,7 @@ func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 	defer cancel()
 	startedAt := runtime.Now()
 	status, err := s.getStatus(ctx, request)
-	if err != nil || status.GetHasNewEvidence() || status.GetCatalogUnavailable() || status.GetUnavailableShardCount()+status.GetUnderReplicatedShardCount() > 0 {
+	if err != nil || status.GetHasNewEvidence() || status.GetCatalogUnavailable() || status.GetUnderReplicatedShardCount() > 0 {
 		return status, err
 	}
 	nodeTimeout := min(max(version2MinNodeTimeout, time.Duration(len(status.GetNodes()))*version2NodeTimeoutPerNode), version2MaxNodeTimeout)
@@ -42,7 +42,9 @@ func (s *Session) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 
 func addOutdatedWarning(status *wire.ClusterStatus, nodeTimeout time.Duration) {
 	if health := status.GetHealth(); health != nil {
-		health.State = wire.HealthState_HEALTH_STATE_DEGRADED
+		if health.State != wire.HealthState_HEALTH_STATE_UNAVAILABLE {
+			health.State = wire.HealthState_HEALTH_STATE_DEGRADED
+		}
 		health.Warnings = append(health.Warnings, fmt.Sprintf("the catalog's leader runs an earlier build, so the shard counts may be %v old; "+
 			"a timeout of %v gives current ones", nodeTimeout, (nodeTimeout+2*time.Second).Truncate(time.Second)))
 	}

@@ -41,3 +41,24 @@ func TestStatusOutlastsTheReportsOfAnEarlierBuild(t *testing.T) {
 		})
 	}
 }
+
+func TestElectionDoesNotEndTheWaitForTheReportsOfAnEarlierBuild(t *testing.T) {
+	for timeout, expectedCount := range map[time.Duration]int{wire.DefaultTimeout: 1, time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, stoppedAt := newFakeCluster(), time.Now()
+			cluster.intercept = func(*wire.Request) *wire.Response {
+				status := &wire.ClusterStatus{UnavailableShardCount: 1, Health: &wire.ClusterHealth{State: wire.HealthState_HEALTH_STATE_UNAVAILABLE}}
+				if time.Since(stoppedAt) > version2MinNodeTimeout {
+					status.UnderReplicatedShardCount = 1
+				}
+				return &wire.Response{Value: wire.Marshal(&wire.ControlResponse{Status: status})}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			status, err := cluster.newSession().Status(ctx)
+			require.NoError(t, err)
+			require.EqualValues(t, expectedCount, status.UnderReplicatedShardCount)
+			require.Equal(t, wire.HealthState_HEALTH_STATE_UNAVAILABLE, status.Health.State)
+		})
+	}
+}
