@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,6 +96,11 @@ func NewAuthenticator(config Config) *Authenticator {
 
 // Run keeps the tokens current until ctx is done or Storage fails. Without the catalog, it takes the changes from peers.
 func (a *Authenticator) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	defer cancel()
+	poller.Go(func() { a.issuedTenants.pollMissingRules(ctx) })
 	for wasCurrent := false; ctx.Err() == nil; {
 		current, startedAt := a.nextRefresh.Swap(&refresh{finished: make(chan struct{})}), time.Now()
 		wasReady := a.config.CheckReady() == nil

@@ -1,11 +1,14 @@
 package auth
 
 // A shard accepts a write to any tenant ID without a fence, and the tenant that later got an unissued ID would inherit the data.
+// No tenant gets an ID with an issued sequence number and another key group rule, so no deletion would free its data.
 // A tenant's token holds an issued ID, so only the writes of an admin token need this check.
 
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,24 +21,53 @@ import (
 // appliedRootDelay is how long a lookup waits for the catalog's leader before it asks every replica.
 const appliedRootDelay = 500 * time.Millisecond
 
-// issuedTenants caches the catalog's last_tenant_id, which never decreases.
+// groupedIDsEnd is the first key after those with keyspace.GroupedIDPrefix.
+const groupedIDsEnd = "grouped0"
+
+// issuedTenants caches the catalog's last_tenant_id, which never decreases, and its permanent records of the IDs with a key group rule.
 type issuedTenants struct {
 	config *Config
-	// lastSequence <= last_tenant_id.
-	lastSequence atomic.Uint64
+	// lastRuleSequence <= lastSequence <= last_tenant_id, outside a lookup. A sequence number between the two passes with any rule:
+	// a cluster's restore records the rules after its writes, and a replica other than the leader may lack a record.
+	lastRuleSequence, lastSequence atomic.Uint64
+	// groupedIDs maps a sequence number to its ID, both uint64. It has every ID with a rule up to lastRuleSequence.
+	groupedIDs sync.Map
 	// lookups runs one lookup at a time, however many writes wait.
 	lookups singleflight.Group
 }
 
-func (t *issuedTenants) contains(tenantID uint64) bool {
+func (t *issuedTenants) containsSequence(tenantID uint64) bool {
 	return keyspace.TenantID(tenantID).Sequence() <= t.lastSequence.Load()
+}
+
+func (t *issuedTenants) contains(tenantID uint64) bool {
+	if !t.containsSequence(tenantID) {
+		return false
+	}
+	sequence := keyspace.TenantID(tenantID).Sequence()
+	if sequence > t.lastRuleSequence.Load() {
+		return true
+	}
+	if groupedID, hasRule := t.groupedIDs.Load(sequence); hasRule {
+		return groupedID == tenantID
+	}
+	return sequence == tenantID
+}
+
+// pollMissingRules reads the rules that a restore or an outage of the catalog has left unknown, until ctx is done.
+func (t *issuedTenants) pollMissingRules(ctx context.Context) {
+	for sleep(ctx, refreshInterval, nil) {
+		if t.lastRuleSequence.Load() < t.lastSequence.Load() {
+			_ = t.readCurrentIDs(ctx) // The next iteration repeats a failed read.
+		}
+	}
 }
 
 // checkID fails with CODE_TENANT_NOT_FOUND if tenantID had not been issued before the call, and with CODE_UNAVAILABLE if that is unknown.
 func (t *issuedTenants) checkID(ctx context.Context, tenantID uint64) error {
 	var err error
 	// The first lookup may have begun before the call.
-	for lookupCount := 0; lookupCount < 2 && err == nil && !t.contains(tenantID); lookupCount++ {
+	for lookupCount := 0; lookupCount < 2 && err == nil && !t.containsSequence(tenantID); lookupCount++ {
 		if err = ctx.Err(); err != nil {
 			break
 		}
@@ -62,7 +94,7 @@ func (t *issuedTenants) lookUpSequence() error {
 		return err
 	}
 	leaderResult := make(chan error, 1)
-	go func() { leaderResult <- t.readCurrentRoot() }()
+	go func() { leaderResult <- t.readCurrentIDs(context.Background()) }()
 	select {
 	case err = <-leaderResult:
 	case <-time.After(appliedRootDelay): // The read continues, so a slow leader's answer admits the write's next attempt.
@@ -74,8 +106,8 @@ func (t *issuedTenants) lookUpSequence() error {
 	return err
 }
 
-func (t *issuedTenants) readCurrentRoot() error {
-	ctx, cancel := context.WithTimeout(context.Background(), wire.DefaultTimeout)
+func (t *issuedTenants) readCurrentIDs(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, wire.DefaultTimeout)
 	defer cancel()
 	response := t.config.Send(ctx, &wire.Request{
 		Operation: wire.Operation_OPERATION_GET, TenantId: uint64(keyspace.CatalogTenant), Key: []byte(keyspace.CatalogRootKey), RequireQuorum: true,
@@ -83,7 +115,42 @@ func (t *issuedTenants) readCurrentRoot() error {
 	if response.Code != wire.Code_CODE_OK && response.Code != wire.Code_CODE_KEY_NOT_FOUND {
 		return response.Err()
 	}
-	return t.applyRoot(response.Value)
+	root := &wire.CatalogRoot{}
+	err := root.UnmarshalVT(response.Value)
+	if err != nil {
+		return err
+	}
+	if !root.IsRestoring() {
+		err = t.readRules(ctx, root.LastTenantId)
+	}
+	raiseSequence(&t.lastSequence, root.LastTenantId)
+	return err
+}
+
+// readRules raises lastRuleSequence to lastSequence, which a root without a restore in progress had before the call.
+func (t *issuedTenants) readRules(ctx context.Context, lastSequence uint64) error {
+	knownSequence := t.lastRuleSequence.Load()
+	if knownSequence >= lastSequence {
+		return nil
+	}
+	for start := binary.BigEndian.AppendUint64([]byte(keyspace.GroupedIDPrefix), knownSequence+1); len(start) > 0; {
+		page := t.config.Send(ctx, &wire.Request{
+			Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: start, EndKey: []byte(groupedIDsEnd), RequireQuorum: true,
+		})
+		if err := page.Err(); err != nil {
+			return err
+		}
+		for _, item := range page.Items {
+			tenant := &wire.Tenant{}
+			if err := tenant.UnmarshalVT(item.Value); err != nil {
+				return err
+			}
+			t.groupedIDs.Store(keyspace.TenantID(tenant.Id).Sequence(), tenant.Id)
+		}
+		start = page.ResumeKey
+	}
+	raiseSequence(&t.lastRuleSequence, lastSequence)
+	return nil
 }
 
 func (t *issuedTenants) readAppliedRoots() {
@@ -91,20 +158,17 @@ func (t *issuedTenants) readAppliedRoots() {
 	defer cancel()
 	for _, page := range t.config.ScanApplied(ctx, []byte(keyspace.CatalogRootKey), []byte(keyspace.CatalogRootKey+"\x00")) {
 		for _, item := range page.Items {
-			_ = t.applyRoot(item.Value) // The lookup has failed already.
+			if root := (&wire.CatalogRoot{}); root.UnmarshalVT(item.Value) == nil { // The lookup has failed already.
+				raiseSequence(&t.lastSequence, root.LastTenantId)
+			}
 		}
 	}
 }
 
-func (t *issuedTenants) applyRoot(encoded []byte) error {
-	root := &wire.CatalogRoot{}
-	if err := root.UnmarshalVT(encoded); err != nil {
-		return err
+func raiseSequence(sequence *atomic.Uint64, minimum uint64) {
+	for known := sequence.Load(); known < minimum; known = sequence.Load() {
+		sequence.CompareAndSwap(known, minimum)
 	}
-	for known := t.lastSequence.Load(); known < root.LastTenantId; known = t.lastSequence.Load() {
-		t.lastSequence.CompareAndSwap(known, root.LastTenantId)
-	}
-	return nil
 }
 
 // needsTenantCheck takes an authorized request.

@@ -13,23 +13,29 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// rootFixture is an admin token's stream, and a catalog that has only its root.
+var groupedTenantID = keyspace.MakeTenantID(2, keyspace.GroupRule{Delimiter: '/', Depth: 1})
+
+// rootFixture is an admin token's stream, and a catalog that has only its root and the record of groupedTenantID.
 type rootFixture struct {
 	principal                       *Principal
 	submit                          func([]*wire.Request, func(*wire.Response))
 	leaderSequence, appliedSequence atomic.Uint64
 	readCount                       atomic.Int64
+	isRestoring                     atomic.Bool
 }
 
 // runWithRoot runs test with a catalog whose leader's responses take responseDelay.
 func runWithRoot(t *testing.T, responseDelay time.Duration, test func(*testing.T, *rootFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &rootFixture{principal: newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_ADMIN)}
-		f.submit = NewAuthenticator(Config{
+		a := NewAuthenticator(Config{
 			CheckReady: func() error { return nil },
-			Send: func(ctx context.Context, _ *wire.Request) *wire.Response {
+			Send: func(ctx context.Context, request *wire.Request) *wire.Response {
+				if request.Operation == wire.Operation_OPERATION_SCAN {
+					return &wire.Response{Items: []*wire.Item{{Value: wire.Marshal(&wire.Tenant{Id: uint64(groupedTenantID)})}}}
+				}
 				f.readCount.Add(1)
-				root := wire.Marshal(&wire.CatalogRoot{LastTenantId: f.leaderSequence.Load()})
+				root := wire.Marshal(&wire.CatalogRoot{LastTenantId: f.leaderSequence.Load(), Restore: &wire.RestoreState{IsComplete: !f.isRestoring.Load()}})
 				if !sleep(ctx, responseDelay, nil) {
 					return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "no leader")
 				}
@@ -38,7 +44,9 @@ func runWithRoot(t *testing.T, responseDelay time.Duration, test func(*testing.T
 			ScanApplied: func(context.Context, []byte, []byte) []*wire.Response {
 				return []*wire.Response{{Items: []*wire.Item{{Value: wire.Marshal(&wire.CatalogRoot{LastTenantId: f.appliedSequence.Load()})}}}}
 			},
-		}).GuardStream(t.Context(), f.principal, func(_ []*wire.Request, respond func(*wire.Response)) { respond(&wire.Response{}) })
+		})
+		go a.issuedTenants.pollMissingRules(t.Context())
+		f.submit = a.GuardStream(t.Context(), f.principal, func(_ []*wire.Request, respond func(*wire.Response)) { respond(&wire.Response{}) })
 		defer time.Sleep(time.Minute) // The reads in progress end.
 		test(t, f)
 	})
@@ -58,6 +66,21 @@ func TestIssuedTenantIDsNeedOneCatalogRead(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_OK, <-f.startPut(keyspace.MakeTenantID(2, rule)))
 		require.EqualValues(t, 1, f.readCount.Load())
 		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, <-f.startPut(keyspace.MakeTenantID(3, rule)))
+	})
+}
+
+func TestGroupRulesAreCheckedAfterARestore(t *testing.T) {
+	runWithRoot(t, time.Millisecond, func(t *testing.T, f *rootFixture) {
+		f.leaderSequence.Store(2)
+		f.isRestoring.Store(true)
+		otherID := keyspace.MakeTenantID(1, groupedTenantID.GroupRule())
+		require.Equal(t, wire.Code_CODE_OK, <-f.startPut(otherID), "a restore writes to IDs without a record")
+		f.isRestoring.Store(false)
+		time.Sleep(2 * refreshInterval)
+		require.Equal(t, wire.Code_CODE_OK, <-f.startPut(1))
+		require.Equal(t, wire.Code_CODE_OK, <-f.startPut(groupedTenantID))
+		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, <-f.startPut(otherID))
+		require.Equal(t, wire.Code_CODE_TENANT_NOT_FOUND, <-f.startPut(2))
 	})
 }
 

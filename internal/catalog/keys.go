@@ -18,7 +18,6 @@ const (
 
 	namePrefix       = "name/"       // name: wire.Tenant, whose created_at is 0 in the version that created it
 	tenantPrefix     = "tenant/"     // ID: wire.Tenant with only the name
-	groupedPrefix    = "grouped/"    // sequence number of an ID that has a key group rule: wire.Tenant with only that ID
 	deletionPrefix   = "deletion/"   // ID: wire.DeletionRecord
 	snapshotPrefix   = "snapshot/"   // ID: wire.SnapshotRecord
 	resultPrefix     = "result/"     // resultKind and request ID: wire.ResultRecord
@@ -27,6 +26,8 @@ const (
 	addressPrefix    = "address/"    // address: wire.Node with only the ID of the last node to advertise it
 	checkpointPrefix = "checkpoint/" // node ID: wire.Checkpoint
 	shardPrefix      = "shard/"      // ID: wire.Descriptor
+
+	groupedPrefix = keyspace.GroupedIDPrefix // sequence number of an ID that has a key group rule: wire.Tenant with only that ID
 )
 
 // resultKind keeps the results of different operations apart, should they share a request ID.

@@ -21,7 +21,7 @@ func (c *Catalog) AddTenants(ctx context.Context, shards []*wire.RebuiltShard) e
 	if err != nil {
 		return err
 	}
-	if isRestoring(root) {
+	if root.IsRestoring() {
 		return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "the cluster's restore is incomplete: restore into a new cluster")
 	}
 	tenants, err := readRecords[wire.Tenant](ctx, c, tenantPrefix, at)

@@ -62,7 +62,7 @@ func (t *transaction) changeReservation(origin Origin, request *wire.TenantReser
 	}
 	tenant, key := &wire.Tenant{Id: reservation.TenantId, Name: request.Name}, makeIDKey(deletionPrefix, reservation.TenantId)
 	switch {
-	case isRestoring(t.root):
+	case t.root.IsRestoring():
 		return nil, errRestoring
 	case tenant.Name == "":
 		reservation.DueRunningNs = 0

@@ -29,7 +29,7 @@ func (c *Catalog) ReadInfo(ctx context.Context, at hlc.Timestamp) (*wire.Catalog
 	// Every transaction rewrites the root, with its running time in nanoseconds.
 	checksum := xxhash.Sum64(item.GetValue()) + item.GetTimestamp()
 	return &wire.CatalogInfo{
-		ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: isRestoring(root), Checksum: checksum, Restore: root.GetRestore(),
+		ClusterId: c.clusterID, LastTenantId: root.GetLastTenantId(), Restoring: root.IsRestoring(), Checksum: checksum, Restore: root.GetRestore(),
 	}, err
 }
 
@@ -94,7 +94,7 @@ func (t *transaction) applyRestoreStep(request *wire.RestoreRequest) error {
 
 // limitToRestore lowers a target of the safe point, so that shards recognize the repeated writes of an incomplete restore.
 func (t *transaction) limitToRestore(target hlc.Timestamp) hlc.Timestamp {
-	if startedAt := t.root.Restore.GetStartedAt(); startedAt != 0 && isRestoring(t.root) {
+	if startedAt := t.root.Restore.GetStartedAt(); startedAt != 0 && t.root.IsRestoring() {
 		return min(target, hlc.Timestamp(startedAt))
 	}
 	return target
@@ -108,7 +108,7 @@ func (c *Catalog) checkAfterRestore(ctx context.Context, at hlc.Timestamp) error
 	}
 	root, _, err := c.readRoot(ctx, at)
 	// No restore begins once the cluster has had a tenant or a restore.
-	if err != nil || (!isRestoring(root) && (root.GetLastTenantId() != 0 || root.GetRestore() != nil)) {
+	if err != nil || (!root.IsRestoring() && (root.GetLastTenantId() != 0 || root.GetRestore() != nil)) {
 		return err
 	}
 	if root, _, err = c.readRoot(ctx, 0); root.GetRestore() == nil {
@@ -126,10 +126,6 @@ func (c *Catalog) readRoot(ctx context.Context, at hlc.Timestamp) (*wire.Catalog
 	}
 	root, err := decodeItem[wire.CatalogRoot](item)
 	return root, item, err
-}
-
-func isRestoring(root *wire.CatalogRoot) bool {
-	return root.GetRestore() != nil && !root.Restore.IsComplete
 }
 
 var errRestoring = wire.Errorf(wire.Code_CODE_CONDITION_FAILED,

@@ -37,7 +37,7 @@ func (c *Catalog) ChangeSettings(ctx context.Context, origin Origin, request *wi
 	resultKey := makeResultKey(resultChangeSettings, origin.Request)
 	_, err := c.submit(ctx, origin.After, func(t *transaction) (err error) {
 		// A restore command that was paused must not undo what the operator has set since another one completed the run.
-		if t.getItem(resultKey) != nil || (request.IsFromRestore && !isRestoring(t.root)) {
+		if t.getItem(resultKey) != nil || (request.IsFromRestore && !t.root.IsRestoring()) {
 			return nil
 		}
 		switch change := request.Change.(type) {

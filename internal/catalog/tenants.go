@@ -28,7 +28,7 @@ func (c *Catalog) CreateGroupedTenant(ctx context.Context, origin Origin, name, 
 		if result, resultVersion = getRecord[wire.ResultRecord](t, resultKey); result != nil {
 			return nil
 		}
-		if isRestoring(t.root) {
+		if t.root.IsRestoring() {
 			return errRestoring
 		}
 		// A refusal is stored too: a delayed attempt must not create the tenant once the name is free.

@@ -123,6 +123,10 @@ func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
 // CatalogRootKey is the key of CatalogTenant that holds the wire.CatalogRoot.
 const CatalogRootKey = "root"
 
+// GroupedIDPrefix starts the keys of CatalogTenant that record each issued ID with a GroupRule. A key continues
+// with the ID's sequence number in 8 big-endian bytes.
+const GroupedIDPrefix = "grouped/"
+
 // TokenLogPrefix starts the keys of CatalogTenant that hold the log of access tokens. The key of
 // entry N continues with N in 8 big-endian bytes, from 1 without a gap.
 const TokenLogPrefix = "access-token/"

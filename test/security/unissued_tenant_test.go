@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftproof/driftproof/client"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 )
 
@@ -32,5 +31,15 @@ func TestAdminCannotWriteToATenantIDWithAnotherGroupRule(t *testing.T) {
 	unissued := f.createTenant("first")
 	unissued.ID = keyspace.MakeTenantID(uint64(unissued.ID), keyspace.GroupRule{Delimiter: '/', Depth: 1})
 	_, err := f.admin.OpenTenant(unissued).Put(f.ctx, []byte("k"), []byte("value"))
-	require.ErrorIs(knownissue.ExpectFailure(t), err, client.ErrTenantNotFound)
+	require.ErrorIs(t, err, client.ErrTenantNotFound)
+
+	grouped, err := f.admin.CreateGroupedTenant(f.ctx, "grouped", "/", 1)
+	require.NoError(t, err)
+	for _, rule := range []keyspace.GroupRule{{}, {Delimiter: '/', Depth: 2}, {Delimiter: ':', Depth: 1}} {
+		unissued.ID = keyspace.MakeTenantID(grouped.Info().ID.Sequence(), rule)
+		_, err = f.admin.OpenTenant(unissued).Put(f.ctx, []byte("k"), []byte("value"))
+		require.ErrorIs(t, err, client.ErrTenantNotFound, rule)
+	}
+	_, err = grouped.Put(f.ctx, []byte("k"), []byte("value"))
+	require.NoError(t, err)
 }
