@@ -13,7 +13,13 @@ Both kinds of restore raise `last_tenant_id` before they write, so they pass. If
 
 **Cost.** One catalog read for an `admin` token's first write to a newer tenant on each node. Without the catalog's majority that write takes up to a second, and without any of its replicas it fails, as it does over HTTP.
 
-**Left.** An ID with an issued sequence number and another key group rule passes. No tenant ever gets that ID, so the data is only space that no deletion frees.
-Refusing it needs the rule of every tenant on every node, and a cluster's restore records the rules only after its writes. `TestAdminCannotWriteToATenantIDWithAnotherGroupRule` is expected to fail.
+**Another key group rule.** An ID with an issued sequence number and another rule passed that check. No tenant ever gets such an ID, so no deletion freed its data.
+The catalog already keeps a permanent record of each ID with a rule, for rebuilds. A lookup now also scans the new records, and the guard compares the whole ID.
+That costs one more catalog read in a lookup, and a map entry for each such ID on the nodes that an `admin` token writes through.
+`TestAdminCannotWriteToATenantIDWithAnotherGroupRule` fails without it.
+
+**Left.** A cluster's restore records the rules only after its writes, and a replica other than the leader may lack a record. In both cases the new sequence numbers pass with any rule,
+and the node asks the leader again every second. Refusing them would fail the restores of released CLIs, and valid writes during an outage of the catalog.
+`TestGroupRulesAreCheckedAfterARestore` and `TestAdminTokenRestoresATenantWithAGroupRule` cover the restore.
 
 A node certificate and the callers of an unsecured node are not checked. They may also write the catalog.

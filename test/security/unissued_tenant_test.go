@@ -43,3 +43,22 @@ func TestAdminCannotWriteToATenantIDWithAnotherGroupRule(t *testing.T) {
 	_, err = grouped.Put(f.ctx, []byte("k"), []byte("value"))
 	require.NoError(t, err)
 }
+
+func TestAdminTokenRestoresATenantWithAGroupRule(t *testing.T) {
+	t.Parallel()
+	source, directory := startFixture(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	tenant, err := source.admin.CreateGroupedTenant(source.ctx, "grouped", "/", 1)
+	require.NoError(t, err)
+	_, err = tenant.Put(source.ctx, []byte("g/k"), []byte("stored"))
+	require.NoError(t, err)
+	reader, _ := source.createToken(client.RoleReadAll, "")
+	source.runCommand(reader.Token, "backup", directory)
+
+	target := startFixture(t, localcluster.Config{NodeCount: 1})
+	administrator, _ := target.createToken(client.RoleAdmin, "")
+	target.runCommand(administrator.Token, "restore", directory)
+	target.runCommand(administrator.Token, "restore", directory, "--tenant", "grouped", "--as", "copy")
+	for _, name := range []string{"grouped", "copy"} {
+		require.Contains(t, target.runCommand(administrator.Token, "get", "--tenant", name, "g/k"), "stored")
+	}
+}
