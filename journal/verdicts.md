@@ -30,7 +30,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | It accepts one with a line missing and another added | [Fixed](bug-import-of-replaced-line.md) | `TestReplacedRecordIsRefused` |
 | | It accepts a cut file without markers | [Impossible](bug-import-of-replaced-line.md) | Its bytes are those of a complete, shorter file |
 | 8 | A repeat with another condition reports success | [Fixed](bug-repeat-with-another-condition.md) | `TestRepeatSucceedsOnlyIfItsConditionHeld` |
-| | A repeat by name writes to a re-created tenant | [Open](bug-repeat-after-deletion.md) | Without `tenant_id`, it has the bytes of the new tenant's first write. With it, the repeat is fixed. Marked: `TestRepeatByNameDoesNotWriteToARecreatedTenant` |
+| | A repeat by name writes to a re-created tenant | [Open](bug-repeat-after-deletion.md) | No fix is possible: without `tenant_id`, it has the bytes of the new tenant's first write. With it, the repeat is fixed. Marked: `TestRepeatByNameDoesNotWriteToARecreatedTenant` |
 | | gRPC stores an unset value as empty | [Fixed](bug-grpc-unset-value.md) | `TestGRPC`, case `bad_input` |
 | 9 | A current read is stale if the monotonic clock freezes | [Fixed](bug-stale-read-after-frozen-clock.md) | `TestLeaderWithAFrozenClockServesNoStaleReadByDefault`. A caller can still ask for `consistency=lease` |
 | 10 | A deposed controller gives an outdated status and shard list | [Fixed](bug-deposed-controller-status.md) | `TestDeposedControllerGivesNoStatusOrShardList` |
@@ -92,7 +92,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 40 | `Idempotency-Key` is ignored when a tenant or a snapshot is created | [Fixed](bug-ignored-input.md) | `TestIdempotencyKeyIsRefusedWhereItHasNoEffect` |
 | 41 | The Node.js example [drops a misspelled condition](bug-nodejs-dropped-condition.md), and reads no timestamp from an error | [Fixed](bug-refusal-without-timestamp.md) | `TestNodeJSSessionCarriesTimestamp` |
 | 42 | An `admin` token can put to a tenant ID that a later tenant gets | [Fixed](bug-unissued-tenant-id.md) | `TestAdminCannotWriteToAnUnissuedTenantID` |
-| | It can put to an issued ID with another key group rule, which no tenant gets | [Open](bug-unissued-tenant-id.md) | It only takes space. Marked: `TestAdminCannotWriteToATenantIDWithAnotherGroupRule` |
+| | It can put to an issued ID with another key group rule, which no tenant gets | [Fixed](bug-unissued-tenant-id.md) | Except during a cluster's restore, and for an ID that a node learns without the catalog's leader. `TestAdminCannotWriteToATenantIDWithAnotherGroupRule` |
 | | An `admin` token can shrink a shard below three voters | [Fixed](bug-admin-shard-operations.md) | `TestEveryEndpointWithEveryCredential`, `TestWireProtocolIsClassified` |
 | | A relayed frame of 64 MiB closes the stream between two nodes | [Fixed](bug-oversized-relay.md) | `TestOversizedRequestClosesNoStream` |
 | 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
