@@ -15,7 +15,16 @@ or less, which refuses or delays a tenant under its limit in the first.
 - While the catalog is unavailable, nodes need a fixed split of the limit. Otherwise a limited tenant's requests depend on the catalog, which they do not today.
 - New messages, gated on a cluster version.
 
-A fixed 1/N for an idle node needs no message, but refuses a tenant with one hot shard for about a second after each start of load or failover.
-It also exceeds the limit while an active node holds the whole of it. Neither design was built.
+**Attempt.** A node took its demand and 1/N of the unused rate, where N is the smaller of the tenant's shard count and the node count. That needs no message.
+In the simulator, with a limit of 50 and three leaders:
 
-**Test.** `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` is expected to fail.
+| Load | Today | With 1/N |
+| --- | --- | --- |
+| A flood on three nodes: puts in the first second, three seeds. The bound is 100 | 252 to 263 | 115 to 116 |
+| 40 puts to one shard every 5 s, a sixth of the limit: puts admitted of 200 | 200 | 85 |
+
+The first node to report sees no other demand, which probably explains the remaining excess. The refusals are inherent: without a message, a bound of twice the rate
+leaves an idle node 2/N of it, and they recur with every burst. Refusing a tenant far below its limit is worse than one second of excess, which load control bounds, so the change was not kept.
+The leases were not built.
+
+**Tests.** `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` is expected to fail. A fix must also pass `TestRateLimitAdmitsBurstsBelowItOnOneNode`.
