@@ -102,7 +102,9 @@ func TestGroupLimitCountsPendingPutsToAnUnmeasuredGroup(t *testing.T) {
 				codeCounts[wire.CodeOf(err)]++
 			})
 		}
-		c.WaitUntil("the puts have returned", func() bool { return codeCounts[wire.Code_CODE_OK]+codeCounts[wire.Code_CODE_LIMIT_EXCEEDED] == putCount })
+		c.WaitUntil("the puts have returned", func() bool {
+			return codeCounts[wire.Code_CODE_OK]+codeCounts[wire.Code_CODE_LIMIT_EXCEEDED] == putCount
+		})
 		require.Equal(c, freeCount, codeCounts[wire.Code_CODE_OK], "puts that passed")
 		_, err = client.session.DeleteTenant(ctx, info.Name, info.ID)
 		require.NoError(c, err)
