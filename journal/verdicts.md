@@ -72,8 +72,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | So do the results of a token's loop of snapshots | [Fixed](bug-snapshot-result-growth.md) | `TestTokenLoopOfSnapshotsStoresBoundedResults` |
 | 30 | A token detects an earlier tenant of its name | [Fixed](bug-token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
 | 31 | A failed write of the manifest panics | [Fixed](bug-disk-error-panics.md) | `TestAbortPrecedesPebblesPanic` |
-| 32 | Nodes together exceed a rate limit when load starts | [Open](bug-rate-limit-overshoot.md) | Two designs, neither built. Marked: `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` |
-| | A key group exceeds its size limit | [Open](bug-key-group-overshoot.md) | Two designs, neither built. Marked: `TestKeyGroupStaysWithinItsSizeLimit` |
+| 32 | Nodes together exceed a rate limit when load starts | [Open](bug-rate-limit-overshoot.md) | Smaller shares for idle nodes refused a tenant at a sixth of its limit. Leased shares were not built. Marked: `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` |
+| | A key group exceeds its size limit | [Fixed](bug-key-group-overshoot.md) | The leader knows the size before each put. `TestKeyGroupStaysWithinItsSizeLimit` |
 | 33 | Two concurrent `declare-lost` commands both succeed | [Fixed](bug-concurrent-declarations.md) | `TestDeclarationDoesNotCountTheNodeOfAReservedOne`, `TestReservationSurvivesARestart`. Neither has an asymmetric partition |
 | | A retired node receives a replica of a shard with three | [Fixed](bug-retired-node-received-replicas.md) | `TestLeavingNodeReceivesNoReplica`, on nine nodes |
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
