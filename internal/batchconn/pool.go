@@ -39,6 +39,16 @@ type SubmitFunction = func(requests []*wire.Request, respond func(*wire.Response
 type connectionKey struct {
 	address string
 	isLarge bool
+	// isSeparate is set by WithSeparateConnection.
+	isSeparate bool
+}
+
+type separateConnectionKey struct{}
+
+// WithSeparateConnection gives the calls under the returned context a connection that they share only with each other.
+// A stream's responses arrive in order, so on a slow link they would otherwise wait behind the caller's large ones.
+func WithSeparateConnection(ctx context.Context) context.Context {
+	return context.WithValue(ctx, separateConnectionKey{}, true)
 }
 
 // Pool is a router.Caller with one connection for each connectionKey. It is safe for concurrent use.
@@ -72,7 +82,7 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		return wire.Refusef(wire.Code_CODE_TOO_LARGE,
 			"the request has %d bytes and %d steps; the limits are %d and %d", size, len(request.Steps), maxSentBytes, maxSentSteps), nil
 	}
-	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2}
+	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2, isSeparate: ctx.Value(separateConnectionKey{}) != nil}
 	target := (*p.connections.Load())[key]
 	if target == nil {
 		if target = p.addConnection(key); target == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/router"
 )
 
@@ -45,8 +46,9 @@ func (j Job) callWithBackoff(ctx context.Context, maxDelay time.Duration, reques
 	return j.repeatWhileOverloaded(ctx, maxDelay, func() error { return j.callWithTimeout(ctx, request) })
 }
 
+// callWithTimeout keeps request off the connections of the pages, where a renewal could wait until its snapshot has expired.
 func (j Job) callWithTimeout(ctx context.Context, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	ctx, cancel := context.WithTimeout(batchconn.WithSeparateConnection(ctx), j.Timeout)
 	defer cancel()
 	return request(ctx)
 }

@@ -80,9 +80,9 @@ func (j Job) CreateSnapshot(ctx context.Context, scope SnapshotScope, at client.
 
 // ReleaseSnapshot deletes a snapshot, even if ctx has ended. A failure is only a warning, because snapshots expire.
 func (j Job) ReleaseSnapshot(ctx context.Context, scope SnapshotScope, id uint64) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	if err := scope.DeleteSnapshot(ctx, id); err != nil && !errors.Is(err, client.ErrSnapshotNotFound) {
+	j.Timeout = releaseTimeout
+	err := j.callWithTimeout(context.WithoutCancel(ctx), func(ctx context.Context) error { return scope.DeleteSnapshot(ctx, id) })
+	if err != nil && !errors.Is(err, client.ErrSnapshotNotFound) {
 		j.Progress.Printf("warning: snapshot %d was not deleted, and stays until it expires: %v", id, err)
 	}
 }

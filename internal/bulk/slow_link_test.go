@@ -19,7 +19,6 @@ import (
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -230,7 +229,7 @@ func TestRenewalPassesFullPagesThatFollowEmptyOnes(t *testing.T) {
 		var reads errgroup.Group
 		reads.Go(func() error { return f.readConcurrentPages(t.Context()) })
 		time.Sleep(time.Second)
-		require.NoError(knownissue.ExpectFailure(t), f.simulateRenewal(t.Context()))
+		require.NoError(t, f.simulateRenewal(t.Context()))
 		require.NoError(t, reads.Wait())
 	})
 }
