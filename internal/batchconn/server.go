@@ -87,6 +87,7 @@ func (s *serverStream) submitFrame(frame []byte, grant membudget.Grant, submit S
 
 // streamWriter is the sending side of a framing.Stream.
 type streamWriter interface {
+	membudget.Connection
 	ScheduleWrite()
 	WriteNow()
 	Close()

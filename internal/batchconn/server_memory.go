@@ -51,7 +51,7 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant
 			s.sendResponse(wire.ErrorResponse(err).WithID(id))
 			return nil, grant, stream.DiscardFrame(size)
 		}
-		defer s.budget.WatchRequest(grant, int64(size), stream.Close)()
+		defer s.budget.WatchRequest(grant, int64(size), stream, stream.Close)()
 	}
 	if frame, err = stream.ReadFrame(nil); err != nil {
 		grant.Release()
@@ -141,8 +141,21 @@ func (s *serverStream) watchWrite(byteCount int) {
 		s.stopWatch = nil
 	}
 	if s.holderCount > 0 || s.writing != (heldMemory{}) {
-		s.stopWatch = s.budget.WatchTransfer(int64(byteCount), s.writer.Close)
+		s.stopWatch = s.budget.WatchDownload(membudget.Download{
+			ByteCount: int64(byteCount), GetHeldBytes: s.countHeldBytes, Connection: s.writer, Abort: s.writer.Close,
+		})
 	}
+}
+
+// countHeldBytes returns the memory of the unsent responses.
+func (s *serverStream) countHeldBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	memory := s.writing
+	for _, queued := range s.queue {
+		memory.add(queued.memory)
+	}
+	return memory.smallBytes + memory.largeBytes
 }
 
 // releaseMemory drops the unsent responses of a stream that has ended, and all later ones.

@@ -24,6 +24,8 @@ type Connection struct {
 	class atomic.Int32
 	// usedAt is when bytes last arrived or a request ended, or 0 before the first byte.
 	usedAt atomic.Int64
+	// receivedBytes is the sum of the counts that Read has returned.
+	receivedBytes atomic.Int64
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int32
 	// isAwaitingTurn is set during AwaitHandshake.
@@ -131,9 +133,27 @@ func (c *Connection) RecordUse() {
 func (c *Connection) Read(buffer []byte) (int, error) {
 	count, err := c.TCPConn.Read(buffer)
 	if count > 0 {
+		c.receivedBytes.Add(int64(count))
 		c.RecordUse()
 	}
 	return count, err
+}
+
+// GetReceivedBytes returns how many bytes Read has returned, or 0 on a nil connection.
+func (c *Connection) GetReceivedBytes() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.receivedBytes.Load()
+}
+
+// IsClosed reports whether the socket has been closed. It is false on a nil connection.
+func (c *Connection) IsClosed() bool {
+	if c == nil {
+		return false
+	}
+	descriptor, err := c.SyscallConn()
+	return err != nil || descriptor.Control(func(uintptr) {}) != nil
 }
 
 // Close also releases the connection's part of the limit.

@@ -74,7 +74,8 @@ type bufferedSocket struct {
 	descriptor syscall.RawConn
 	onReceive  func()
 	// readSequence rises before and after each Read, so it is odd while one waits.
-	readSequence atomic.Uint64
+	readSequence  atomic.Uint64
+	receivedBytes atomic.Int64
 
 	mutex   sync.Mutex
 	backlog []byte
@@ -86,6 +87,7 @@ func (s *bufferedSocket) Read(buffer []byte) (int, error) {
 	s.readSequence.Add(1)
 	count, err := s.Socket.Read(buffer)
 	s.readSequence.Add(1)
+	s.receivedBytes.Add(int64(count))
 	if count > 0 && s.onReceive != nil {
 		s.onReceive()
 	}

@@ -69,6 +69,12 @@ func (s *Stream) Context() context.Context { return s.ctx }
 // GetServerRevision returns the revision that the server accepted a dialed stream with.
 func (s *Stream) GetServerRevision() byte { return s.serverRevision }
 
+// GetReceivedBytes returns how many bytes have been read from the socket.
+func (s *Stream) GetReceivedBytes() int64 { return s.socket.receivedBytes.Load() }
+
+// IsClosed reports whether Context is done.
+func (s *Stream) IsClosed() bool { return s.ctx.Err() != nil }
+
 // ObserveReads makes the reading goroutine call onReceive whenever bytes arrive. It must precede the first read of a frame.
 func (s *Stream) ObserveReads(onReceive func()) {
 	previous := s.socket.onReceive

@@ -36,32 +36,48 @@ type Budget struct {
 	large       *semaphore.Weighted
 	smallBytes  atomic.Int64
 	workerCount atomic.Int64
-	// largeWaits has the waits for large, and shareWaits those for a tenant's share, which abort no transfer.
-	largeWaits, shareWaits waitCounter
+	// excessBytes is what large has above capacity after the exemptions of downloads have ended. Release withholds it.
+	excessBytes atomic.Int64
+	// queuedCount and dequeuedCount count the waits in the queue of large, which alone abort transfers. waitCount counts all that have ended.
+	queuedCount              atomic.Int64
+	dequeuedCount, waitCount atomic.Uint64
 
 	mutex sync.Mutex
 	// shares has the tenants with a large request in progress or waiting.
-	shares    map[any]*tenantShare
-	exemption exemption
+	shares map[any]*tenantShare
+	// waiters has the current waits for large bytes, and those that have failed within failedWaitDuration.
+	waiters map[*waiter]struct{}
+	// slowTenants has the time when each tenant's request above maxExemptBytes was last slow or deferred.
+	slowTenants map[any]time.Time
+	// exemptUpload stays exempt until its release or replacement. It may be nil.
+	exemptUpload        *watchedUpload
+	exemptDownloadBytes int64
 }
 
-type waitCounter struct {
-	activeCount atomic.Int64
-	endedCount  atomic.Uint64
+// Connection carries transfers. It is comparable, and safe for concurrent use.
+type Connection interface {
+	// GetReceivedBytes never decreases.
+	GetReceivedBytes() int64
+	IsClosed() bool
 }
 
 // New returns a budget of capacity large bytes, and as many small ones.
 func New(capacity int64) *Budget {
-	return &Budget{capacity: capacity, large: semaphore.NewWeighted(capacity), shares: map[any]*tenantShare{}}
+	// The semaphore has room for the exempt downloads, whose bytes are released twice.
+	growthBytes := capacity/exemptDownloadDivisor + maxExemptBytes
+	large := semaphore.NewWeighted(capacity + growthBytes)
+	large.TryAcquire(growthBytes)
+	return &Budget{
+		capacity: capacity, large: large,
+		shares: map[any]*tenantShare{}, waiters: map[*waiter]struct{}{}, slowTenants: map[any]time.Time{},
+	}
 }
 
 // GetCapacity returns the most that one call of Acquire can get.
 func (b *Budget) GetCapacity() int64 { return b.capacity }
 
 // GetWaitCount returns how often Acquire and AdmitRequest have had to wait.
-func (b *Budget) GetWaitCount() uint64 {
-	return b.largeWaits.endedCount.Load() + b.shareWaits.endedCount.Load()
-}
+func (b *Budget) GetWaitCount() uint64 { return b.waitCount.Load() }
 
 // TryAcquireSmall reports whether it has taken byteCount small bytes.
 func (b *Budget) TryAcquireSmall(byteCount int64) bool {
@@ -84,32 +100,13 @@ func (b *Budget) TryAcquire(byteCount int64) bool { return b.large.TryAcquire(by
 
 // Acquire takes byteCount large bytes, or fails with CODE_OVERLOADED after timeout or when ctx is done. The caller holds none.
 func (b *Budget) Acquire(ctx context.Context, byteCount int64, timeout time.Duration) error {
-	if b.TryAcquire(byteCount) {
-		return nil
-	}
-	b.recordWait(byteCount)
-	return b.acquireFrom(ctx, b.large, &b.largeWaits, byteCount, timeout)
-}
-
-func (b *Budget) acquireFrom(ctx context.Context, source *semaphore.Weighted, waits *waitCounter, byteCount int64, timeout time.Duration) error {
-	if source.TryAcquire(byteCount) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	waits.activeCount.Add(1)
-	defer waits.activeCount.Add(-1)
-	defer waits.endedCount.Add(1)
-	if source.Acquire(ctx, byteCount) != nil {
-		return b.DescribeShortage(byteCount)
-	}
-	return nil
+	return b.acquireLarge(ctx, nil, byteCount, timeout)
 }
 
 // Release returns large bytes.
 func (b *Budget) Release(byteCount int64) {
 	if byteCount > 0 {
-		b.large.Release(byteCount)
+		b.large.Release(b.reduceExcess(byteCount))
 	}
 }
 
@@ -119,20 +116,15 @@ func (b *Budget) DescribeShortage(byteCount int64) error {
 		"no memory for %d more bytes; this node's --memory limits such requests and responses in progress to %d", byteCount, b.capacity)
 }
 
-// WatchTransfer calls abort, on another goroutine, if a transfer of byteCount bytes is too slow while others wait for memory.
-// The caller calls stop when the transfer has ended.
-func (b *Budget) WatchTransfer(byteCount int64, abort func()) (stop func()) {
-	return b.watchUnlessExempt(byteCount, abort, func() bool { return false })
-}
-
+// watchUnlessExempt calls abort, on another goroutine, if a transfer of byteCount bytes is too slow while others wait for memory.
 func (b *Budget) watchUnlessExempt(byteCount int64, abort func(), tryExempt func() bool) (stop func()) {
 	var isStopped atomic.Bool
-	waitCount := b.largeWaits.endedCount.Load()
+	dequeuedCount := b.dequeuedCount.Load()
 	var checkWaiters func()
 	checkWaiters = func() {
 		switch {
 		case isStopped.Load():
-		case (b.largeWaits.activeCount.Load() > 0 || b.largeWaits.endedCount.Load() != waitCount) && !tryExempt():
+		case (b.queuedCount.Load() > 0 || b.dequeuedCount.Load() != dequeuedCount) && !tryExempt():
 			abort()
 		default:
 			time.AfterFunc(stallTimeout, checkWaiters)

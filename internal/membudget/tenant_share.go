@@ -2,6 +2,7 @@ package membudget
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,11 +29,14 @@ type Grant struct {
 	hold      *shareHold
 }
 
-// shareHold is one request's part of a tenantShare. heldBytes is 0 or byteCount. Budget.mutex guards it and isReleased.
+// shareHold is one request's part of a tenantShare. heldBytes is 0 or byteCount. Budget.mutex guards it and the fields after it.
 type shareHold struct {
+	tenant               any
 	share                *tenantShare
 	byteCount, heldBytes int64
-	isReleased           bool
+	// returnedBytes is what an exemption has returned to the budget.
+	returnedBytes int64
+	isReleased    bool
 }
 
 func (h *shareHold) releaseBytes() {
@@ -53,13 +57,16 @@ func (b *Budget) AdmitRequest(ctx context.Context, tenant any, byteCount int64, 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	heldBytes := min(requestWeight*byteCount, b.capacity)
-	hold := &shareHold{share: b.joinShare(tenant), byteCount: min(heldBytes, b.getShareCapacity())}
-	if err := b.acquireFrom(ctx, hold.share.bytes, &b.shareWaits, hold.byteCount, timeout); err != nil {
-		b.leaveShare(tenant, hold)
-		return Grant{}, err
+	hold := &shareHold{tenant: tenant, share: b.joinShare(tenant), byteCount: min(heldBytes, b.getShareCapacity())}
+	if !hold.share.bytes.TryAcquire(hold.byteCount) {
+		defer b.waitCount.Add(1)
+		if hold.share.bytes.Acquire(ctx, hold.byteCount) != nil {
+			b.leaveShare(tenant, hold)
+			return Grant{}, b.DescribeShortage(hold.byteCount)
+		}
 	}
 	hold.heldBytes = hold.byteCount
-	if err := b.Acquire(ctx, heldBytes, timeout); err != nil {
+	if err := b.acquireLarge(ctx, tenant, heldBytes, timeout); err != nil {
 		b.leaveShare(tenant, hold)
 		return Grant{}, err
 	}
@@ -70,16 +77,19 @@ func (b *Budget) AdmitRequest(ctx context.Context, tenant any, byteCount int64, 
 	}}, nil
 }
 
-// WatchRequest is WatchTransfer for the request that AdmitRequest returned grant for. After stallTimeout the transfer stops counting
+// WatchRequest is WatchDownload for the request that AdmitRequest returned grant for. After stallTimeout the transfer stops counting
 // toward its tenant, whose other requests would otherwise wait for it. Unless it is exempt, it still yields to any waiter for the budget.
 // stop makes the request count again if the share has room.
-func (b *Budget) WatchRequest(grant Grant, byteCount int64, abort func()) (stop func()) {
-	hold, isStopped, startedAt := grant.hold, false, time.Now()
-	stopWatch := b.watchUnlessExempt(byteCount, abort, func() bool { return time.Since(startedAt) < maxExemptDuration && b.tryExempt(grant) })
+func (b *Budget) WatchRequest(grant Grant, byteCount int64, connection Connection, abort func()) (stop func()) {
+	hold, upload := grant.hold, &watchedUpload{grant: grant, connection: connection, abort: sync.OnceFunc(abort), startedAt: time.Now()}
+	upload.sampleOffset()
+	upload.endOffset = upload.sampledOffset + byteCount
+	stopWatch := b.watchUnlessExempt(byteCount, upload.abort, func() bool { return b.tryExemptUpload(upload) })
 	timer := time.AfterFunc(stallTimeout, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if !isStopped {
+		if !upload.isStopped {
+			upload.sampleOffset() // The first bytes came from the socket's buffer.
 			hold.releaseBytes()
 		}
 	})
@@ -88,7 +98,10 @@ func (b *Budget) WatchRequest(grant Grant, byteCount int64, abort func()) (stop 
 		timer.Stop()
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		isStopped = true
+		upload.isStopped = true
+		if upload.getKeptBytes() > 0 && !upload.isSlow {
+			delete(b.slowTenants, hold.tenant)
+		}
 		if hold.heldBytes == 0 && !hold.isReleased && hold.share.bytes.TryAcquire(hold.byteCount) {
 			hold.heldBytes = hold.byteCount
 		}

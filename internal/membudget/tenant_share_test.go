@@ -26,7 +26,7 @@ func startUpload(t *testing.T, budget *Budget, tenant string) *upload {
 	grant, err := budget.AdmitRequest(t.Context(), tenant, testRequestBytes, testTimeout)
 	require.NoError(t, err)
 	started := &upload{grant: grant}
-	started.stop = budget.WatchRequest(grant, testRequestBytes, func() { started.isAborted.Store(true) })
+	started.stop = budget.WatchRequest(grant, testRequestBytes, &fakeConnection{}, func() { started.isAborted.Store(true) })
 	t.Cleanup(started.stop)
 	return started
 }

@@ -68,7 +68,7 @@ func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, 
 		return nil, err
 	}
 	r.requestGrant, r.largeBytes, r.usedBytes, r.hasLargeRequest = grant, grant.ByteCount, byteCount, true
-	defer r.budget.WatchRequest(grant, byteCount, abort)()
+	defer r.budget.WatchRequest(grant, byteCount, r.connection, abort)()
 	return read()
 }
 
@@ -89,8 +89,11 @@ func (r *reservation) awaitRefusedBytes(ctx context.Context) bool {
 	return true
 }
 
-func (r *reservation) watchTransfer(byteCount int64) (stop func()) {
-	return r.budget.WatchTransfer(byteCount, r.connection.Abort)
+func (r *reservation) watchDownload(byteCount int64, abort func()) (stop func()) {
+	heldBytes := max(r.largeBytes, r.usedBytes)
+	return r.budget.WatchDownload(membudget.Download{
+		ByteCount: byteCount, GetHeldBytes: func() int64 { return heldBytes }, Connection: r.connection, Abort: abort,
+	})
 }
 
 // release may be called again.

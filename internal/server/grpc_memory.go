@@ -233,7 +233,7 @@ func encodeLargeResponse(message generatedMessage, size int, memory *reservation
 		memory.connection.Abort()
 		memory.release()
 	}
-	stopWatch := memory.budget.WatchTransfer(int64(size), abort)
+	stopWatch := memory.watchDownload(int64(size), abort)
 	timer := time.AfterFunc(transferTimeout, func() {
 		stopWatch()
 		abort()

@@ -130,7 +130,7 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		}
 		if memory.largeBytes > 0 {
 			result.isStreamed = result.document != nil && memory.usedBytes > maxBufferedBytes && !memory.hasLargeRequest
-			defer memory.watchTransfer(memory.usedBytes)()
+			defer memory.watchDownload(memory.usedBytes, connection.Abort)()
 		}
 	}
 	if result.status >= http.StatusBadRequest && hasLargeBody(request) {
