@@ -35,5 +35,10 @@ An independent model that tested the fix found both.
 
 **Cost.** If a node answers only pings, the failure is reported a round trip and about 100 ms later.
 
-**Open.** Small pages still open the window, so a renewal can time out behind the first full pages, as one did in that backup. Marked: `TestRenewalPassesFullPagesThatFollowEmptyOnes`.
+## Renewals
+
+Small pages still open the window. A stream's responses arrive in order, so a renewal timed out behind the first full pages.
+The requests of a job that are neither pages nor writes now use a connection of their own, which costs one more to each node that they reach.
+In a backup from one node at 45 KiB/s, the first snapshot was still not renewed after 330 s. With the fix, the last 210 s of the output, which were kept, had no warning.
+`TestRenewalPassesFullPagesThatFollowEmptyOnes` fails without it.
 Growing the window by the bytes received was rejected by reasoning: incremental backups and small tenants would be read one page at a time.

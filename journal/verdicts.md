@@ -62,7 +62,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
 | | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) for up to 64 callers for each core, open beyond | `TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner`. Marked: `TestHandshakesOfALargeFleetAreLimited` |
 | | One tenant's excess handshakes keep peers and other tenants out | [Fixed](bug-tenant-handshakes-block-peers.md) | `TestLargeFleetDelaysNoPeerOrOtherTenant` |
-| | Slow downloads above the memory budget abort each other | [Open](bug-slow-downloads-abort-each-other.md) | Not attempted. Marked: `TestSlowDownloadsAboveTheBudgetComplete` |
+| | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
+| | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
+| | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
@@ -99,7 +101,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | `cluster shards` names a dead node as a leader | [Fixed](bug-dead-leader-in-shard-list.md) | `TestListOfShardsNamesNoDeadLeader` |
 | | A node's report and its inventory exceed 64 MiB | [Fixed](bug-large-directory.md#reports-and-inventories) | `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` |
 | | So do the plan of a rebuild, and a node's status answer | [Open](bug-large-directory.md#reports-and-inventories) | No attempt is recorded. Marked: `TestPlanOfShardsWithLongBoundsFitsAMessage` |
-| | A snapshot's renewal times out behind full pages that follow small ones | [Open](bug-bulk-commands-on-slow-links.md#two-gaps) | Marked: `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
+| | A snapshot's renewal times out behind full pages that follow small ones | [Fixed](bug-bulk-commands-on-slow-links.md#renewals) | `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
 | | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
 | | A timed-out `decommission` advises `undrain` for a retired node | [Fixed](bug-undrain-advised-for-retired-node.md) | `TestUndrainIsNotAdvisedForARetiredNode` |
