@@ -20,4 +20,6 @@ For values of zeros it was 25% too low, so a snapshot that freed a fifth of its 
 **Tests.** `TestDifferentialImportOmitsAValueStoredInAnotherForm`, `TestCleanerLeavesMostOfTheHeadroomToOtherWriters`, `TestImportOfFewerCompressibleValuesCountsAsShrinking`.
 `TestPermittedReadsAgreeWithModel` now has differential imports over either form. It and the first test fail if the predecessors stay.
 
+**Without the fix,** each of the first three tests fails. Each fix was removed alone.
+
 **Cost.** One seek for each overwritten key that was unswept at a differential import. Below 1 GiB of headroom the cleaner flushes up to four times as often. Neither was measured.

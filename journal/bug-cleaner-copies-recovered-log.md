@@ -14,4 +14,6 @@ The hold only delays the cleaner. Whether the log may overwrite a segment is dec
 
 **Test.** `TestCleanerDoesNotCopyFilesThatTheRecoveredLogShares`. In six runs of the script, the free space never fell 8 MiB below its value at the restart.
 
+**Without the fix,** the test fails.
+
 **Cost.** A start reads up to three sectors for each segment of the log.

@@ -23,6 +23,9 @@ Any refusal made a node quarantine itself, and a quarantined node looked for its
 **Tests.** `TestCloneOfAllNodesLeavesTheClusterUnchanged`, `TestOriginalOfAMovedNodeIsRefused`, `TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent` and `TestOnlyAnAdmissibleRunCanRefuseTheStore`.
 The first script for the moved node waits for the original's quarantine, which no longer happens. The second test has its case.
 
+**Without the fix,** `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` failed 2 of 2 runs in which a node asked neither the old address nor the peers' witnesses. The clone of three passed those.
+Either check alone stops that clone. `TestCopyGetsTheAddressOnlyOnceItsOriginalIsSilent` fails without the first, and `TestNodeWithoutAWitnessAsksThePeersOfAMovedNode` without the second.
+
 **Cost.** A move takes up to 1 s longer if the old address drops packets, as does a quarantine while a node is silent. An old disk at a new address must be emptied by hand.
 Announcements carry the runs and witnesses. A node of `457dfda` sends neither, and still accepts a copy's address.
 

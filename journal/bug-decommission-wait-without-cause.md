@@ -9,3 +9,6 @@
 **Fix.** The check that delays the retirement returns its reason, which the command prints. It is not a blocker, because a blocker fails the command after 10 s.
 
 **Test.** `TestSilentNodeIsNotRetiredBeforeAnEarlierControllersRequestsExpire`.
+
+**Without the fix,** that test fails. It covers only the controller, so `TestNodeProgressIncludesTheWaitCause` and `TestProgressOfADecommissionNamesItsWaitCause` were added.
+They fail without the client's and the command's part.

@@ -8,4 +8,6 @@ Found by an independent model that tested the clients. HTTP and `WriteAtomic` re
 
 **Test.** `TestBatchWriteRefusesAnEmptyValueBesideDelete`.
 
+**Without the fix,** the test fails.
+
 **Cost.** A caller must leave `value` unset for a delete.

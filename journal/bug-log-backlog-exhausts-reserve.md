@@ -49,6 +49,10 @@ A leader that is asked for a snapshot offers that backlog again after 5 s, and g
 | The two current nodes cannot reach each other | The follower saw both as alive | The same context selects the two thirds | `TestFullFollowerTakesTheBacklogOfALeaderThatReachesNoOtherVoter` |
 | The leader fails. Reads stopped too | Only the leader had retained the log, and the backlog had used the quarter that the new leader's snapshot could take | While another voter is down, a differential snapshot may take two thirds, and does not wait out an earlier refusal | `TestFullFollowerTakesTheSnapshotThatBlocksDeletes` |
 
-A snapshot still depends on the follower's own view of the voters. With less than half of the reserve left, other shards' snapshots above 64 KiB wait for space while all of their voters run.
+**Open.** Each has a marked test in the simulator, at a scale of a few MiB, which passes its check once the trigger is removed. None was run on real processes.
 
-**Limit.** Entries that were uncommitted when they were sent are never dropped. Each leading node queues up to 48 MiB of those for a slow link.
+| Cause | Effect | Test |
+| --- | --- | --- |
+| Entries that were uncommitted when they were sent are never dropped. Each leading node queues up to 48 MiB of those for a slow link | The follower writes more than its free space | `TestDelayedAppendsDoNotExceedTheFreeSpace` |
+| A snapshot depends on the follower's own view of the voters | No delete commits while the two current nodes cannot reach each other | `TestFullFollowerTakesTheSnapshotOfALeaderThatReachesNoOtherVoter` |
+| With less than half of the reserve left, snapshots above 64 KiB wait for space while all of their voters run | The node refuses a snapshot that would free space | `TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace` |

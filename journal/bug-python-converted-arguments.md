@@ -10,4 +10,6 @@ Found by an independent model that tested the clients.
 
 **Test.** `driftproof_test.py`, which `TestPythonSessionCarriesTimestampAndRetries` runs.
 
+**Without the fix,** the test fails, for the check of `value` and for that of `if_match` alone.
+
 **Cost.** A caller must encode text itself.

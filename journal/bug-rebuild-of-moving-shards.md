@@ -16,6 +16,8 @@ If a node has joined since the attempt began, it fails with `unavailable` instea
 **Tests.** `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers`, `TestRebuildDoesNotReplaceAShardThatMovesToJoiningNodes`,
 `TestPlanReportsALostCatalogOnlyAfterTwoCompleteSurveys` and `TestNewTombstoneDoesNotConfirmASpanWithoutReplicas`.
 
+**Without the fix,** the third test fails, for the second survey and for the check of joined nodes alone. The fourth fails if tombstones are not compared.
+
 **Cost.** At least one more survey and 50 ms for a command whose plan is not empty.
 
 **Leads.**

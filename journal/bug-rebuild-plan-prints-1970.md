@@ -8,4 +8,6 @@ Reported by an independent model that tested the operator's tools.
 
 **Test.** `TestRebuildPlanStatesNoTimeForASurvivorWithoutWrites`.
 
+**Without the fix,** the test fails with "writes after 1970-01-01T00:00:00Z".
+
 **Cost.** None.

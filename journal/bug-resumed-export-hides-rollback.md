@@ -12,4 +12,6 @@ so the log needs no sync. The repair of a complete export compares the sum with 
 
 **Test.** `TestResumedExportOfAllTenantsDetectsARollback`.
 
+**Without the fix,** the test fails, both if a file's recorded checksum is ignored and if the manifest's is.
+
 **Cost.** One append for each tenant. An export that `457dfda` began has no checksums, so all its files are written again.

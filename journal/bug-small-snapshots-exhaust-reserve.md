@@ -9,3 +9,6 @@
 **Failed attempt.** A floor at a quarter of the reserve kept a disk that another program had filled from receiving the deletions that would free it.
 
 **Test.** `TestSmallSnapshotsDoNotExhaustTheReserve` checks the limits. The tester's script ends with 48 of 68 MiB of the reserve free.
+
+**Without the fix,** that test still passed if the receiver did not call `admitSmall`. It fails only if that function loses a limit.
+`TestSmallSnapshotThatExceedsTheFreeSpaceIsNotStaged` was added in the simulator, and fails without the call.

@@ -12,6 +12,8 @@ An incomplete scan, or a pointer to an unknown file, leaves the pin as it was.
 **Tests.** `TestExportPinsOnlyTheValueFilesOfItsShard`, `TestExportKeepsTheValueFilesOfItsView`, `TestExportMayEndWhileTheCleanerScansItsView`, `TestExportsRunConcurrentlyWithTheCleaner`.
 `TestPermittedReadsAgreeWithModel` now cleans during exports. It fails if a narrowed pin keeps no file, as does the safeguard `cleaner-waits-for-exports`.
 
+**Without the fix,** the first two tests fail. The third fails if `NarrowPin` accepts a released pin, and the fourth if two tasks can take one view.
+
 **Cost.** One scan of the shard's keys for each export that delays the cleaner.
 
 **Limit.** A value file holds the values of all shards that were written at the same time. A shard that took part in all writes therefore still keeps most files.

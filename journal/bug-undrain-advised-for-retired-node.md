@@ -7,3 +7,5 @@
 **Fix.** During a wait that ends by itself, the error says that the cluster completes the decommission.
 
 **Test.** `TestUndrainIsNotAdvisedForARetiredNode`.
+
+**Without the fix,** the test fails.

@@ -8,4 +8,6 @@ A lead from a model that reviewed the checker, confirmed with built histories.
 
 **Test.** Two rules in `TestWriteRules`.
 
+**Without the fix,** both cases fail.
+
 **Cost.** None.

@@ -87,3 +87,14 @@ The new `TestBatchTimestampIsOneThatAResultReveals` failed 3 of 400 runs: the ro
 A healed cluster must settle within 60 s. The manual permits a wait of 64 s if all clocks have stepped, and at least half of the nodes have started since.
 Seeds 24 and 800095 of `TestLostNodeSeeds` and seed 600384 of `TestSeeds` failed in that state, and the last one recovered 63.9 s after the step. Ending the wait sooner would let a minority of monotonic clocks set the time.
 In that state alone, the deadline is now 80 s after the step. Every other run keeps its 60 s.
+
+An independent model checked `2faa8ff`, and found each of its three tests as strict as before.
+
+| Change | Check |
+| --- | --- |
+| The longer deadline | It applies only while every open node holds the earlier time or has none, and the holders are no majority. It adds under 20 s. The manual permits more, since a started node counts its 64 s from its start |
+| The resumed export | It again holds a snapshot that the resumed run must release |
+| The idle connections | The same form ran on each number of cores, under a new name |
+
+It also ran the manual's "up to 64 s" for slow answers against the clock's state machine, with round trips of 2 s. With 1 of 3, 2 of 4, 2 of 5, 3 of 6 or 15 of 30 nodes still running, the others waited 64 s, and with 2 of 3 or 3 of 5, 2 s.
+But they also waited 64 s if one of that majority was silent, and 94 s if most nodes started 30 s later. The manual now says both.

@@ -14,3 +14,8 @@ func TestUndrainIsNotAdvisedForARetiredNode(t *testing.T) {
 	retired := client.NodeProgress{Mode: client.NodeDecommissioned, WaitCause: "waiting for the other nodes to learn that its ID is retired"}
 	require.NotContains(t, formatPendingAdvice(4, retired), "undrain")
 }
+
+func TestProgressOfADecommissionNamesItsWaitCause(t *testing.T) {
+	progress := client.NodeProgress{Mode: client.NodeDecommissioned, WaitCause: "waiting for the node to confirm that it is empty"}
+	require.Contains(t, formatProgress(progress), progress.WaitCause)
+}

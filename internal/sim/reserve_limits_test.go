@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/knownissue"
+)
+
+func TestSmallSnapshotThatExceedsTheFreeSpaceIsNotStaged(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		putValues(client, tenant, 768<<10)
+		c.Sleep(30 * time.Second) // The other nodes truncate their logs.
+		restoreFreeSpace := reportFreeSpace(lagging, 512<<10, 10<<20)
+		c.HealNetwork()
+		c.Sleep(5 * time.Second)
+		require.Zero(c, countStoredVersions(lagging, tenant, "0"), "the node installed 768 KiB with 512 KiB free")
+		restoreFreeSpace()
+		c.WaitUntil("the node installs the snapshot", func() bool { return countStoredVersions(lagging, tenant, "0") == 1 })
+		require.Positive(c, lagging.instance.components.Store.Stats().SnapshotsInstalled)
+	})
+}
+
+func TestFullFollowerTakesTheSnapshotOfALeaderThatReachesNoOtherVoter(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, lagging := isolateFollower(c)
+		putValues(client, tenant, 2<<20)
+		c.Sleep(30 * time.Second)                       // The other nodes truncate their logs.
+		defer reportFreeSpace(lagging, 6<<20, 10<<20)() // A snapshot that enlarges the shard fits only if it blocks commits.
+		c.HealNetwork()
+		c.Sleep(5 * time.Second)
+		require.Zero(c, countStoredVersions(lagging, tenant, "0"))
+		c.GetLink(c.Nodes[0], c.Nodes[1]).IsCut, c.GetLink(c.Nodes[1], c.Nodes[0]).IsCut = true, true
+		isCommitted := isTrueWithin(c, 30*time.Second, func() bool { return client.Write(tenant, "key", Write{IsDelete: true}).IsServed() })
+		require.True(knownissue.ExpectFailure(t), isCommitted, "no delete commits although the leader reaches the full follower")
+
+		// The same snapshot fits once the follower itself misses a voter.
+		c.Nodes[1].Kill()
+		waitForDeleteCommit(client, tenant)
+	})
+}
+
+func TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustLead(tenant.ID, "key", c.Nodes[0])
+		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 2 << 20}).IsServed())
+		waitForStoredVersions(c, tenant, "large", 1)
+		lagging := c.Nodes[2]
+		lagging.FlushEngine()
+		c.Partition(lagging)
+		require.True(c, client.Write(tenant, "large", Write{IsDelete: true}).IsServed())
+		putValues(client, tenant, 128<<10)
+		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
+		c.Sleep(30 * time.Second) // The other nodes truncate their logs.
+		reportFreeSpace(lagging, 4<<20, 10<<20)
+		c.HealNetwork()
+		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second),
+			"with 4 MiB free, the node refuses a snapshot that replaces 2 MiB with 128 KiB")
+
+		defer reportFreeSpace(lagging, 6<<20, 10<<20)()
+		require.True(c, isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second))
+	})
+}
+
+func TestDelayedAppendsDoNotExceedTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	const freeBytes = 4 << 20
+	measureWrittenBytes := func(c *Cluster, fault Link) int {
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustLead(tenant.ID, "key", c.Nodes[0])
+		client.MustPut(tenant, "replicated")
+		waitForStoredVersions(c, tenant, "replicated", 1)
+		lagging := c.Nodes[2]
+		link, initialBytes := c.GetLink(c.Nodes[0], lagging), int(lagging.disk.measureUsedBytes())
+		link.IsCut, link.BulkDelay = fault.IsCut, fault.BulkDelay
+		putValues(client, tenant, freeBytes*3/2)
+		defer reportFreeSpace(lagging, freeBytes, 13<<20)()
+		c.HealNetwork()
+		c.Sleep(10 * time.Second)
+		return int(lagging.disk.measureUsedBytes()) - initialBytes
+	}
+	t.Run("lost", func(t *testing.T) {
+		runScenario(t, Config{}, func(c *Cluster) { require.Less(c, measureWrittenBytes(c, Link{IsCut: true}), freeBytes) })
+	})
+	t.Run("delayed", func(t *testing.T) {
+		runScenario(t, Config{}, func(c *Cluster) {
+			require.Less(knownissue.ExpectFailure(t), measureWrittenBytes(c, Link{BulkDelay: 5 * time.Second}), freeBytes)
+		})
+	})
+}
