@@ -44,6 +44,8 @@ func (c *memoryCatalog) send(_ context.Context, request *wire.Request) *wire.Res
 			return &wire.Response{Items: following[:2], ResumeKey: following[2].Key}
 		}
 		return &wire.Response{Items: following}
+	case request.Operation == wire.Operation_OPERATION_GET:
+		return &wire.Response{Value: following[0].Value}
 	case len(following) > 0:
 		return &wire.Response{Code: wire.Code_CODE_CONDITION_FAILED}
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -48,6 +49,8 @@ type Config struct {
 	ResolveTenant func(ctx context.Context, name string) (kv.TenantInfo, error)
 	// CheckReady returns why Send cannot be called yet, or nil.
 	CheckReady func() error
+	// VersionGate may be nil. Revoked tokens then stay in memory.
+	VersionGate clusterversion.Gate
 	// Run and every revocation require Peers and Storage.
 	Peers   Peers
 	Storage Storage
@@ -85,7 +88,7 @@ type refresh struct {
 func NewAuthenticator(config Config) *Authenticator {
 	a := &Authenticator{config: config, table: newTable(), refreshRequests: make(chan struct{}, 1), appendLock: semaphore.NewWeighted(1)}
 	a.nextRefresh.Store(&refresh{finished: make(chan struct{})})
-	a.issuedTenants.config = &a.config
+	a.issuedTenants.config, a.table.versionGate = &a.config, config.VersionGate
 	a.revocation = &savedRevocation{table: a.table, storage: config.Storage}
 	a.replicator = &replicator{table: a.table, peers: config.Peers, revocation: a.revocation}
 	if config.Storage != nil {
@@ -188,11 +191,16 @@ func sleep(ctx context.Context, duration time.Duration, interrupt <-chan struct{
 
 // readLog applies every entry that was committed before the call.
 func (a *Authenticator) readLog(ctx context.Context) error {
+	return a.readLogAfter(ctx, a.table.countEntries)
+}
+
+// readLogAfter is readLog with pages that each start after the result of getSequence.
+func (a *Authenticator) readLogAfter(ctx context.Context, getSequence func() uint64) error {
 	if err := a.config.CheckReady(); err != nil {
 		return err
 	}
 	for {
-		entryCount := a.table.countEntries()
+		entryCount := getSequence()
 		pageContext, cancel := context.WithTimeout(ctx, lookupTimeout)
 		page := a.config.Send(pageContext, &wire.Request{
 			Operation: wire.Operation_OPERATION_SCAN, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1), EndKey: []byte(logEnd),
@@ -267,7 +275,7 @@ func (a *Authenticator) Authenticate(ctx context.Context, state *tls.ConnectionS
 		}
 	}
 	if principal == nil {
-		return nil, wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the token is not one of this cluster's")
+		return nil, wire.Errorf(wire.Code_CODE_UNAUTHENTICATED, "the token is not one of this cluster's, or has been revoked")
 	}
 	return principal, principal.CheckRevocation()
 }

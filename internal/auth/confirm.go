@@ -96,12 +96,13 @@ func (r *replicator) forwardRevocation(ctx context.Context, sequence uint64, des
 
 // pushRevocation gives node the log up to sequence, and returns the confirmations of node and its descendants.
 func (r *replicator) pushRevocation(ctx context.Context, sequence uint64, node *wire.Node, descendants []*wire.Node) ([]uint64, error) {
-	request := &wire.TokenSyncRequest{Entries: r.table.listItems(sequence-1, 1), RevocationSequence: sequence, ForwardTo: descendants}
+	request := &wire.TokenSyncRequest{RevocationSequence: sequence, ForwardTo: descendants}
+	request.Entries, request.Gaps = r.table.listPage(sequence-1, 1)
 	for {
 		response, err := r.sendSync(ctx, node, request, getRemainingTime(ctx))
 		if err != nil || response.EntryCount >= sequence {
 			return response.GetConfirmedNodeIds(), err
 		}
-		request.Entries = r.table.listItems(response.EntryCount, syncPageLength)
+		request.Entries, request.Gaps = r.table.listPage(response.EntryCount, syncPageLength)
 	}
 }

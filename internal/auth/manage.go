@@ -121,11 +121,27 @@ func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCre
 		token.Tenant = &wire.Tenant{Id: uint64(tenant.ID), Name: tenant.Name, CreatedAt: uint64(tenant.CreatedAt)}
 	}
 	return a.appendEntry(ctx, &wire.TokenLogEntry{Creation: &wire.TokenCreation{Hash: creation.Hash, Token: token}}, func() (*Principal, error) {
-		if created := a.table.findByHash(tokenHash(creation.Hash)); created != nil {
-			return created, nil
+		if created, err := a.findCreatedToken(ctx, creation.Hash); created != nil || err != nil {
+			return created, err
 		}
 		return nil, a.checkLimit(token)
 	})
+}
+
+// findCreatedToken returns nil and no error only if no entry that was applied before the call has created hash.
+func (a *Authenticator) findCreatedToken(ctx context.Context, hash []byte) (*Principal, error) {
+	for entryCount := a.table.countEntries(); a.table.getFingerprintSequence() < entryCount; {
+		if err := cmp.Or(a.readLogAfter(ctx, a.table.getFingerprintSequence), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	// The fingerprint is read first, so that a creation that is applied in between does not count as removed.
+	wasCreated := a.table.hasFingerprint(hash)
+	created := a.table.findByHash(tokenHash(hash))
+	if wasCreated && created == nil {
+		return nil, wire.InvalidArgumentf("a token with this hash has been revoked")
+	}
+	return created, nil
 }
 
 func (a *Authenticator) checkLimit(token *wire.Token) error {
@@ -144,6 +160,8 @@ func (a *Authenticator) checkLimit(token *wire.Token) error {
 func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal, error) {
 	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: id}, func() (*Principal, error) {
 		switch principal := a.table.findByID(id); {
+		case principal == nil && a.table.isRevoked(id):
+			return a.readRemovedToken(ctx, id)
 		case principal == nil:
 			return nil, wire.InvalidArgumentf("no token has ID %d", id)
 		case principal.isRevoked():
@@ -151,6 +169,19 @@ func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal,
 		}
 		return nil, nil
 	})
+}
+
+// readRemovedToken reads a revoked token that the table no longer has from the catalog.
+func (a *Authenticator) readRemovedToken(ctx context.Context, id uint64) (*Principal, error) {
+	response := a.config.Send(ctx, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(id)})
+	if err := response.Err(); err != nil {
+		return nil, err
+	}
+	creation := (&logEntry{sequence: id, value: response.Value, timestamp: response.VersionTimestamp}).decodeCreation()
+	if creation == nil {
+		return nil, fmt.Errorf("entry %d of the token log creates no token", id)
+	}
+	return a.table.newPrincipal(creation.Token, a.table.lastRevocation.Load()), nil
 }
 
 // appendEntry appends entry until findResult, which sees the whole log, returns its effect or an error.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/driftproof/driftproof/internal/clusterversion"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -57,7 +58,14 @@ func newMemoryNetwork(catalog *memoryCatalog, nodeCount int) *memoryNetwork {
 }
 
 func (n *memoryNode) makeConfig() Config {
-	return Config{Send: n.sendToCatalog, CheckReady: func() error { return nil }, Peers: n, Storage: n, Logger: slog.New(slog.DiscardHandler)}
+	return Config{
+		Send: n.sendToCatalog, CheckReady: func() error { return nil }, Peers: n, Storage: n, Logger: slog.New(slog.DiscardHandler),
+		VersionGate: makeVersionGate(clusterversion.Fenced),
+	}
+}
+
+func makeVersionGate(active clusterversion.Version) clusterversion.Gate {
+	return func() clusterversion.State { return clusterversion.State{Active: active, Required: active} }
 }
 
 // restart keeps only the node's storage.

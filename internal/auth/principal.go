@@ -42,7 +42,7 @@ const (
 type Principal struct {
 	// token is immutable. It is nil for a node, which may do everything.
 	token *wire.Token
-	// revocationSequence is the sequence number of the entry that revoked the token, or 0. It never returns to 0.
+	// revocationSequence is at or above the sequence number of the entry that revoked the token, or 0. It never returns to 0.
 	revocationSequence atomic.Uint64
 	// isNodeIsolated is table.isIsolated, or nil for a node.
 	isNodeIsolated *atomic.Bool

@@ -23,7 +23,7 @@ const (
 	randomNeighborCount = 8
 	// pullsPerRefresh is how many neighbors a node asks after each failed read of the catalog.
 	pullsPerRefresh = 4
-	// syncPageLength keeps a message below 512 KiB.
+	// syncPageLength keeps the entries of a message below 512 KiB.
 	syncPageLength = 1000
 )
 
@@ -139,7 +139,7 @@ func (r *replicator) sendSync(ctx context.Context, node *wire.Node, request *wir
 	if err := encoded.DecodeResult(response); err != nil {
 		return nil, err
 	}
-	return response, r.table.applyItems(response.Entries)
+	return response, r.table.applyPage(response.Entries, response.Gaps)
 }
 
 // handleSync executes OPERATION_TOKEN_SYNC. ctx has a deadline.
@@ -148,12 +148,12 @@ func (r *replicator) handleSync(ctx context.Context, value []byte) *wire.Respons
 	if err := request.UnmarshalVT(value); err != nil {
 		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token sync request: %v", err)
 	}
-	if err := r.table.applyItems(request.Entries); err != nil && !errors.Is(err, errMissingEntry) {
+	if err := r.table.applyPage(request.Entries, request.Gaps); err != nil && !errors.Is(err, errMissingEntry) {
 		return wire.ErrorResponse(err)
 	}
 	// The flag is read first, so that the count covers the log that was loaded.
 	response := &wire.TokenSyncResponse{IsLoaded: r.table.isLoaded.Load(), EntryCount: r.table.countEntries()}
-	response.Entries = r.table.listItems(request.EntryCount, syncPageLength)
+	response.Entries, response.Gaps = r.table.listPage(request.EntryCount, syncPageLength)
 	response.SuspendedIds = r.revocation.encodeSuspendedIDs()
 	if sequence := request.RevocationSequence; sequence != 0 && sequence <= response.EntryCount {
 		response.ConfirmedNodeIds = r.collectConfirmations(ctx, sequence, request.ForwardTo)

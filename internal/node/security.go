@@ -54,7 +54,7 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 	}
 	p.authenticator = auth.NewAuthenticator(auth.Config{
 		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
-		Peers: tokenPeers{Caller: p.node.Caller(), node: p.node}, Storage: p.node.RevocationFile(),
+		Peers: tokenPeers{Caller: p.node.Caller(), node: p.node}, Storage: p.node.RevocationFile(), VersionGate: p.node.GetVersionGate(),
 		ResolveTenant: func(ctx context.Context, name string) (kv.TenantInfo, error) {
 			return db.NewSession(0).GetTenant(ctx, name)
 		},

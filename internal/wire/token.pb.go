@@ -494,24 +494,88 @@ func (x *TokenResponse) GetHasMore() bool {
 	return false
 }
 
+// TokenLogGaps accompanies entries among which those of revoked tokens are missing. It needs cluster version 3.
+type TokenLogGaps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries are the first that the sender has after this sequence number.
+	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// A big-endian bit set of the tokens that were revoked up to the entry last_revocation, which no missing entry follows.
+	RevokedIds     []byte `protobuf:"bytes,2,opt,name=revoked_ids,json=revokedIds,proto3" json:"revoked_ids,omitempty"`
+	LastRevocation uint64 `protobuf:"varint,3,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TokenLogGaps) Reset() {
+	*x = TokenLogGaps{}
+	mi := &file_internal_wire_token_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenLogGaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenLogGaps) ProtoMessage() {}
+
+func (x *TokenLogGaps) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_token_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenLogGaps.ProtoReflect.Descriptor instead.
+func (*TokenLogGaps) Descriptor() ([]byte, []int) {
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TokenLogGaps) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *TokenLogGaps) GetRevokedIds() []byte {
+	if x != nil {
+		return x.RevokedIds
+	}
+	return nil
+}
+
+func (x *TokenLogGaps) GetLastRevocation() uint64 {
+	if x != nil {
+		return x.LastRevocation
+	}
+	return 0
+}
+
 // TokenSyncRequest is the value of OPERATION_TOKEN_SYNC, by which two nodes give each other the log entries that they lack.
 type TokenSyncRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of the sender's copy of the log.
 	EntryCount uint64 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	// Consecutive entries, as the catalog stores them. A receiver that lacks an earlier entry ignores them.
+	// Entries as the catalog stores them, consecutive unless gaps is set. A receiver that lacks an earlier entry ignores them.
 	Entries []*Item `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If not 0, the sequence number of a revocation to confirm.
 	RevocationSequence uint64 `protobuf:"varint,3,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
 	// Further nodes that the receiver asks to confirm it, once it has that entry itself.
-	ForwardTo     []*Node `protobuf:"bytes,4,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	ForwardTo     []*Node       `protobuf:"bytes,4,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	Gaps          *TokenLogGaps `protobuf:"bytes,5,opt,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenSyncRequest) Reset() {
 	*x = TokenSyncRequest{}
-	mi := &file_internal_wire_token_proto_msgTypes[6]
+	mi := &file_internal_wire_token_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +587,7 @@ func (x *TokenSyncRequest) String() string {
 func (*TokenSyncRequest) ProtoMessage() {}
 
 func (x *TokenSyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[6]
+	mi := &file_internal_wire_token_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +600,7 @@ func (x *TokenSyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenSyncRequest.ProtoReflect.Descriptor instead.
 func (*TokenSyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TokenSyncRequest) GetEntryCount() uint64 {
@@ -567,6 +631,13 @@ func (x *TokenSyncRequest) GetForwardTo() []*Node {
 	return nil
 }
 
+func (x *TokenSyncRequest) GetGaps() *TokenLogGaps {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type TokenSyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of the receiver's copy of the log.
@@ -578,14 +649,15 @@ type TokenSyncResponse struct {
 	// The nodes that refuse the revoked token, and will after a restart.
 	ConfirmedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=confirmed_node_ids,json=confirmedNodeIds,proto3" json:"confirmed_node_ids,omitempty"`
 	// A big-endian bit set of the tokens that are known to be revoked, but not by the receiver's copy of the log.
-	SuspendedIds  []byte `protobuf:"bytes,5,opt,name=suspended_ids,json=suspendedIds,proto3" json:"suspended_ids,omitempty"`
+	SuspendedIds  []byte        `protobuf:"bytes,5,opt,name=suspended_ids,json=suspendedIds,proto3" json:"suspended_ids,omitempty"`
+	Gaps          *TokenLogGaps `protobuf:"bytes,6,opt,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenSyncResponse) Reset() {
 	*x = TokenSyncResponse{}
-	mi := &file_internal_wire_token_proto_msgTypes[7]
+	mi := &file_internal_wire_token_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +669,7 @@ func (x *TokenSyncResponse) String() string {
 func (*TokenSyncResponse) ProtoMessage() {}
 
 func (x *TokenSyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_token_proto_msgTypes[7]
+	mi := &file_internal_wire_token_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +682,7 @@ func (x *TokenSyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenSyncResponse.ProtoReflect.Descriptor instead.
 func (*TokenSyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_token_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_token_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TokenSyncResponse) GetEntryCount() uint64 {
@@ -648,6 +720,13 @@ func (x *TokenSyncResponse) GetSuspendedIds() []byte {
 	return nil
 }
 
+func (x *TokenSyncResponse) GetGaps() *TokenLogGaps {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_internal_wire_token_proto protoreflect.FileDescriptor
 
 const file_internal_wire_token_proto_rawDesc = "" +
@@ -679,21 +758,28 @@ const file_internal_wire_token_proto_rawDesc = "" +
 	"\rTokenResponse\x125\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x1d.driftproof.internal.v1.TokenR\x06tokens\x12I\n" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.NodeR\x10unconfirmedNodes\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xd9\x01\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x7f\n" +
+	"\fTokenLogGaps\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12\x1f\n" +
+	"\vrevoked_ids\x18\x02 \x01(\fR\n" +
+	"revokedIds\x12'\n" +
+	"\x0flast_revocation\x18\x03 \x01(\x04R\x0elastRevocation\"\x93\x02\n" +
 	"\x10TokenSyncRequest\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x126\n" +
 	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12/\n" +
 	"\x13revocation_sequence\x18\x03 \x01(\x04R\x12revocationSequence\x12;\n" +
 	"\n" +
-	"forward_to\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.NodeR\tforwardTo\"\xdc\x01\n" +
+	"forward_to\x18\x04 \x03(\v2\x1c.driftproof.internal.v1.NodeR\tforwardTo\x128\n" +
+	"\x04gaps\x18\x05 \x01(\v2$.driftproof.internal.v1.TokenLogGapsR\x04gaps\"\x96\x02\n" +
 	"\x11TokenSyncResponse\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x126\n" +
 	"\aentries\x18\x02 \x03(\v2\x1c.driftproof.internal.v1.ItemR\aentries\x12\x1b\n" +
 	"\tis_loaded\x18\x03 \x01(\bR\bisLoaded\x12,\n" +
 	"\x12confirmed_node_ids\x18\x04 \x03(\x04R\x10confirmedNodeIds\x12#\n" +
-	"\rsuspended_ids\x18\x05 \x01(\fR\fsuspendedIds*\xa3\x01\n" +
+	"\rsuspended_ids\x18\x05 \x01(\fR\fsuspendedIds\x128\n" +
+	"\x04gaps\x18\x06 \x01(\v2$.driftproof.internal.v1.TokenLogGapsR\x04gaps*\xa3\x01\n" +
 	"\tTokenRole\x12\x1a\n" +
 	"\x16TOKEN_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10TOKEN_ROLE_ADMIN\x10\x01\x12\x19\n" +
@@ -715,7 +801,7 @@ func file_internal_wire_token_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_token_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_token_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_token_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_token_proto_goTypes = []any{
 	(TokenRole)(0),            // 0: driftproof.internal.v1.TokenRole
 	(*Token)(nil),             // 1: driftproof.internal.v1.Token
@@ -724,29 +810,32 @@ var file_internal_wire_token_proto_goTypes = []any{
 	(*ListTokensRequest)(nil), // 4: driftproof.internal.v1.ListTokensRequest
 	(*TokenRequest)(nil),      // 5: driftproof.internal.v1.TokenRequest
 	(*TokenResponse)(nil),     // 6: driftproof.internal.v1.TokenResponse
-	(*TokenSyncRequest)(nil),  // 7: driftproof.internal.v1.TokenSyncRequest
-	(*TokenSyncResponse)(nil), // 8: driftproof.internal.v1.TokenSyncResponse
-	(*Tenant)(nil),            // 9: driftproof.internal.v1.Tenant
-	(*Node)(nil),              // 10: driftproof.internal.v1.Node
-	(*Item)(nil),              // 11: driftproof.internal.v1.Item
+	(*TokenLogGaps)(nil),      // 7: driftproof.internal.v1.TokenLogGaps
+	(*TokenSyncRequest)(nil),  // 8: driftproof.internal.v1.TokenSyncRequest
+	(*TokenSyncResponse)(nil), // 9: driftproof.internal.v1.TokenSyncResponse
+	(*Tenant)(nil),            // 10: driftproof.internal.v1.Tenant
+	(*Node)(nil),              // 11: driftproof.internal.v1.Node
+	(*Item)(nil),              // 12: driftproof.internal.v1.Item
 }
 var file_internal_wire_token_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.v1.Token.role:type_name -> driftproof.internal.v1.TokenRole
-	9,  // 1: driftproof.internal.v1.Token.tenant:type_name -> driftproof.internal.v1.Tenant
+	10, // 1: driftproof.internal.v1.Token.tenant:type_name -> driftproof.internal.v1.Tenant
 	1,  // 2: driftproof.internal.v1.TokenCreation.token:type_name -> driftproof.internal.v1.Token
 	2,  // 3: driftproof.internal.v1.TokenLogEntry.creation:type_name -> driftproof.internal.v1.TokenCreation
 	2,  // 4: driftproof.internal.v1.TokenRequest.create:type_name -> driftproof.internal.v1.TokenCreation
 	4,  // 5: driftproof.internal.v1.TokenRequest.list:type_name -> driftproof.internal.v1.ListTokensRequest
 	1,  // 6: driftproof.internal.v1.TokenResponse.tokens:type_name -> driftproof.internal.v1.Token
-	10, // 7: driftproof.internal.v1.TokenResponse.unconfirmed_nodes:type_name -> driftproof.internal.v1.Node
-	11, // 8: driftproof.internal.v1.TokenSyncRequest.entries:type_name -> driftproof.internal.v1.Item
-	10, // 9: driftproof.internal.v1.TokenSyncRequest.forward_to:type_name -> driftproof.internal.v1.Node
-	11, // 10: driftproof.internal.v1.TokenSyncResponse.entries:type_name -> driftproof.internal.v1.Item
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 7: driftproof.internal.v1.TokenResponse.unconfirmed_nodes:type_name -> driftproof.internal.v1.Node
+	12, // 8: driftproof.internal.v1.TokenSyncRequest.entries:type_name -> driftproof.internal.v1.Item
+	11, // 9: driftproof.internal.v1.TokenSyncRequest.forward_to:type_name -> driftproof.internal.v1.Node
+	7,  // 10: driftproof.internal.v1.TokenSyncRequest.gaps:type_name -> driftproof.internal.v1.TokenLogGaps
+	12, // 11: driftproof.internal.v1.TokenSyncResponse.entries:type_name -> driftproof.internal.v1.Item
+	7,  // 12: driftproof.internal.v1.TokenSyncResponse.gaps:type_name -> driftproof.internal.v1.TokenLogGaps
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_token_proto_init() }
@@ -767,7 +856,7 @@ func file_internal_wire_token_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_token_proto_rawDesc), len(file_internal_wire_token_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
