@@ -1,9 +1,11 @@
 package security_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
@@ -12,7 +14,7 @@ import (
 
 func TestNodeLearnsARevocationThatItsPeerHasRemoved(t *testing.T) {
 	t.Parallel()
-	const laterTokenCount = 400 // Their revocations make a node remove an earlier token from its memory.
+	const laterTokenCount = 512 // Their revocations make a node remove an earlier token from its memory.
 	f := startFixture(t, localcluster.Config{NodeCount: 7, FaultInjection: true})
 	catalogNodes, otherNodes := f.splitByCatalog()
 	lagging := otherNodes[0]
@@ -24,7 +26,12 @@ func TestNodeLearnsARevocationThatItsPeerHasRemoved(t *testing.T) {
 	var revocations sync.WaitGroup
 	for range laterTokenCount {
 		_, laterID := f.createToken(client.RoleMonitor, "")
-		revocations.Go(func() { f.revokeUntilConfirmed(laterID, lagging) })
+		revocations.Go(func() { // Each call waits for the lagging node.
+			assert.NoError(t, localcluster.PollUntilNil(f.ctx, func(context.Context) error {
+				_, err := f.admin.RevokeTokenAndConfirm(f.ctx, laterID)
+				return err
+			}))
+		})
 	}
 	revocations.Wait()
 	replacement, _ := f.createToken(client.RoleMonitor, "")
