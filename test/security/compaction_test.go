@@ -16,6 +16,9 @@ func TestNodeLearnsARevocationThatItsPeerHasRemoved(t *testing.T) {
 	t.Parallel()
 	const laterTokenCount = 512 // Their revocations make a node remove an earlier token from its memory.
 	f := startFixture(t, localcluster.Config{NodeCount: 7, FaultInjection: true})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*testTimeout) // The test makes over 1,000 consecutive writes to the catalog.
+	t.Cleanup(cancel)
+	f.ctx = ctx
 	catalogNodes, otherNodes := f.splitByCatalog()
 	lagging := otherNodes[0]
 	revoked, id := f.createToken(client.RoleMonitor, "")
