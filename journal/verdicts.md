@@ -69,7 +69,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
-| 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheLog` |
+| 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
+| | Every node keeps the revoked tokens in memory | [Fixed](bug-revoked-tokens-in-memory.md) | 9 of 332 bytes remain. `TestRevokedTokensLeaveTheLog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
 | | So do the results of a token's loop of snapshots | [Fixed](bug-snapshot-result-growth.md) | `TestTokenLoopOfSnapshotsStoresBoundedResults` |
 | 30 | A token detects an earlier tenant of its name | [Fixed](bug-token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
