@@ -89,7 +89,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](bug-missed-decommission-blocks-clock.md) |
 | 36 | A follower answers a read that an idle leader refuses | Refuted | By reading: a follower needs the catalog's confirmation from the last 2 s, and a leader refuses by a safe point that is 3 s old. `TestIsolatedFollowerAnswersNoReadBelowTheWatermark` |
 | 37 | A reboot just after a repair adds its learner stops the shard | [Fixed](bug-reboot-during-repair-waits.md) | The script `internal/consensus/testdata/checkpoint_before_learner` |
-| 38 | A node lost 900 leaderships at once while another caught up with 4,000 shards | Open | In 5 of 10 runs on shared cores, one node lost hundreds of leaderships at once, 80 to 130 s into the catch-up. Once it was not the lagging node. Twice the log shows that the lagging node [handed them over as `slow_process`](slow-nodes.md). The other three were not traced. In a traced run, the balancer gave it 1,322 leaderships while it still lacked 1,000 shards, and it handed them over within 4 s. `TestNodeWith4000ShardsKeepsItsLeadershipsDuringACatchUp` is marked |
+| 38 | A node lost 900 leaderships at once while another caught up with 4,000 shards | [Fixed](bug-leaderships-lost-in-catch-up.md) | `TestNodeWith4000ShardsKeepsItsLeadershipsDuringACatchUp`, `TestNodeGetsNoLeadershipWhileItCatchesUp`. In one of ten earlier runs another node lost them, which was not traced |
 | 39 | A multi-get above the rate limit never succeeds | [Fixed](bug-multi-get-above-rate-limit.md) | `TestMultiGetAboveTheRateLimitContinuesWhileItProgresses` |
 | | A gRPC request above 64 MiB gets no code | [Fixed](bug-transient-failure-codes.md) | `TestOversizedGRPCRequestIsTooLarge` |
 | 40 | `Idempotency-Key` is ignored when a tenant or a snapshot is created | [Fixed](bug-ignored-input.md) | `TestIdempotencyKeyIsRefusedWhereItHasNoEffect` |

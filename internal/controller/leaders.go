@@ -63,9 +63,9 @@ func (p *planner) balanceLeaders() {
 	}
 }
 
-// acceptsLeaderships excludes a filling node during its copies. They take its CPU and disk, and no request waits for a follower.
+// acceptsLeaderships excludes a node that is filling or catching up. The copies take its CPU and disk, and no request waits for a follower.
 func (n *nodeLoad) acceptsLeaderships() bool {
-	return n.acceptsBalancing() && (!n.isFilling || n.moveCount == 0)
+	return n.acceptsBalancing() && !n.isCatchingUp && (!n.isFilling || n.moveCount == 0)
 }
 
 // canTransfer refuses a busy target that is more utilized than source: its low rate means a slow machine, or costly requests.

@@ -37,6 +37,8 @@ type nodeView struct {
 	hasMerged bool
 	// isDegraded is set while the node hands over its leaderships by itself, and refuses others.
 	isDegraded bool
+	// isCatchingUp is set until each of the node's voters has been current in its present run.
+	isCatchingUp bool
 	// isFilling is that of nodeEntry. The planner updates it.
 	isFilling bool
 	// 0 <= utilization <= 1: see utilization.go.

@@ -106,6 +106,23 @@ func TestDegradedNodeGetsNoLeadershipAndCausesNoMove(t *testing.T) {
 	require.InDelta(t, 20, m.countLeaders()[0], 2)
 }
 
+func TestNodeGetsNoLeadershipWhileItCatchesUp(t *testing.T) {
+	plan := makePlan(t, 1, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	m := newModel(t, 120, 2, 2, 2)
+	m.setState(nodeSilent, 1)
+	m.setState(nodeLive, 1)
+	countLeaderships := func(isCatchingUp bool) int {
+		reports[0].CatchingUp = isCatchingUp
+		sendReports(t, c, startTime, reports...)
+		m.nodes[0].isCatchingUp = newPlacer(c).buildNodeViews(startTime)[0].isCatchingUp
+		m.converge(t)
+		return m.countLeaders()[0]
+	}
+	require.Zero(t, countLeaderships(true))
+	require.InDelta(t, 20, countLeaderships(false), 2)
+}
+
 // scriptedEngine returns its sizes in turn.
 type scriptedEngine struct{ sizes []uint64 }
 

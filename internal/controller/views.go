@@ -48,7 +48,7 @@ func (p *placer) buildNodeView(n *nodeEntry, now time.Time) nodeView {
 		view.state = nodeSilent
 	case n.isLive(now):
 		view.isClockUnhealthy, view.isDiskFull = !n.report.ClockHealthy, n.report.DiskFull
-		view.isDegraded = n.report.Metrics.GetDegradation() != nil
+		view.isDegraded, view.isCatchingUp = n.report.Metrics.GetDegradation() != nil, n.report.CatchingUp
 		view.availableBytes = (n.report.Metrics.GetDisk().GetAvailableBytes() + spaceStepBytes - 1) / spaceStepBytes * spaceStepBytes
 		view.utilization = math.Round(n.utilization.process*utilizationSteps) / utilizationSteps
 		view.isSettled = n.report.ClockHealthy && n.healthyFor >= settleDelay

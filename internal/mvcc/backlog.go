@@ -62,6 +62,11 @@ func (e *Engine) getFlushUrgency() float64 {
 // SampleBacklog updates the urgency of compactions. It is called about once a second.
 func (e *Engine) SampleBacklog() { e.backlog.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels) }
 
+// IsNearWriteStall reports whether level 0 had half of the depth at which Pebble stops all commits, at the last SampleBacklog.
+func (e *Engine) IsNearWriteStall() bool {
+	return int(e.backlog.sublevelCount.Load()) >= e.pebbleOptions.L0StopWritesThreshold/2
+}
+
 // SetSaturated reports whether the node has a standing queue of requests.
 func (e *Engine) SetSaturated(isSaturated bool) { e.backlog.isSaturated.Store(isSaturated) }
 

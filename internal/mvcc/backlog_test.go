@@ -11,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
@@ -67,6 +70,28 @@ func TestConcurrentFlushesDoNotBlockCommits(t *testing.T) {
 		hasCommitted.Store(true)
 	})
 	require.Eventually(t, hasCommitted.Load, 30*time.Second, time.Millisecond, "a commit waits for the blocked flush")
+}
+
+func TestConcurrentFlushesShareTheirWorkAndCoverEachCommit(t *testing.T) {
+	t.Parallel()
+	const callerCount, callsPerCaller = 16, 20
+	f := newFixture(t, Options{Pace: func(float64) { time.Sleep(time.Millisecond) }})
+	var callers sync.WaitGroup
+	for shard := range keyspace.ShardID(callerCount) {
+		callers.Go(func() {
+			for index := uint64(1); index <= callsPerCaller; index++ {
+				f.write(func(batch *Batch) {
+					batch.PutState(&wire.ShardState{Shard: &wire.Descriptor{ShardId: uint64(shard)}, AppliedIndex: index})
+				})
+				assert.NoError(t, f.Flush())
+				durableIndexes, err := f.ReadDurableIndexes()
+				assert.NoError(t, err)
+				assert.Equal(t, index, durableIndexes[shard])
+			}
+		})
+	}
+	callers.Wait()
+	require.Less(t, f.Metrics().Flush.Count, int64(callerCount*callsPerCaller/4))
 }
 
 func TestSweepBecomesUrgentSoonerOnASaturatedNode(t *testing.T) {

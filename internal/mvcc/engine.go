@@ -61,6 +61,8 @@ type Engine struct {
 
 	// flushMutex is held during a forced flush. Each seals a memtable, and Pebble stalls all commits at four, however empty they are.
 	flushMutex sync.Mutex
+	// forcedFlushCount rises under flushMutex, before the flush seals the memtable.
+	forcedFlushCount atomic.Uint64
 
 	failOnce sync.Once
 	// failure is set before failed is closed.
@@ -181,9 +183,11 @@ func (e *Engine) suspendBackgroundWork() {
 func (e *Engine) Flush() error {
 	e.options.SimulateLatency()
 	defer e.options.SimulateLatency()
+	countAtCall := e.forcedFlushCount.Load()
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
-	if err := e.getFailure(); err != nil {
+	// A flush that began after the call covers it. Each further one would add a sublevel to L0.
+	if err := e.getFailure(); err != nil || !e.forcedFlushCount.CompareAndSwap(countAtCall, countAtCall+1) {
 		return err
 	}
 	flushed, err := e.db.AsyncFlush()

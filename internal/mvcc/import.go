@@ -351,10 +351,14 @@ func (i *Import) flushReplacedShards(replaced keyspace.Span) error {
 		span := state.Shard.Span()
 		return state.Shard.ID() == i.shard.ID() || span.Overlaps(i.shard.Span()) || span.Overlaps(replaced)
 	}
-	for _, isDurable := range []bool{false, true} {
+	// The shard's own state comes first, so that replacing every shard does not decode all states for each.
+	for _, search := range []struct {
+		keys      keyRange
+		isDurable bool
+	}{{makeShardRange(tagState, i.shard.ID()), false}, {makeTagRange(tagState), false}, {makeTagRange(tagState), true}} {
 		var states []*wire.ShardState
-		err := i.engine.withIterator(&pebble.IterOptions{OnlyReadGuaranteedDurable: isDurable}, func(iterator *pebble.Iterator) (err error) {
-			states, err = readStates(iterator, makeTagRange(tagState))
+		err := i.engine.withIterator(&pebble.IterOptions{OnlyReadGuaranteedDurable: search.isDurable}, func(iterator *pebble.Iterator) (err error) {
+			states, err = readStates(iterator, search.keys)
 			return err
 		})
 		if err != nil {

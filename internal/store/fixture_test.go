@@ -49,12 +49,14 @@ type storeFixture struct {
 	interceptCheckpoint func(next *wire.Checkpoint) error
 }
 
-func runWithStore(t *testing.T, test func(*storeFixture)) {
+func runWithStore(t *testing.T, test func(*storeFixture)) { runWithEngineFS(t, vfs.NewMem(), test) }
+
+func runWithEngineFS(t *testing.T, engineFS vfs.FS, test func(*storeFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &storeFixture{T: t, startedAt: time.Now(), checkpoint: &wire.Checkpoint{}, livePeers: map[keyspace.NodeID]lease.RunHistory{}}
 		f.bootMemoryFault.Injector = errorfs.ErrInjected
 		logger := slog.New(slog.DiscardHandler)
-		engine, err := mvcc.Open("engine", mvcc.Options{FS: vfs.NewMem(), MemoryBytes: 4 << 20, Logger: logger})
+		engine, err := mvcc.Open("engine", mvcc.Options{FS: engineFS, MemoryBytes: 4 << 20, Logger: logger})
 		require.NoError(t, err)
 		log, err := raftlog.Open("log", raftlog.Options{FS: vfs.NewMem(), SegmentBytes: 64 << 10, Logger: logger})
 		require.NoError(t, err)

@@ -20,6 +20,8 @@ const (
 	transferIdleTimeout = 10 * time.Second
 	// Each request delays the node's next chunk by chunkDelayPerRequest, up to maxChunkDelay. Both are divided among the workers.
 	chunkDelayPerRequest, maxChunkDelay = 250 * time.Microsecond, 40 * time.Millisecond
+	// maxCompactionWait is limited because a full disk may need the snapshot before it can compact.
+	maxCompactionWait = 5 * time.Second
 )
 
 // transfer is a snapshot that is being staged.
@@ -110,6 +112,7 @@ func (s *Store) HandleCall(ctx context.Context, from keyspace.NodeID, payload []
 
 func (s *Store) receiveSnapshotPart(from keyspace.NodeID, boot lease.BootID, part *wire.SnapshotPart) error {
 	if part.Header != nil {
+		s.waitForCompactions()
 		return s.beginTransfer(part.TransferId, part.Header.CloneVT())
 	}
 	taken, _ := s.receiver.take(func(t *transfer) bool { return t.id == part.TransferId && t.nextPartIndex == part.PartIndex })
@@ -136,6 +139,15 @@ func (s *Store) receiveSnapshotPart(from keyspace.NodeID, boot lease.BootID, par
 	t.nextPartIndex, t.usedAt = t.nextPartIndex+1, s.config.Clock.Read().Monotonic
 	s.receiver.put(t)
 	return nil
+}
+
+// waitForCompactions delays a transfer, because each installation deepens level 0, however small its shard is.
+func (s *Store) waitForCompactions() {
+	for deadline := s.ReadMonotonic() + maxCompactionWait; s.config.Engine.IsNearWriteStall() && s.ReadMonotonic() < deadline; {
+		if s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) != nil {
+			return
+		}
+	}
 }
 
 func (s *Store) beginTransfer(id uint64, header *wire.SnapshotHeader) error {

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/test/harness"
 )
@@ -48,7 +47,7 @@ func TestNodeWith4000ShardsKeepsItsLeadershipsDuringACatchUp(t *testing.T) {
 		lostCount = peakCount - leaderCount
 		return lostCount > maxLostCount || harness.SumMetric(t, "driftproof_under_replicated_shards", f.Nodes...) == 0
 	})
-	require.LessOrEqual(knownissue.ExpectFailure(t), lostCount, float64(maxLostCount), "leaderships that %s has lost, of %.0f", lagging.Name, peakCount)
+	require.LessOrEqual(t, lostCount, float64(maxLostCount), "leaderships that %s has lost, of %.0f", lagging.Name, peakCount)
 }
 
 // limitNodesToOneCore gives each node fewer cores than its GOMAXPROCS, as other processes on its machine would.

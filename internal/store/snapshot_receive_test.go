@@ -1,0 +1,54 @@
+package store
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// compactionBlocker blocks the engine's compactions until isReleased is set.
+type compactionBlocker struct {
+	vfs.FS
+	isReleased atomic.Bool
+}
+
+func (b *compactionBlocker) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	for category == "pebble-compaction" && !b.isReleased.Load() {
+		time.Sleep(time.Second)
+	}
+	return b.FS.Create(name, category)
+}
+
+func TestSnapshotWaitsWhileCompactionsAreBehind(t *testing.T) {
+	blocker := &compactionBlocker{FS: vfs.NewMem()}
+	runWithEngineFS(t, blocker, func(f *storeFixture) {
+		defer blocker.isReleased.Store(true)
+		engine := f.config.Engine
+		shards, err := engine.LoadShards()
+		require.NoError(f, err)
+		measureDelay := func() time.Duration {
+			startedAt, header := time.Now(), &wire.SnapshotHeader{State: shards[0].State, ToReplicaId: 1}
+			engine.SampleBacklog()
+			f.runUnlocked(func() { err = f.store.receiveSnapshotPart(2, 0, &wire.SnapshotPart{Header: header}) })
+			require.NoError(f, err)
+			return time.Since(startedAt)
+		}
+		require.Zero(f, measureDelay())
+
+		for range 70 {
+			batch := engine.NewBatch()
+			batch.PutState(shards[0].State)
+			require.NoError(f, batch.Commit())
+			require.NoError(f, engine.Flush())
+		}
+		require.Equal(f, maxCompactionWait, measureDelay())
+
+		blocker.isReleased.Store(true)
+		require.Less(f, measureDelay(), maxCompactionWait)
+	})
+}
