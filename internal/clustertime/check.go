@@ -2,7 +2,6 @@ package clustertime
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -77,8 +76,8 @@ func (c *Clock) concludeFromSample(t *timeline, p *poll, now hlc.Reading) {
 
 // concludeFromCluster keeps the last result while too few nodes answer, so a partition does not stop a clock that has not stepped.
 func (c *Clock) concludeFromCluster(t *timeline, p *poll, now hlc.Reading) {
-	if index := slices.IndexFunc(p.answers, p.contradictsWall); t.acceptedOffset == 0 && index >= 0 {
-		c.sample.contestedOffset, c.sample.contestingTime = p.offset, p.answers[index].accepted
+	if t.acceptedOffset == 0 {
+		p.recordContest()
 	}
 	agreeing, disagreeing := p.compareWalls()
 	if disagreeing.count >= agreeing.count && (p.isFinal() || p.isRefuted(agreeing, disagreeing)) {
@@ -125,7 +124,7 @@ func (c *Clock) chooseOffset(t *timeline, p *poll, now hlc.Reading) time.Duratio
 	if p.isWallEstablished() {
 		return c.approachWall(t, p, now)
 	}
-	held := p.findHeldOffset(t.acceptedOffset)
+	held := cmp.Or(p.findHeldOffset(t.acceptedOffset), p.findRemainderOffset())
 	switch {
 	case held != 0 && (held-p.offset).Abs() > p.maxSkew:
 		return held

@@ -183,6 +183,10 @@ func (c *Clock) newAnswer(t *timeline, now hlc.Reading) *wire.ClockMessage_Answe
 	if !c.isInterrupted(now) {
 		answer.StableDuration = int64(now.Monotonic - c.stableSince)
 	}
+	if answer.HasNoTime && c.sample.wasContested(now.Offset(), c.config.MaxClockSkew) {
+		answer.MinContestingTime = int64(now.Monotonic + c.sample.contestingTime.Low)
+		answer.MaxContestingTime = int64(now.Monotonic + c.sample.contestingTime.High)
+	}
 	return answer
 }
 

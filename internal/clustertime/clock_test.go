@@ -35,6 +35,8 @@ type testNode struct {
 	maxGranted                  hlc.Timestamp
 	// Only nodes with the same partition exchange messages.
 	partition int
+	// isBridge puts the node in every partition.
+	isBridge bool
 }
 
 type testSource struct{ *testNode }
@@ -76,7 +78,7 @@ func (c *testCluster) run(duration time.Duration) {
 		for _, node := range c.nodes {
 			query, targets := node.Tick(node.maxGranted)
 			for _, id := range targets {
-				if target := c.nodes[id-1]; target.partition == node.partition {
+				if target := c.nodes[id-1]; target.partition == node.partition || target.isBridge || node.isBridge {
 					node.Receive(id, target.Receive(node.id, query))
 				}
 			}

@@ -136,7 +136,7 @@ func (p *poll) isWallEstablished() bool {
 // isWallUncontested reports whether the nodes that stamp with another time are outnumbered or absent, as after a start of all nodes.
 func (p *poll) isWallUncontested() bool {
 	following, contradicting := p.sumAnswers(p.followsWall).count, p.sumAnswers(p.contradictsWall).count
-	if following == 0 && p.wasContested() {
+	if following == 0 && p.wasContested(p.offset, p.maxSkew) {
 		return false // The silence of the contradicting node does not make this clock right.
 	}
 	keptRunning := func(a answer) bool { return a.hasTime && !a.isStarted }
@@ -149,9 +149,33 @@ func (p *poll) isWallUncontested() bool {
 	return p.isFinal() && following > contradicting
 }
 
-// wasContested reports whether a peer's time has contradicted the wall clock, which has not changed to that time since.
-func (p *poll) wasContested() bool {
-	return p.contestedOffset != 0 && ((p.offset-p.contestedOffset).Abs() <= p.maxSkew || !p.contestingTime.Admits(p.offset, p.maxSkew))
+// recordContest remembers a time that contradicts the local wall clock. Only another node with that clock may have heard it.
+func (p *poll) recordContest() {
+	isRelayed := func(a answer) bool {
+		return a.isContested && p.hasSameWall(a) && !a.contestingTime.Admits(p.offset, p.maxSkew)
+	}
+	if index := slices.IndexFunc(p.answers, p.contradictsWall); index >= 0 {
+		p.contestedOffset, p.contestingTime = p.offset, p.answers[index].accepted
+	} else if index := slices.IndexFunc(p.answers, isRelayed); index >= 0 && !p.wasContested(p.offset, p.maxSkew) {
+		p.contestedOffset, p.contestingTime = p.offset, p.answers[index].contestingTime
+	}
+}
+
+// findRemainderOffset returns the offset for a node without a time whose quorum is too small ever to establish a wall clock, or 0.
+// After holdoverDuration, slow answers suffice for its wall clock, and the node counts toward the quorum of another time.
+func (p *poll) findRemainderOffset() time.Duration {
+	own := p.answers[0]
+	if own.hasTime || own.stableDuration < holdoverDuration || 2*p.sumAnswers(p.hasSameWall).count > len(p.nodes) {
+		return 0
+	}
+	if p.sumAnswers(p.followsWall).count > p.sumAnswers(p.contradictsWall).count {
+		return p.offset
+	}
+	median := p.findMedianOffset(p.contradictsWall)
+	if same, other := p.compareTimes(median); same.count > 1 && p.isQuorum(tally{same.count + 1, same.zoneWeight + own.zoneWeight}, other) {
+		return median
+	}
+	return 0
 }
 
 // findHeldOffset returns the offset that a quorum stamps with, or 0. It prefers own, this node's, which may be 0.

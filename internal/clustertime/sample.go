@@ -21,6 +21,9 @@ type measurement struct {
 	wall, accepted hlc.OffsetEstimate
 	hasTime        bool
 	stableDuration time.Duration
+	// contestingTime is that of the node's sample, if isContested.
+	contestingTime hlc.OffsetEstimate
+	isContested    bool
 }
 
 func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now hlc.Reading) measurement {
@@ -30,6 +33,11 @@ func newMeasurement(answer *wire.ClockMessage_Answer, askedAt time.Duration, now
 		wall:     hlc.EstimateOffset(time.Duration(answer.Wall), roundTrip, now),
 		accepted: hlc.EstimateOffset(time.Duration(answer.Accepted), roundTrip, now),
 		hasTime:  !answer.HasNoTime, stableDuration: time.Duration(answer.StableDuration),
+		isContested: answer.MinContestingTime != 0,
+		contestingTime: hlc.OffsetEstimate{
+			Low:  hlc.EstimateOffset(time.Duration(answer.MinContestingTime), roundTrip, now).Low,
+			High: hlc.EstimateOffset(time.Duration(answer.MaxContestingTime), roundTrip, now).High,
+		},
 	}
 }
 
@@ -64,6 +72,11 @@ type sample struct {
 func (s *sample) restart(now hlc.Reading) {
 	s.startedAt, s.measurements = now.Monotonic, map[keyspace.NodeID]measurement{}
 	s.nodes, s.isWidened, s.waitDuration, s.startedNodes = s.nodes[:0], false, 0, map[keyspace.NodeID]bool{}
+}
+
+// wasContested reports whether a node's time has contradicted the wall clock, which has offset and has not changed to that time since.
+func (s *sample) wasContested(offset, maxSkew time.Duration) bool {
+	return s.contestedOffset != 0 && ((offset-s.contestedOffset).Abs() <= maxSkew || !s.contestingTime.Admits(offset, maxSkew))
 }
 
 // drawNodes selects self and, from each zone in turn, nodes in an order that the seed determines. It returns all but self.

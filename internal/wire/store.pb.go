@@ -618,8 +618,11 @@ type ClockMessage_Answer struct {
 	HasNoTime bool `protobuf:"varint,3,opt,name=has_no_time,json=hasNoTime,proto3" json:"has_no_time,omitempty"`
 	// For how long the sender has been running without a step of wall or a disputed check.
 	StableDuration int64 `protobuf:"varint,4,opt,name=stable_duration,json=stableDuration,proto3" json:"stable_duration,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With has_no_time: the bounds of the present value of a node's time that has contradicted wall, or 0.
+	MinContestingTime int64 `protobuf:"varint,5,opt,name=min_contesting_time,json=minContestingTime,proto3" json:"min_contesting_time,omitempty"`
+	MaxContestingTime int64 `protobuf:"varint,6,opt,name=max_contesting_time,json=maxContestingTime,proto3" json:"max_contesting_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClockMessage_Answer) Reset() {
@@ -680,6 +683,20 @@ func (x *ClockMessage_Answer) GetStableDuration() int64 {
 	return 0
 }
 
+func (x *ClockMessage_Answer) GetMinContestingTime() int64 {
+	if x != nil {
+		return x.MinContestingTime
+	}
+	return 0
+}
+
+func (x *ClockMessage_Answer) GetMaxContestingTime() int64 {
+	if x != nil {
+		return x.MaxContestingTime
+	}
+	return 0
+}
+
 var File_internal_wire_store_proto protoreflect.FileDescriptor
 
 const file_internal_wire_store_proto_rawDesc = "" +
@@ -717,17 +734,19 @@ const file_internal_wire_store_proto_rawDesc = "" +
 	"\x05delay\x18\x18 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vis_degraded\x18\x19 \x01(\bR\n" +
 	"isDegraded\x12)\n" +
-	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\xbd\x02\n" +
+	"\x10reserved_ceiling\x18\x1a \x01(\x06R\x0freservedCeilingJ\x04\b\x12\x10\x13\"\x9d\x03\n" +
 	"\fClockMessage\x12'\n" +
 	"\x0fquery_monotonic\x18\x01 \x01(\x03R\x0equeryMonotonic\x12\x18\n" +
 	"\aminimum\x18\x02 \x01(\x03R\aminimum\x12C\n" +
 	"\x06answer\x18\x03 \x01(\v2+.driftproof.internal.v1.ClockMessage.AnswerR\x06answer\x12!\n" +
-	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\x81\x01\n" +
+	"\fminimum_wall\x18\x04 \x01(\x03R\vminimumWall\x1a\xe1\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\x03R\baccepted\x12\x1e\n" +
 	"\vhas_no_time\x18\x03 \x01(\bR\thasNoTime\x12'\n" +
-	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\"\xb3\x02\n" +
+	"\x0fstable_duration\x18\x04 \x01(\x03R\x0estableDuration\x12.\n" +
+	"\x13min_contesting_time\x18\x05 \x01(\x03R\x11minContestingTime\x12.\n" +
+	"\x13max_contesting_time\x18\x06 \x01(\x03R\x11maxContestingTime\"\xb3\x02\n" +
 	"\n" +
 	"PeerRecord\x12=\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x1f.driftproof.internal.v1.WitnessR\twitnesses\x12\x1f\n" +

@@ -80,6 +80,8 @@ func (m *ClockMessage_Answer) CloneVT() *ClockMessage_Answer {
 	r.Accepted = m.Accepted
 	r.HasNoTime = m.HasNoTime
 	r.StableDuration = m.StableDuration
+	r.MinContestingTime = m.MinContestingTime
+	r.MaxContestingTime = m.MaxContestingTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -476,6 +478,16 @@ func (m *ClockMessage_Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxContestingTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxContestingTime))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.MinContestingTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinContestingTime))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.StableDuration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableDuration))
@@ -914,6 +926,12 @@ func (m *ClockMessage_Answer) SizeVT() (n int) {
 	}
 	if m.StableDuration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StableDuration))
+	}
+	if m.MinContestingTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinContestingTime))
+	}
+	if m.MaxContestingTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxContestingTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1665,6 +1683,44 @@ func (m *ClockMessage_Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StableDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinContestingTime", wireType)
+			}
+			m.MinContestingTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinContestingTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxContestingTime", wireType)
+			}
+			m.MaxContestingTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxContestingTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3059,6 +3115,44 @@ func (m *ClockMessage_Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StableDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinContestingTime", wireType)
+			}
+			m.MinContestingTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinContestingTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxContestingTime", wireType)
+			}
+			m.MaxContestingTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxContestingTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

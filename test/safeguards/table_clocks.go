@@ -68,7 +68,7 @@ var clockSafeguards = []safeguard{
 		name: "time-contradiction", guard: test{"internal/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
 		edits: []edit{
 			{clockPollFile, "return p.isFinal() && following > contradicting", "return true"},
-			{clockPollFile, "following == 0 && p.wasContested()", "false"},
+			{clockPollFile, "following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"},
 		},
 	},
 	{
@@ -77,7 +77,11 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "time-contradiction-memory", guard: test{"internal/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
-		edits: []edit{{clockPollFile, "following == 0 && p.wasContested()", "false"}},
+		edits: []edit{{clockPollFile, "following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"}},
+	},
+	{
+		name: "time-contradiction-relay", guard: test{"internal/clustertime", "TestContestReachesAStartedNodeThatHearsNoRunningOne"}, expected: `wrong time`,
+		edits: []edit{{clockPollFile, "return a.isContested && ", "return false && "}},
 	},
 	{
 		name: "time-grant-limit", guard: test{"internal/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,

@@ -1,0 +1,52 @@
+package clustertime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/hlc"
+)
+
+func TestContestReachesAStartedNodeThatHearsNoRunningOne(t *testing.T) {
+	for _, zoneSize := range []int{1, 2, 10} {
+		c := newZonedCluster(zoneSize, zoneSize, zoneSize)
+		for index, node := range c.nodes[:2*zoneSize] {
+			node.wallOffset, node.partition, node.isBridge = time.Hour, 1, index >= zoneSize
+			node.restart()
+		}
+		c.runChecked(t, holdoverDuration/2)
+		c.stepAll(0)
+		c.runChecked(t, 2*startTimeout)
+		require.Empty(t, c.listUnverified())
+	}
+}
+
+func TestOneRestartedNodeRejoinsAHoldoverWhileMostNodesAreDown(t *testing.T) {
+	for restartCount, expectedUnverified := range map[int][]int{1: nil, 2: {0, 1}} {
+		c := newZonedCluster(1, 2, 4)
+		for _, node := range c.nodes[:3] {
+			node.wallOffset, node.partition = time.Hour, 1
+		}
+		c.runChecked(t, holdoverDuration+checkInterval)
+		for _, node := range c.nodes[:restartCount] {
+			node.restart()
+		}
+		c.runChecked(t, holdoverDuration+checkInterval)
+		require.Equal(t, expectedUnverified, c.listUnverified())
+	}
+}
+
+func TestSlowAnswersConfirmAClockAfterTheHoldoverWhileMostNodesAreDown(t *testing.T) {
+	const offset = time.Hour
+	slow := hlc.OffsetEstimate{Low: offset - time.Second, High: offset + time.Second}
+	running := answer{measurement: measurement{wall: slow, accepted: slow, hasTime: true}}
+	chooseOffset := func(stableDuration time.Duration) time.Duration {
+		own := answer{measurement: measurement{wall: hlc.OffsetEstimate{Low: offset, High: offset}, stableDuration: stableDuration}}
+		asked := &sample{nodes: make([]sampledNode, 7), zoneCount: 3, waitDuration: stableDuration}
+		return New(Config{}).chooseOffset(&timeline{}, &poll{sample: asked, answers: []answer{own, running, running}, offset: offset, maxSkew: testMaxClockSkew}, hlc.Reading{})
+	}
+	require.Zero(t, chooseOffset(holdoverDuration-time.Second))
+	require.Equal(t, offset, chooseOffset(holdoverDuration))
+}
