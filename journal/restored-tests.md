@@ -56,7 +56,7 @@ An independent model read every change of an existing test from `e0baf20` to `ee
 
 Only the secured scenarios failed, mostly in the wait for the restarted node, which none of the four commits had changed: its probes were evicted during their handshakes, or timed out.
 The eviction is [an open bug](bug-handshake-flood.md#evicted-handshakes) with a marked test.
-The race detector's run keeps the easier form, as `TestIdleConnectionsUnderTheRaceDetector`, and skips the strict one. So does a machine with fewer than 8 cores, as `TestIdleConnectionsBeyondTheDescriptorLimitOnFewCores`.
+The race detector's run keeps the easier form, as `TestIdleConnectionsUnderTheRaceDetector`, and skips the strict one. So did a machine with fewer than 8 cores, until [two causes](bug-peer-evicted-before-first-call.md) of the failures there were removed.
 
 ## Tests that were suspected of failing now and then
 

@@ -80,7 +80,7 @@ func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) 
 		batchconn.ServiceName: p.acceptClientStream, transport.ServiceName: p.acceptPeerStream,
 	}, p.wrapAccepted)
 	grpcServer := grpc.NewServer(slices.Concat(authOptions, server.NewConnectionOptions(), transport.ServerOptions(), p.serverOptions,
-		[]grpc.ServerOption{streamServer.ShareListener(p.credentials)})...)
+		[]grpc.ServerOption{streamServer.ShareListener(server.WrapServerCredentials(p.credentials))})...)
 	p.peerService.Register(grpcServer)
 	wire.RegisterMembershipServer(grpcServer, membershipServer{member: p.node.Member()})
 	server.RegisterGRPC(grpcServer, api)

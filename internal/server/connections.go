@@ -6,9 +6,11 @@ import (
 	"net/http"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
 	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/certs"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -72,4 +74,25 @@ func NewConnectionOptions() []grpc.ServerOption {
 			return handle(service, stream)
 		}),
 	}
+}
+
+// WrapServerCredentials counts a connection as a peer's as soon as its handshake has proved a node certificate.
+// Its first gRPC call comes a round trip later, and a flood would evict it as Unauthenticated before that.
+func WrapServerCredentials(wrapped credentials.TransportCredentials) credentials.TransportCredentials {
+	return peerClassifier{wrapped}
+}
+
+type peerClassifier struct {
+	credentials.TransportCredentials
+}
+
+func (c peerClassifier) ServerHandshake(accepted net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := c.TransportCredentials.ServerHandshake(accepted)
+	if tlsInfo, isTLS := info.(credentials.TLSInfo); err == nil && isTLS && certs.IsNode(&tlsInfo.State) {
+		// If the class is full, the first call returns that error.
+		if connection := connlimit.FindConnection(accepted.LocalAddr()); connection.BeginRequest(connlimit.Peer, nil) == nil {
+			connection.EndRequest()
+		}
+	}
+	return secured, info, err
 }

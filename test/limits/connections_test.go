@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,12 +29,7 @@ func createTenantCredentials(t *testing.T, admin *client.Client, anonymous auth.
 	return anonymous
 }
 
-// With fewer cores than minFloodCoreCount, the flood's key exchanges starve the healthy client, which shares this process.
-const minFloodCoreCount = 8
-
-var starvedIdleOptions = idleOptions{hasTimeoutPerRequest: true, readQuery: "?timeout=1m", floodCurves: []tls.CurveID{tls.CurveP256}}
-
-// idleOptions are all unset, except on few cores or under the race detector.
+// idleOptions are all unset, except under the race detector.
 type idleOptions struct {
 	// hasTimeoutPerRequest gives harness.WaitTimeout to each request, instead of to all of requireService.
 	hasTimeoutPerRequest bool
@@ -71,18 +65,15 @@ func (o idleOptions) requireService(t *testing.T, cluster *localcluster.Cluster,
 	}
 }
 
-func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
-	if runtime.NumCPU() < minFloodCoreCount {
-		t.Skipf("the flood needs %d cores", minFloodCoreCount)
-	}
-	testIdleConnections(t, idleOptions{})
+func waitForEvictions(t *testing.T, node *localcluster.Node, class string, minCount float64) {
+	harness.WaitUntil(t, "the metrics show the evictions", func() bool {
+		evictedCount, err := node.ReadMetric(t.Context(), fmt.Sprintf("driftproof_connections_evicted_total{class=%q}", class))
+		return err == nil && evictedCount >= minCount
+	})
 }
 
-func TestIdleConnectionsBeyondTheDescriptorLimitOnFewCores(t *testing.T) {
-	if runtime.NumCPU() >= minFloodCoreCount {
-		t.Skip("the strict test runs instead")
-	}
-	testIdleConnections(t, starvedIdleOptions)
+func TestIdleConnectionsBeyondTheDescriptorLimitStopNoService(t *testing.T) {
+	testIdleConnections(t, idleOptions{})
 }
 
 func testIdleConnections(t *testing.T, options idleOptions) {
@@ -103,13 +94,7 @@ func testIdleConnections(t *testing.T, options idleOptions) {
 			if scenario.hasToken {
 				leaking = createTenantCredentials(t, admin, anonymous, "leaking")
 			}
-			if scenario.isSecure {
-				leaking.TLS = leaking.TLS.Clone()
-				leaking.TLS.CurvePreferences = options.floodCurves
-			}
-			for _, node := range cluster.Nodes {
-				t.Cleanup(node.HoldIdleConnections(t.Context(), leaking, idleConnectionCount))
-			}
+			startFlood(t, cluster, leaking.Token, options.floodCurves)
 			options.requireService(t, cluster, healthy, cluster.Nodes)
 
 			// The only majority now needs new connections between two nodes that are at their limits.
@@ -117,11 +102,7 @@ func testIdleConnections(t *testing.T, options idleOptions) {
 			require.NoError(t, cluster.Nodes[2].Stop())
 			options.requireService(t, cluster, healthy, cluster.Nodes[:2])
 
-			harness.WaitUntil(t, "the metrics show the evictions", func() bool {
-				evictedCount, err := cluster.Nodes[0].ReadMetric(t.Context(),
-					fmt.Sprintf("driftproof_connections_evicted_total{class=%q}", scenario.evictedClass))
-				return err == nil && evictedCount > 0
-			})
+			waitForEvictions(t, cluster.Nodes[0], scenario.evictedClass, 1)
 			for _, node := range cluster.Nodes {
 				log, err := os.ReadFile(node.LogPath)
 				require.NoError(t, err)

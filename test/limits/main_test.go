@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,13 @@ import (
 	"github.com/driftproof/driftproof/test/harness"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(floodVariable) == "" {
+		clustertest.Main(m)
+	} else if err := runFlood(); err != nil {
+		panic(err)
+	}
+}
 
 func makeContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
