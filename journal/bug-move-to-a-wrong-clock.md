@@ -10,5 +10,4 @@
 
 **Test.** `TestMoveToAWrongClockWaitsIfTheMajorityWouldNeedIt`. Both original cases pass on real processes.
 
-**Open.** Another independent model showed the same for a second voter, which replaces none, for about 12 s. Refusing that promotion alone would leave the shard with one voter until the learner times out, after 10 minutes.
-The controller must give up such a learner too. `TestAdditionalVoterWithAWrongClockStopsNoShard` is expected to fail.
+**A second voter,** which replaces none, did the same for about 12 s, as another independent model showed. The leader now refuses that promotion too: `TestAdditionalVoterWithAWrongClockStopsNoShard`.

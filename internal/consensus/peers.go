@@ -65,6 +65,18 @@ func (p *peers) AgreesWithClock(member *wire.Replica) bool {
 	return member.ID() == p.id || conditions.Peers.AgreesWithClock(member.Node(), conditions.Now)
 }
 
+// CanGrantTo reports whether member would grant a ceiling to leader. Two clocks that the cluster accepts can be too far from each other.
+func (p *peers) CanGrantTo(member, leader *wire.Replica) bool {
+	switch conditions := p.host.Conditions(); {
+	case !p.CanGrant(member) || !p.CanGrant(leader):
+		return false
+	case member.ID() == p.id || leader.ID() == p.id:
+		return p.AgreesWithClock(member) && p.AgreesWithClock(leader)
+	default:
+		return conditions.Peers.HaveAgreeingClocks(member.Node(), leader.Node(), conditions.Now)
+	}
+}
+
 func (p *peers) findNode(id keyspace.ReplicaID) keyspace.NodeID {
 	if member := p.state.Shard.FindByID(id); member != nil {
 		return member.Node()

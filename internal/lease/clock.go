@@ -48,6 +48,12 @@ func (s *Snapshot) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
 	return peer.hasRecentClock(now) && peer.clock.Admits(now.Offset(), s.maxClockSkew)
 }
 
+// HaveAgreeingClocks is AgreesWithClock for the clocks of two peers.
+func (s *Snapshot) HaveAgreeingClocks(first, second keyspace.NodeID, now hlc.Reading) bool {
+	a, b := s.GetPeer(first), s.GetPeer(second)
+	return a.hasRecentClock(now) && b.hasRecentClock(now) && max(a.clock.Low-b.clock.High, b.clock.Low-a.clock.High) <= s.maxClockSkew
+}
+
 // EstimateClockOffset returns how far the local clock is ahead of the median of its own and its peers' clocks.
 func (s *Snapshot) EstimateClockOffset(now hlc.Reading) time.Duration {
 	offsets := []time.Duration{0}

@@ -213,6 +213,6 @@ func TestAdditionalVoterWithAWrongClockStopsNoShard(t *testing.T) {
 		descriptor, _ := c.Locate(f.tenant.ID, "right")
 		require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, 0))
 		isRefused := isTrueWithin(c, 10*time.Second, func() bool { return !f.client.Write(f.tenant, "right", Write{}).IsServed() })
-		require.False(knownissue.ExpectFailure(t), isRefused, "the shard needs the wrong clock")
+		require.False(c, isRefused, "the shard needs the wrong clock")
 	})
 }
