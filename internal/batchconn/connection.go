@@ -130,7 +130,7 @@ func (c *connection) enqueueCall(ctx context.Context, request *wire.Request, pen
 	c.lastID++
 	request.Id = c.lastID
 	wasEmpty := len(c.queue) == 0
-	pending.size = c.appendRequest(request)
+	pending.size = c.appendRequest(ctx, request)
 	pending.expiryTick = c.tick + countTicks(timeout+expiryGrace)
 	c.calls[request.Id] = pending
 	if len(c.calls) == 1 {
@@ -177,13 +177,13 @@ func (c *connection) releaseQueueSpace() {
 }
 
 // appendRequest encodes request into the queue and returns its size. It requires c.mutex.
-func (c *connection) appendRequest(request *wire.Request) int {
+func (c *connection) appendRequest(ctx context.Context, request *wire.Request) int {
 	size := request.SizeVT()
 	if count := len(c.queue); count == 0 || len(c.queue[count-1].data)+size > maxBatchBytes {
 		c.queue = append(c.queue, batchPool.Get().(*encodedBatch))
 	}
 	batch := c.queue[len(c.queue)-1]
-	batch.data, batch.lastID = appendRequestField(batch.data, request, size), c.lastID
+	batch.data, batch.lastID = appendRequestField(batch.data, encodePrefix(ctx, request), request, size), c.lastID
 	return size
 }
 
@@ -194,7 +194,7 @@ func (c *connection) appendPing() {
 		c.lastID++
 		ping.Id, c.timedPingID, c.timedPingAt = c.lastID, c.lastID, time.Now()
 	}
-	c.appendRequest(ping)
+	c.appendRequest(context.Background(), ping)
 	c.scheduleWrite()
 }
 

@@ -1,12 +1,14 @@
 package batchconn
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -21,9 +23,9 @@ const (
 	maxDecodedRequests = 256
 	// requestsField is the number of RequestBatch.requests.
 	requestsField protowire.Number = 1
-	// requestPrefixBytes covers the tag and the length of a batch's first request, and its first four fields, from its ID to its tenant's.
-	requestPrefixBytes = 48
-	tenantIDField      = 4
+	// requestPrefixBytes covers the tag and the length of a batch's first request, and its first four fields, from its ID to its tenant's, or those of encodePrefix.
+	requestPrefixBytes          = 48
+	tenantIDField, batchIDField = 4, 33
 )
 
 // encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
@@ -35,9 +37,19 @@ type encodedBatch struct {
 
 var batchPool = sync.Pool{New: func() any { return &encodedBatch{} }}
 
-// appendRequestField adds a request whose SizeVT is size to an encoded RequestBatch.
-func appendRequestField(batch []byte, request *wire.Request, size int) []byte {
-	return appendMessage(protowire.AppendVarint(protowire.AppendTag(batch, requestsField, protowire.BytesType), uint64(size)), request, size)
+// encodePrefix returns the fields that a node admits a large write of a batch by, or nil for any other request.
+func encodePrefix(ctx context.Context, request *wire.Request) []byte {
+	batchID := router.GetBatchID(ctx, request)
+	if batchID == 0 {
+		return nil
+	}
+	return wire.Marshal(&wire.Request{Id: request.Id, TenantId: request.TenantId, BatchId: batchID})
+}
+
+// appendRequestField adds a request whose SizeVT is size to an encoded RequestBatch. The encoded fields in prefix precede its own.
+func appendRequestField(batch, prefix []byte, request *wire.Request, size int) []byte {
+	batch = protowire.AppendVarint(protowire.AppendTag(batch, requestsField, protowire.BytesType), uint64(len(prefix)+size))
+	return appendMessage(append(batch, prefix...), request, size)
 }
 
 // appendMessage encodes a message whose SizeVT is size.
@@ -95,14 +107,14 @@ func findLargeRequest(prefix []byte, size int) (id uint64, isLarge bool) {
 	return numbers[3], numbers[1] > maxBatchBytes || size > 2*maxBatchBytes
 }
 
-// findTenantID returns the tenant of the first request in the frame that starts with prefix, or 0.
-func findTenantID(prefix []byte) uint64 {
+// findPrefixField returns a field among the leading varints of the first request in the frame that starts with prefix, or 0.
+func findPrefixField(prefix []byte, number protowire.Number) uint64 {
 	for len(prefix) > 0 { // The batch's own tag and length also parse as a tag and a number.
-		field, _, tagLength := protowire.ConsumeTag(prefix)
+		field, kind, tagLength := protowire.ConsumeTag(prefix)
 		value, length := protowire.ConsumeVarint(prefix[max(tagLength, 0):])
-		if tagLength < 0 || length < 0 || field > tenantIDField {
+		if tagLength < 0 || length < 0 || (field > tenantIDField && kind != protowire.VarintType) {
 			break
-		} else if field == tenantIDField {
+		} else if field == number {
 			return value
 		}
 		prefix = prefix[tagLength+length:]

@@ -103,6 +103,8 @@ type serverStream struct {
 	receiverSignal chan struct{}
 	// progressAt is the time of the arriving frame's first bytes or last keepalive, or zero. It belongs to the receiver.
 	progressAt time.Time
+	// admission belongs to the receiver.
+	admission batchAdmission
 
 	mutex                    sync.Mutex
 	activeCount, activeBytes int

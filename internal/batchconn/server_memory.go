@@ -47,7 +47,7 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant
 		return nil, grant, err
 	}
 	if id, isLarge := findLargeRequest(prefix, size); isLarge {
-		if grant, err = s.admitFrame(findTenantID(prefix), size); err != nil {
+		if grant, err = s.admitFrame(prefix, size); err != nil {
 			s.sendResponse(wire.ErrorResponse(err).WithID(id))
 			return nil, grant, stream.DiscardFrame(size)
 		}
@@ -59,15 +59,16 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant
 	return frame, grant, err
 }
 
-func (s *serverStream) admitFrame(tenantID uint64, size int) (grant membudget.Grant, err error) {
-	finished := make(chan struct{})
+func (s *serverStream) admitFrame(prefix []byte, size int) (grant membudget.Grant, err error) {
+	timeout, finished := s.admission.addFrame(findPrefixField(prefix, batchIDField), size), make(chan struct{})
 	go func() {
 		defer close(finished)
-		grant, err = s.budget.AdmitRequest(s.writer.Context(), tenantID, int64(size), maxFrameWait)
+		grant, err = s.budget.AdmitRequestAt(s.writer.Context(), findPrefixField(prefix, tenantIDField), s.admission.arrivedAt, int64(size), timeout)
 	}()
 	for ticks := time.Tick(keepaliveInterval); ; {
 		select {
 		case <-finished:
+			s.admission.isRefused = err != nil
 			return grant, err
 		case <-ticks:
 			s.sendResponse(&wire.Response{})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -214,6 +215,7 @@ func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 			return nil, err
 		}
 	}
+	ctx = router.WithNewBatchID(ctx)
 	results := make([]WriteResult, len(writes))
 	chains := groupByKey(writes)
 	valueBytes := 0

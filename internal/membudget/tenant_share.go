@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/driftproof/driftproof/internal/keyspace"
 )
 
@@ -16,7 +14,7 @@ const maxReservedBytes = 2 * requestWeight * keyspace.MaxValueBytes
 
 // tenantShare queues a tenant's large requests before they queue for the budget, where they would delay those of other tenants.
 type tenantShare struct {
-	bytes *semaphore.Weighted
+	bytes *shareQueue
 	// requestCount counts the holders and the waiters. Budget.mutex guards it.
 	requestCount int
 }
@@ -40,7 +38,7 @@ type shareHold struct {
 }
 
 func (h *shareHold) releaseBytes() {
-	h.share.bytes.Release(h.heldBytes)
+	h.share.bytes.releaseBytes(h.heldBytes)
 	h.heldBytes = 0
 }
 
@@ -54,13 +52,18 @@ func (g Grant) Release() {
 // AdmitRequest is Acquire and AwaitHeap for a large request of byteCount bytes. tenant is a comparable name or ID.
 // A request above the tenant's share takes all of it, and so runs alone among those of its tenant.
 func (b *Budget) AdmitRequest(ctx context.Context, tenant any, byteCount int64, timeout time.Duration) (Grant, error) {
+	return b.AdmitRequestAt(ctx, tenant, time.Now(), byteCount, timeout)
+}
+
+// AdmitRequestAt is AdmitRequest for a request that precedes those of its own tenant that have arrived after arrivedAt.
+func (b *Budget) AdmitRequestAt(ctx context.Context, tenant any, arrivedAt time.Time, byteCount int64, timeout time.Duration) (Grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	heldBytes := min(requestWeight*byteCount, b.capacity)
 	hold := &shareHold{tenant: tenant, share: b.joinShare(tenant), byteCount: min(heldBytes, b.getShareCapacity())}
-	if !hold.share.bytes.TryAcquire(hold.byteCount) {
+	if !hold.share.bytes.tryAcquire(hold.byteCount) {
 		defer b.waitCount.Add(1)
-		if hold.share.bytes.Acquire(ctx, hold.byteCount) != nil {
+		if !hold.share.bytes.acquireBytes(ctx, hold.byteCount, arrivedAt) {
 			b.leaveShare(tenant, hold)
 			return Grant{}, b.DescribeShortage(hold.byteCount)
 		}
@@ -102,7 +105,7 @@ func (b *Budget) WatchRequest(grant Grant, byteCount int64, connection Connectio
 		if upload.getKeptBytes() > 0 && !upload.isSlow {
 			delete(b.slowTenants, hold.tenant)
 		}
-		if hold.heldBytes == 0 && !hold.isReleased && hold.share.bytes.TryAcquire(hold.byteCount) {
+		if hold.heldBytes == 0 && !hold.isReleased && hold.share.bytes.tryAcquire(hold.byteCount) {
 			hold.heldBytes = hold.byteCount
 		}
 	}
@@ -114,7 +117,7 @@ func (b *Budget) joinShare(tenant any) *tenantShare {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.shares[tenant] == nil {
-		b.shares[tenant] = &tenantShare{bytes: semaphore.NewWeighted(b.getShareCapacity())}
+		b.shares[tenant] = &tenantShare{bytes: &shareQueue{freeBytes: b.getShareCapacity()}}
 	}
 	b.shares[tenant].requestCount++
 	return b.shares[tenant]

@@ -34,6 +34,8 @@ type suppression struct {
 	until, passedAt time.Time
 	credit          int
 	message         string
+	// passedBatchID is the GetBatchID of the last request that passed.
+	passedBatchID uint64
 }
 
 func (b *backpressure) getSlot(request *wire.Request) *atomic.Pointer[suppression] {
@@ -69,8 +71,8 @@ func (b *backpressure) recordResponse(request *wire.Request, response *wire.Resp
 	b.getSlot(request).Store(s)
 }
 
-// check returns a refusal if request should not be sent, and nil otherwise.
-func (b *backpressure) check(request *wire.Request, now time.Time) *wire.Response {
+// check returns a refusal if request should not be sent, and nil otherwise. The large writes of a batch pass together.
+func (b *backpressure) check(request *wire.Request, batchID uint64, now time.Time) *wire.Response {
 	s := b.findSuppression(request)
 	if s == nil {
 		return nil
@@ -80,11 +82,12 @@ func (b *backpressure) check(request *wire.Request, now time.Time) *wire.Respons
 	switch {
 	case !now.Before(s.until):
 		b.getSlot(request).CompareAndSwap(s, nil)
+	case batchID != 0 && batchID == s.passedBatchID:
 	case s.credit >= requestCredit:
 		s.credit -= requestCredit
 	case now.Sub(s.passedAt) < minSuppressionPeriod:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: s.message}
 	}
-	s.passedAt = now
+	s.passedAt, s.passedBatchID = now, batchID
 	return nil
 }

@@ -404,6 +404,8 @@ type Request struct {
 	ChecksFenceFirst bool `protobuf:"varint,31,opt,name=checks_fence_first,json=checksFenceFirst,proto3" json:"checks_fence_first,omitempty"`
 	// The sender cannot reach this leader, and asks a follower to pass the request on.
 	RelayToNodeId uint64 `protobuf:"varint,32,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"`
+	// The large writes of one batch share this, and wait for memory together. It counts only before the key, where a node reads it before the value.
+	BatchId       uint64 `protobuf:"varint,33,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *Request) GetChecksFenceFirst() bool {
 func (x *Request) GetRelayToNodeId() uint64 {
 	if x != nil {
 		return x.RelayToNodeId
+	}
+	return 0
+}
+
+func (x *Request) GetBatchId() uint64 {
+	if x != nil {
+		return x.BatchId
 	}
 	return 0
 }
@@ -1353,7 +1362,8 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\xf0\t\n" +
+	"\x1binternal/wire/request.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\x1a\x1binternal/wire/version.proto\"\x8b\n" +
+	"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\toperation\x18\x02 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x19\n" +
@@ -1398,7 +1408,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"usage_only\x18= \x01(\bR\tusageOnly\x12%\n" +
 	"\x0ewith_checksums\x18( \x01(\bR\rwithChecksums\x12,\n" +
 	"\x12checks_fence_first\x18\x1f \x01(\bR\x10checksFenceFirst\x12'\n" +
-	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeIdJ\x04\b\x1b\x10\x1c\"\xea\x01\n" +
+	"\x10relay_to_node_id\x18  \x01(\x04R\rrelayToNodeId\x12\x19\n" +
+	"\bbatch_id\x18! \x01(\x04R\abatchIdJ\x04\b\x1b\x10\x1c\"\xea\x01\n" +
 	"\x0fTransactionStep\x12?\n" +
 	"\toperation\x18\x01 \x01(\x0e2!.driftproof.internal.v1.OperationR\toperation\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -1,0 +1,57 @@
+package batchconn
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// countAppliedWrites sends a batch of each length from a client of its own, to a node that applies one large write in each writeDuration.
+func countAppliedWrites(t *testing.T, writeDuration time.Duration, batchLengths ...int) []int {
+	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+		time.AfterFunc(writeDuration, func() { respond(&wire.Response{Id: requests[0].Id}) })
+	}, membudget.New(membudget.MinCapacity))
+	appliedCounts := make([]int, len(batchLengths))
+	var clients sync.WaitGroup
+	for index, length := range batchLengths {
+		pool := (&simulatedLink{}).startPool(t, handler)
+		clients.Go(func() { appliedCounts[index] = sendLargeWrites(router.WithNewBatchID(t.Context()), pool, length) })
+		time.Sleep(time.Millisecond)
+	}
+	clients.Wait()
+	return appliedCounts
+}
+
+func sendLargeWrites(ctx context.Context, pool *Pool, writeCount int) (appliedCount int) {
+	value := make([]byte, largeValueBytes)
+	var calls []<-chan callResult
+	for range writeCount {
+		calls = append(calls, startCall(ctx, pool, linkAddress, newPut(value)))
+	}
+	for _, results := range calls {
+		if result := <-results; result.err == nil && result.response.Code == wire.Code_CODE_OK {
+			appliedCount++
+		}
+	}
+	return appliedCount
+}
+
+func TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, []int{4, 4, 0, 0, 0, 0, 0, 0}, countAppliedWrites(t, maxFrameWait/6, 4, 4, 4, 4, 4, 4, 4, 4))
+	})
+}
+
+func TestLongBatchYieldsToAnotherClientOfItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, []int{32, 1}, countAppliedWrites(t, maxFrameWait/20, 32, 1))
+	})
+}
