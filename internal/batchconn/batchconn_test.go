@@ -343,7 +343,11 @@ func TestServerRefusesAnOversizedBatch(t *testing.T) {
 	require.NoError(t, err)
 	large := newPut(make([]byte, maxBatchBytes))
 	stream.SendMessage(t, &wire.RequestBatch{Requests: []*wire.Request{large, large, large}})
-	_, err = stream.ReadFrame(nil)
+	frame, err := stream.ReadFrame(nil)
+	keepalive := wire.Marshal(&wire.ResponseBatch{Responses: []*wire.Response{{}}})
+	for err == nil && len(bytes.ReplaceAll(frame, keepalive, nil)) == 0 { // The server sends keepalives while a frame arrives slowly.
+		frame, err = stream.ReadFrame(nil)
+	}
 	require.ErrorContains(t, err, "a batch of several requests")
 }
 
