@@ -32,6 +32,10 @@ Dropping bounds that live data, but not the peak, so it did not justify a change
 The rest is garbage: the node allocated 6.5 bytes for each byte of a batch, over half of them in frames and log buffers. A fix needs to reuse those buffers.
 In the first and third runs, two batches were also briefly live at once. What retained the earlier one was not found.
 
+**Third attempt, not kept.** A batch above 28 MiB sent one write at a time, returned free pages to the system before it was read, and delayed large frames for 6 s.
+In one run each, the called node reached 303 MiB after 34 batches, against 341 MiB after 27. Frames fell from 32 to 8 MiB, but the engine's table writers held 46 MiB for blocks of the large values.
+With the batch's 60 MiB, that nearly fills the heap's 112 MiB, so reusing buffers would not suffice. A fix has to apply a batch while it arrives, or refuse batches that are valid today.
+
 **Tests.** With `-heavy`, `TestLargestGRPCBatchesStayWithinMemory` is expected to fail. `TestLargestBatchesStayWithinMemory`, for HTTP, passes, but also did once before the change.
 
 **Cost.** The gRPC load completed 16 or 17 batches, against 22.

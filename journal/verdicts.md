@@ -51,7 +51,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
 | | A Raft snapshot pins all value files | [Fixed](bug-snapshot-pins-all-value-files.md) | `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
-| | Large batches of Go clients never finish under contention for memory | [Open](bug-contended-batches.md) | Reproduced. No fix was tried. Marked: `TestLargeBatchesOfManyGoClientsComplete` |
+| | Large batches of Go clients never finish under contention for memory | [Fixed](bug-contended-batches.md) | `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestLargeBatchesOfManyGoClientsComplete`. A batch queues again after each 16 MiB |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
 | | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
@@ -68,7 +68,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
-| 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
+| 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. With one write at a time, the engine's buffers still exceed it. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
 | | Every node keeps the revoked tokens in memory | [Fixed](bug-revoked-tokens-in-memory.md) | 9 of 332 bytes remain. `TestRevokedTokensLeaveTheLog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
