@@ -25,11 +25,16 @@ type callAdmission struct {
 	publicBudget, lookupBudget *membudget.Budget
 	// streamBudget is for the other callers' health watches and reflection streams, which never have to end.
 	streamBudget *membudget.Budget
+	// publicBacklog has the responses to the calls in publicBudget, and backlog the others.
+	backlog, publicBacklog *responseBacklog
 }
 
 func newCallAdmission(config *Config) *callAdmission {
 	capacity := config.Budget.GetCapacity()
-	return &callAdmission{config: config, publicBudget: membudget.New(capacity), lookupBudget: membudget.New(capacity), streamBudget: membudget.New(capacity)}
+	return &callAdmission{
+		config: config, publicBudget: membudget.New(capacity), lookupBudget: membudget.New(capacity), streamBudget: membudget.New(capacity),
+		backlog: newResponseBacklog(capacity), publicBacklog: newResponseBacklog(capacity),
+	}
 }
 
 // admitCall reserves the call's headers and callOverheadBytes, in knownBudget if its caller is known.

@@ -44,6 +44,13 @@ func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.Met
 			return nil, err
 		}
 		defer release()
+		backlog := a.backlog
+		if budget == a.publicBudget {
+			backlog = a.publicBacklog
+		}
+		if err := backlog.checkCapacity(ctx); err != nil {
+			return nil, err
+		}
 		memory := newCallReservation(ctx, budget)
 		response, err := handler(service, kv.WithReservation(ctx, memory), func(request any) error {
 			return a.receiveRequest(ctx, memory, request, nil)
@@ -53,8 +60,11 @@ func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.Met
 				return encodeLargeResponse(message, size, memory)
 			}
 		}
-		memory.release()
-		return response, err
+		defer memory.release()
+		if err != nil {
+			return nil, err
+		}
+		return backlog.encodeResponse(ctx, response)
 	}
 }
 

@@ -1,0 +1,137 @@
+package server
+
+// gRPC queues a response without a limit once its handler has returned. Small ones therefore have a share of their own.
+// In the share of calls in progress, one slow connection's responses would get the calls of all others refused.
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/connlimit"
+	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// unsentOverheadBytes is the memory of a stream whose response is queued.
+	unsentOverheadBytes = 4 << 10
+	// A connection may hold backlogFactor times the free bytes of the share, so that slow ones always leave some.
+	backlogFactor        = 4
+	backlogCheckInterval = time.Second
+)
+
+// emptyPooledData has a capacity for which gRPC returns a buffer to its pool.
+var emptyPooledData = make([]byte, 0, membudget.SmallBytes)
+
+// responseBacklog counts the unsent gRPC responses that hold no part of a budget.
+type responseBacklog struct {
+	capacity int64
+
+	mutex sync.Mutex
+	// connections has those with an unsent response, by their remote address. totalBytes is the sum of their bytes.
+	connections      map[net.Addr]*connectionBacklog
+	totalBytes       int64
+	isCheckScheduled bool
+}
+
+type connectionBacklog struct {
+	connection *connlimit.Connection
+	byteCount  int64
+	// progressedAt is when the backlog began or last shrank.
+	progressedAt time.Time
+}
+
+func newResponseBacklog(capacity int64) *responseBacklog {
+	return &responseBacklog{capacity: capacity, connections: map[net.Addr]*connectionBacklog{}}
+}
+
+// checkCapacity refuses the call of ctx if its connection has too many unsent bytes.
+func (b *responseBacklog) checkCapacity(ctx context.Context) error {
+	caller, _ := peer.FromContext(ctx)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	limitBytes := max(backlogFactor*(b.capacity-b.totalBytes), membudget.SmallBytes) // The limit on connections allows for SmallBytes.
+	if backlog := b.connections[caller.Addr]; backlog != nil && backlog.byteCount > limitBytes {
+		return convertToGRPCError(wire.Errorf(wire.Code_CODE_OVERLOADED,
+			"the connection has %d bytes of unsent responses; this node's --memory now limits them to %d", backlog.byteCount, limitBytes))
+	}
+	return nil
+}
+
+// encodeResponse returns buffers that count until gRPC has sent them. Only a read can still be refused.
+func (b *responseBacklog) encodeResponse(ctx context.Context, response any) (mem.BufferSlice, error) {
+	switch response.(type) {
+	case *pb.GetResponse, *pb.MultiGetResponse, *pb.ScanResponse, *pb.HistoryResponse:
+		if err := b.checkCapacity(ctx); err != nil {
+			return nil, err
+		}
+	}
+	buffers, err := wire.Codec{}.Marshal(response)
+	if err != nil {
+		return nil, err
+	}
+	byteCount := int64(unsentOverheadBytes)
+	for _, buffer := range buffers {
+		byteCount += int64(cap(buffer.ReadOnlyData()))
+	}
+	caller, _ := peer.FromContext(ctx)
+	return append(buffers, mem.NewBuffer(&emptyPooledData, notifyingPool{onPut: b.addResponse(caller, byteCount)})), nil
+}
+
+func (b *responseBacklog) addResponse(caller *peer.Peer, byteCount int64) (remove func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	backlog := b.connections[caller.Addr]
+	if backlog == nil {
+		backlog = &connectionBacklog{connection: connlimit.FindConnection(caller.LocalAddr), progressedAt: time.Now()}
+		b.connections[caller.Addr] = backlog
+		b.scheduleCheck()
+	}
+	backlog.byteCount += byteCount
+	b.totalBytes += byteCount
+	return func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if b.connections[caller.Addr] == backlog {
+			b.removeBytes(caller.Addr, byteCount)
+		}
+	}
+}
+
+// removeBytes requires b.mutex.
+func (b *responseBacklog) removeBytes(address net.Addr, byteCount int64) {
+	backlog := b.connections[address]
+	b.totalBytes -= byteCount
+	backlog.progressedAt = time.Now()
+	if backlog.byteCount -= byteCount; backlog.byteCount == 0 {
+		delete(b.connections, address)
+	}
+}
+
+// scheduleCheck requires b.mutex.
+func (b *responseBacklog) scheduleCheck() {
+	if !b.isCheckScheduled && len(b.connections) > 0 {
+		b.isCheckScheduled = true
+		time.AfterFunc(backlogCheckInterval, b.removeFailedConnections)
+	}
+}
+
+// removeFailedConnections also closes those that have stalled. gRPC does not free the buffers of a connection that has failed.
+func (b *responseBacklog) removeFailedConnections() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for address, backlog := range b.connections {
+		if backlog.connection.IsClosed() || time.Since(backlog.progressedAt) > transferTimeout {
+			backlog.connection.Abort()
+			b.removeBytes(address, backlog.byteCount)
+		}
+	}
+	b.isCheckScheduled = false
+	b.scheduleCheck()
+}
