@@ -25,7 +25,8 @@ func getReplicaVersion(replica *wire.ReplicaProgress) replicaVersion {
 // isConfirmedBy reports whether previous has the same replicas in s.spansWithoutMajority. previous is nil, or ended before s began.
 func (s *survey) isConfirmedBy(previous *survey) bool {
 	if len(s.spansWithoutMajority) == 0 {
-		return true
+		// A new voter whose node has answered too early appears to await a snapshot.
+		return s.awaitingSnapshot == nil || previous != nil
 	}
 	if previous == nil {
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -65,7 +66,8 @@ type survey struct {
 	// inactiveIDs are those of Rebuild.
 	inactiveIDs []uint64
 	replicas    []*wire.ReplicaProgress
-	held        wire.HeldDescriptors
+	// held has an entry for each node that has answered.
+	held wire.HeldDescriptors
 	// excluded holds each ExcludedReplicas.EndReplicaId.
 	excluded map[nodeShard]uint64
 	floor    uint64
@@ -75,6 +77,8 @@ type survey struct {
 	// planShards sets these, up to and including the span for which it returns an error.
 	hasMajorityByShardID map[uint64]bool
 	spansWithoutMajority []keyspace.Span
+	// awaitingSnapshot, if not nil, is a member without which its shard has no majority.
+	awaitingSnapshot *wire.ReplicaProgress
 }
 
 type nodeShard struct{ node, shard uint64 }
@@ -84,6 +88,7 @@ func newSurvey(inactiveIDs []uint64) *survey {
 }
 
 func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
+	s.held[node] = slices.Grow(s.held[node], len(inventory.Replicas))
 	for _, replica := range inventory.Replicas {
 		if !replica.IsRemainder {
 			s.held[node] = append(s.held[node], replica.Shard)
@@ -99,9 +104,13 @@ func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	}
 }
 
+func (s *survey) isExcluded(shard *wire.Descriptor, member *wire.Replica) bool {
+	return member.ReplicaId < s.excluded[nodeShard{member.NodeId, shard.ShardId}]
+}
+
 // findHeld returns the descriptor under which member's node holds it, or nil if it has not answered, or the replica cannot vote.
 func (s *survey) findHeld(shard *wire.Descriptor, member *wire.Replica) *wire.Descriptor {
-	if member.ReplicaId < s.excluded[nodeShard{member.NodeId, shard.ShardId}] {
+	if s.isExcluded(shard, member) {
 		return nil
 	}
 	return s.held.Find(shard, member)
@@ -114,6 +123,36 @@ func (s *survey) hasMajority(descriptor *wire.Descriptor, span keyspace.Span, ca
 		held := s.findHeld(descriptor, member)
 		return held != nil && held.Span().Overlaps(span) && (held.ShardId == descriptor.ShardId || (canSplit != nil && canSplit(held, member.NodeId)))
 	})
+}
+
+// findSnapshotReceiver returns a voter that has missed the split that created newest's shard, if such voters complete
+// its majority, also after a logged change of members. Any replica sends them a snapshot, without a leader.
+// An outdated replica on their nodes delays that only until its own keys have a majority, or are rebuilt.
+func (s *survey) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspace.Span) (receiver *wire.ReplicaProgress) {
+	if newest == nil || newest.IsRemainder || !bytes.Equal(newest.Shard.StartKey, span.Start) || !bytes.Equal(newest.Shard.EndKey, span.End) {
+		return nil
+	}
+	// CommitLog may have applied a split that never committed. Both halves may then lack acknowledged writes.
+	followsLostSpan := len(s.spansWithoutMajority) > 0 && bytes.Equal(s.spansWithoutMajority[len(s.spansWithoutMajority)-1].End, span.Start)
+	if followsLostSpan && !consensus.HasAppliedEntry(&wire.ShardState{AppliedIndex: newest.LastEntry.GetIndex()}) {
+		return nil
+	}
+	for _, descriptor := range []*wire.Descriptor{newest.Shard, cmp.Or(newest.LoggedShard, newest.Shard)} {
+		if !descriptor.HasQuorum(func(member *wire.Replica) bool {
+			held, hasAnswered := s.held[member.NodeId]
+			if !hasAnswered || s.isExcluded(descriptor, member) {
+				return false
+			}
+			if slices.ContainsFunc(held, func(other *wire.Descriptor) bool { return other.ShardId == descriptor.ShardId }) {
+				return s.held.Find(descriptor, member) != nil
+			}
+			receiver = &wire.ReplicaProgress{NodeId: member.NodeId, Shard: descriptor}
+			return true
+		}) {
+			return nil
+		}
+	}
+	return receiver
 }
 
 // checkInactiveMembers refuses to give up a shard while a node that may return to it is neither running nor named as lost.
@@ -133,7 +172,7 @@ func (s *survey) checkInactiveMembers(survivor *wire.ReplicaProgress) error {
 func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagging *wire.ReplicaProgress, err error) {
 	// A shard precedes those that have split from it, so hasMajority has its entry before they need it.
 	hasMajority := map[uint64]bool{}
-	s.hasMajorityByShardID, s.spansWithoutMajority = hasMajority, nil
+	s.hasMajorityByShardID, s.spansWithoutMajority, s.awaitingSnapshot = hasMajority, nil, nil
 	for _, segment := range listSegments(s.replicas) {
 		newest := segment.newest
 		if newest.GetIsRemainder() { // A majority may have only logged the removal that left it.
@@ -151,6 +190,10 @@ func (s *survey) planShards(spareNode uint64) (shards []*wire.RebuiltShard, lagg
 			if newest.LoggedShard != nil && !s.hasMajority(newest.LoggedShard, segment.span, canSplit) {
 				lagging = newest
 			}
+			continue
+		}
+		if receiver := s.findSnapshotReceiver(newest, segment.span); receiver != nil {
+			hasMajority[newest.Shard.ShardId], s.awaitingSnapshot = true, receiver
 			continue
 		}
 		s.spansWithoutMajority = append(s.spansWithoutMajority, segment.span)

@@ -29,3 +29,48 @@ func TestLongerLogPrecedesANewerDescriptor(t *testing.T) {
 	require.Len(t, shards, 1)
 	require.EqualValues(t, 3, shards[0].Survivor.NodeId)
 }
+
+// Node 1 holds all shards, and node 2 is lost. Shard 3 was merged into shard 2, from which shard 4 has split.
+func TestPlanCountsOnlyAMemberThatCanReceiveASnapshot(t *testing.T) {
+	makeReplica := func(shardID, generation uint64, start, end string) *wire.ReplicaProgress {
+		shard := &wire.Descriptor{ShardId: shardID, Generation: generation, StartKey: keyspace.MakeKey(1, []byte(start))}
+		if end != "" {
+			shard.EndKey = keyspace.MakeKey(1, []byte(end))
+		}
+		for id := uint64(1); id <= 3; id++ {
+			shard.Replicas = append(shard.Replicas, &wire.Replica{NodeId: id, ReplicaId: id})
+		}
+		return &wire.ReplicaProgress{Shard: shard}
+	}
+	type replicas = []*wire.ReplicaProgress
+	for _, test := range []struct {
+		name string
+		// held and tombstoneShardID are on node 3. lastIndex is that of shard 4.
+		held                        replicas
+		tombstoneShardID, lastIndex uint64
+		expectedShardIDs            []uint64
+	}{
+		{name: "skipped split", held: replicas{makeReplica(2, 5, "", "g")}, lastIndex: 100},
+		{name: "skipped split without an entry", held: replicas{makeReplica(2, 5, "", "g")}},
+		{name: "missed merge", held: replicas{makeReplica(2, 2, "", "c"), makeReplica(3, 2, "c", "")}, lastIndex: 100},
+		{name: "removed member", held: replicas{makeReplica(2, 5, "", "g")}, tombstoneShardID: 4, lastIndex: 100, expectedShardIDs: []uint64{4}},
+		{name: "lost left half", tombstoneShardID: 2, lastIndex: 100, expectedShardIDs: []uint64{2}},
+		{name: "split that may not have committed", tombstoneShardID: 2, expectedShardIDs: []uint64{2, 4}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			catalog := &wire.Descriptor{ShardId: 1, Generation: 1, StartKey: keyspace.FullSpan().Start, EndKey: keyspace.MakeKey(1, nil), Replicas: []*wire.Replica{{NodeId: 1}}}
+			right := makeReplica(4, 5, "g", "")
+			right.LastEntry = &wire.EntryID{Index: test.lastIndex}
+			answers := newSurvey(nil)
+			answers.addInventory(1, &wire.ReplicaInventory{Replicas: replicas{{Shard: catalog}, makeReplica(2, 5, "", "g"), right}})
+			answers.addInventory(3, &wire.ReplicaInventory{Replicas: test.held, Excluded: []*wire.ExcludedReplicas{{ShardId: test.tombstoneShardID, EndReplicaId: 4}}})
+			shards, _, err := answers.planShards(1)
+			require.NoError(t, err)
+			var shardIDs []uint64
+			for _, shard := range shards {
+				shardIDs = append(shardIDs, shard.Survivor.Shard.ShardId)
+			}
+			require.Equal(t, test.expectedShardIDs, shardIDs)
+		})
+	}
+}

@@ -119,6 +119,10 @@ func (r *Rebuild) Prepare(ctx context.Context, plan *wire.RebuildResult, shouldA
 // Execute requires that all Nodes refuse the lost ones, and that their clocks have passed every ceiling and lease of those.
 func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 	plan, err := r.commitLogs(ctx)
+	// Other shards do not wait for that snapshot, because one of their replicas may be what blocks it.
+	if err == nil && len(plan.Shards) == 0 && r.survey.awaitingSnapshot != nil {
+		err = newCatchUpError(r.survey.awaitingSnapshot)
+	}
 	if err != nil || len(plan.Shards) == 0 {
 		return &wire.RebuildResult{}, err
 	}
@@ -153,7 +157,7 @@ func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 			return nil, err
 		}
 		if r.lagging != nil {
-			return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is catching up with shard %d", r.lagging.NodeId, r.lagging.Shard.ShardId)
+			return nil, newCatchUpError(r.lagging)
 		}
 		isFinal := slices.EqualFunc(plan.Shards, previous.Shards, func(a, b *wire.RebuiltShard) bool { return proto.Equal(a, b) })
 		for _, shard := range plan.Shards {
@@ -172,6 +176,10 @@ func (r *Rebuild) commitLogs(ctx context.Context) (*wire.RebuildResult, error) {
 			return nil, err
 		}
 	}
+}
+
+func newCatchUpError(member *wire.ReplicaProgress) error {
+	return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d is catching up with shard %d", member.NodeId, member.Shard.ShardId)
 }
 
 // fetchInventory starts again from the first page after each failure.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -121,6 +120,31 @@ func TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit(t *testing.T) {
 		require.NoError(c, err)
 		f.lagging.DropsSnapshot = nil
 		f.waitForWrite("two of three voters take a write without a rebuild")
-		require.Empty(knownissue.ExpectFailure(t), plan.Shards)
+		require.Empty(c, plan.Shards)
 	})
+}
+
+func TestAcceptedRebuildWaitsForTheSnapshotOfASplit(t *testing.T) {
+	for name, rebootsHolder := range map[string]bool{"running holder": false, "rebooted holder": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+				f := newSplitFixture(c)
+				f.client.MustSplit(f.tenant.ID, "middle")
+				f.skipSplit()
+				c.Sleep(2 * time.Second)
+				f.leader.Kill()
+				if rebootsHolder {
+					f.acknowledging.CutPower(0)
+					f.acknowledging.Start()
+				}
+				c.Go(func() {
+					c.Sleep(25 * time.Second)
+					f.lagging.DropsSnapshot = nil
+				})
+				require.Empty(c, f.killAndRebuild(f.leader).Shards)
+				require.Nil(c, f.lagging.DropsSnapshot, "the rebuild has returned before the snapshot could arrive")
+				f.waitForWrite("two of three voters take a write")
+			})
+		})
+	}
 }
