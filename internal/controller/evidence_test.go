@@ -52,3 +52,27 @@ func TestShardsOfAnOlderBuildAreJudgedByReports(t *testing.T) {
 	delete(found.answers, 3)
 	requireShardCounts(t, c.buildStatus(found, startTime), 0, 3)
 }
+
+func TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters(t *testing.T) {
+	plan := makePlan(t, 2, 1, 1, 1)
+	c := loadPlan(plan, 1)
+	sendReports(t, c, startTime, makeReports(plan)...)
+	answer := &wire.NodeReplication{CanGrant: true}
+	for _, replica := range makeReplicasWithLongBounds(true) {
+		replica.Route.Shard.ShardId += 100
+		answer.LedShards = append(answer.LedShards, &wire.ShardReplication{Route: replica.Route})
+	}
+	for _, shard := range c.shards {
+		answer.LedShards = append(answer.LedShards, &wire.ShardReplication{Route: shard.route, CurrentNodeIds: []uint64{1, 2, 3}})
+	}
+	require.Greater(t, answer.SizeVT(), wire.MaxMessageBytes)
+	answer.OmitExcessBounds()
+	require.Less(t, answer.SizeVT(), 2<<20)
+	require.NotEmpty(t, c.shards[1].route.Shard.StartKey, "the original descriptor")
+
+	found := &evidence{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
+	require.Empty(t, c.mergeAnswers(found, []keyspace.NodeID{1, 2, 3}, []*wire.NodeReplication{answer, {CanGrant: true}, {CanGrant: true}}, startTime))
+	requireShardCounts(t, c.buildStatus(found, startTime), 0, 0)
+	found.getLeaderView(c.shards[1]).CurrentNodeIds = []uint64{1, 2}
+	requireShardCounts(t, c.buildStatus(found, startTime), 0, 1)
+}

@@ -45,7 +45,8 @@ func (s *Session) DeclareNodesLost(ctx context.Context, nodeIDs []uint64) ([]*wi
 
 // RebuildShards plans or executes the replacement of the shards that have lost a majority.
 func (s *Session) RebuildShards(ctx context.Context, request *wire.RebuildRequest) (*wire.RebuildResult, error) {
-	result := &wire.RebuildResult{}
+	result, request := &wire.RebuildResult{}, request.CloneVT()
+	request.CommandId = s.db.runtime.Uint64() | 1
 	response := s.db.router.DoOnAnyNode(ctx, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD, Value: wire.Marshal(request)})
 	return result, response.DecodeResult(result)
 }

@@ -72,7 +72,8 @@ type survey struct {
 	excluded map[nodeShard]uint64
 	floor    uint64
 	// shownPlans is keyed by node ID.
-	shownPlans map[uint64]*wire.ShownPlan
+	shownPlans     map[uint64]*wire.ShownPlan
+	attemptedPlans []*wire.AttemptedPlan
 
 	// planShards sets these, up to and including the span for which it returns an error.
 	hasMajorityByShardID map[uint64]bool
@@ -97,6 +98,9 @@ func (s *survey) addInventory(node uint64, inventory *wire.ReplicaInventory) {
 	s.replicas, s.floor = append(s.replicas, inventory.Replicas...), max(s.floor, inventory.Floor)
 	if inventory.ShownPlan != nil {
 		s.shownPlans[node] = inventory.ShownPlan
+	}
+	if inventory.AttemptedPlan != nil {
+		s.attemptedPlans = append(s.attemptedPlans, inventory.AttemptedPlan)
 	}
 	for _, excluded := range inventory.Excluded {
 		key := nodeShard{node, excluded.ShardId}

@@ -19,8 +19,12 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// retryInterval separates two requests to a node whose replicas are changing.
-const retryInterval = 50 * time.Millisecond
+const (
+	// retryInterval separates two requests to a node whose replicas are changing.
+	retryInterval = 50 * time.Millisecond
+	// maxPreparedShardCount bounds the shards of one request to the controller, whose bounds then take at most 25 MiB.
+	maxPreparedShardCount = 1024
+)
 
 // Rebuild is one attempt. After any failure a new one completes the work.
 type Rebuild struct {
@@ -29,6 +33,8 @@ type Rebuild struct {
 	LostIDs []uint64
 	// NamedIDs are those of LostIDs that the command has named.
 	NamedIDs []uint64
+	// CommandID is wire.RebuildRequest.CommandId.
+	CommandID uint64
 	// InactiveIDs are the other silent nodes, which are displaced, or dead and replaced.
 	InactiveIDs []uint64
 	Router      *router.Router
@@ -108,23 +114,40 @@ func (r *Rebuild) Prepare(ctx context.Context, plan *wire.RebuildResult, shouldA
 	if err := r.checkDirectory(ctx, plan); err != nil {
 		return err
 	}
-	request := &wire.PrepareRebuildRequest{Shards: plan.Shards, LostNodeIds: r.LostIDs, AllocateIds: shouldAllocateIDs}
-	response, err := r.Router.Control(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_PrepareRebuild{PrepareRebuild: request}})
-	if err == nil {
-		plan.Shards = response.RebuiltShards
+	return r.prepareShards(ctx, plan, shouldAllocateIDs, r.Router.Control)
+}
+
+func (r *Rebuild) prepareShards(ctx context.Context, plan *wire.RebuildResult, shouldAllocateIDs bool,
+	callController func(context.Context, *wire.ControlRequest) (*wire.ControlResponse, error),
+) error {
+	var prepared []*wire.RebuiltShard
+	// The controller checks an empty plan too.
+	for start := 0; start == 0 || start < len(plan.Shards); start += maxPreparedShardCount {
+		shards := plan.Shards[start:min(start+maxPreparedShardCount, len(plan.Shards))]
+		request := &wire.PrepareRebuildRequest{Shards: shards, LostNodeIds: r.LostIDs, AllocateIds: shouldAllocateIDs}
+		response, err := callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_PrepareRebuild{PrepareRebuild: request}})
+		if err != nil {
+			return err
+		}
+		prepared = append(prepared, response.RebuiltShards...)
 	}
-	return err
+	plan.Shards = prepared
+	return nil
 }
 
 // Execute requires that all Nodes refuse the lost ones, and that their clocks have passed every ceiling and lease of those.
 func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 	plan, err := r.commitLogs(ctx)
-	// Other shards do not wait for that snapshot, because one of their replicas may be what blocks it.
-	if err == nil && len(plan.Shards) == 0 && r.survey.awaitingSnapshot != nil {
-		err = newCatchUpError(r.survey.awaitingSnapshot)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || len(plan.Shards) == 0 {
-		return &wire.RebuildResult{}, err
+	if len(plan.Shards) == 0 {
+		result := r.addEarlierShards(&wire.RebuildResult{})
+		// Other shards do not wait for that snapshot, because one of their replicas may be what blocks it.
+		if len(result.Shards) == 0 && r.survey.awaitingSnapshot != nil {
+			return nil, newCatchUpError(r.survey.awaitingSnapshot)
+		}
+		return result, nil
 	}
 	if err := r.CheckShownPlan(plan); err != nil {
 		return nil, err
@@ -136,6 +159,9 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 		// Clients may know generations that only the lost nodes had. No generation reaches the Unix time in milliseconds.
 		shard.Shard.Generation = uint64(hlc.Timestamp(plan.Floor).UnixMilli())
 	}
+	if err := r.recordAttemptedPlan(ctx, plan); err != nil {
+		return nil, err
+	}
 	for _, step := range planReplacements(plan) {
 		for _, shard := range step.Replacement.Shards {
 			r.Logger.Warn("rebuilding a shard that has lost its majority", "shard", shard.Shard.ShardId, "former_shard", shard.Survivor.GetShard().GetShardId(),
@@ -145,7 +171,7 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 			return nil, err
 		}
 	}
-	return plan, nil
+	return r.addEarlierShards(plan), nil
 }
 
 // commitLogs makes the survivors apply the writes that they have only logged, which may have been acknowledged.
@@ -191,6 +217,7 @@ func (r *Rebuild) fetchInventory(ctx context.Context, nodeID uint64) (*wire.Repl
 		case err == nil:
 			inventory.Replicas, inventory.Excluded = append(inventory.Replicas, page.Replicas...), append(inventory.Excluded, page.Excluded...)
 			inventory.Floor, inventory.ShownPlan, cursor = max(inventory.Floor, page.Floor), page.ShownPlan, page.NextCursor
+			inventory.AttemptedPlan = page.AttemptedPlan
 		case r.Runtime.Sleep(ctx, retryInterval) == nil:
 			inventory, cursor = &wire.ReplicaInventory{}, &wire.ReplicaCursor{}
 		default:

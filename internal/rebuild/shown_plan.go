@@ -3,6 +3,7 @@ package rebuild
 // A few nodes keep the last plan that an operator was shown, in memory. A rebuild without the same nodes loses no more than that.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -19,8 +20,15 @@ const shownPlanCopyCount = 5
 func (r *Rebuild) RecordShownPlan(ctx context.Context, plan *wire.RebuildResult) error {
 	shown := &wire.ShownPlan{NamedNodeIds: r.NamedIDs}
 	for _, shard := range plan.Shards {
-		shown.Spans = append(shown.Spans, &wire.ShownSpan{StartKey: shard.Shard.StartKey, EndKey: shard.Shard.EndKey, CompleteUntil: shard.Survivor.GetStamp()})
+		shown.Spans = append(shown.Spans, &wire.ShownSpan{
+			StartKey: abbreviateKey(shard.Shard.StartKey), EndKey: abbreviateKey(shard.Shard.EndKey), CompleteUntil: shard.Survivor.GetStamp(),
+		})
 	}
+	return r.sendRecord(ctx, &wire.RebuildStep{ShownPlan: shown})
+}
+
+// sendRecord sends step to the nodes that keep plans.
+func (r *Rebuild) sendRecord(ctx context.Context, step *wire.RebuildStep) error {
 	var targetIDs []uint64
 	for index, node := range r.Nodes {
 		if index < shownPlanCopyCount || r.survey.shownPlans[node.Id] != nil {
@@ -29,7 +37,7 @@ func (r *Rebuild) RecordShownPlan(ctx context.Context, plan *wire.RebuildResult)
 	}
 	errs := make([]error, len(targetIDs))
 	task.RunParallel(r.Runtime, len(errs), len(errs), func(index int) {
-		_, errs[index] = r.sendStep(ctx, targetIDs[index], &wire.RebuildStep{ShownPlan: shown})
+		_, errs[index] = r.sendStep(ctx, targetIDs[index], step)
 	})
 	return cmp.Or(errs...)
 }
@@ -40,9 +48,17 @@ func (r *Rebuild) CheckShownPlan(plan *wire.RebuildResult) error {
 		if !slices.Equal(shown.NamedNodeIds, r.NamedIDs) {
 			continue
 		}
+		spans := r.survey.expandSpans(shown.Spans)
 		for _, shard := range plan.Shards {
 			var accepted keyspace.SpanSet
-			for _, span := range shown.Spans {
+			// Both lists are in key order.
+			for len(spans) > 1 && bytes.Compare(spans[1].StartKey, shard.Shard.StartKey) <= 0 {
+				spans = spans[1:]
+			}
+			for _, span := range spans {
+				if len(shard.Shard.EndKey) > 0 && bytes.Compare(span.StartKey, shard.Shard.EndKey) >= 0 {
+					break
+				}
 				// The stamp of a survivor with a log tail rises before the rebuild, and Execute then repeats this check.
 				if span.CompleteUntil <= shard.Survivor.GetStamp() || shard.Survivor.GetHasLogTail() {
 					accepted = accepted.Add(keyspace.Span{Start: span.StartKey, End: span.EndKey})
@@ -55,4 +71,16 @@ func (r *Rebuild) CheckShownPlan(plan *wire.RebuildResult) error {
 		}
 	}
 	return nil
+}
+
+// expandSpans omits the spans with a bound that cannot be expanded, so their loss needs a new plan.
+func (s *survey) expandSpans(shown []*wire.ShownSpan) (spans []*wire.ShownSpan) {
+	bounds := s.indexBounds()
+	for _, span := range shown {
+		start, isStartKnown := bounds.expandKey(span.StartKey)
+		if end, isEndKnown := bounds.expandKey(span.EndKey); isStartKnown && isEndKnown {
+			spans = append(spans, &wire.ShownSpan{StartKey: start, EndKey: end, CompleteUntil: span.CompleteUntil})
+		}
+	}
+	return spans
 }

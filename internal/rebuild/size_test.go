@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -18,6 +17,7 @@ import (
 type inventoryCaller struct {
 	listReplicas func() []*wire.ReplicaProgress
 	pager        wire.ReplicaPager[*wire.ReplicaProgress]
+	shownPlan    *wire.ShownPlan
 }
 
 func (c *inventoryCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
@@ -25,8 +25,12 @@ func (c *inventoryCaller) Call(_ context.Context, _ string, request *wire.Reques
 	if err := step.UnmarshalVT(request.Value); err != nil {
 		return nil, err
 	}
+	if step.ShownPlan != nil {
+		c.shownPlan = step.ShownPlan
+		return &wire.Response{}, nil
+	}
 	replicas, next, err := c.pager.SelectPage(step.Cursor, c.listReplicas(), task.System{}.Uint64)
-	return wire.EncodeResult(&wire.ReplicaInventory{Replicas: replicas, NextCursor: next}, err), nil
+	return wire.EncodeResult(&wire.ReplicaInventory{Replicas: replicas, NextCursor: next, ShownPlan: c.shownPlan}, err), nil
 }
 
 // makeReplicasWithLongBounds returns the only voters of shards that cover all keys, on node 1.
@@ -42,8 +46,12 @@ func makeReplicasWithLongBounds(shardCount uint64) (replicas []*wire.ReplicaProg
 	return replicas
 }
 
+func newAttempt(caller *inventoryCaller) *Rebuild {
+	return &Rebuild{Nodes: []*wire.Node{{Id: 1}}, LostIDs: []uint64{2}, Caller: caller, Runtime: task.System{}}
+}
+
 func requirePlan(t *testing.T, caller *inventoryCaller) *wire.RebuildResult {
-	plan, err := (&Rebuild{Nodes: []*wire.Node{{Id: 1}}, LostIDs: []uint64{2}, Caller: caller, Runtime: task.System{}}).Plan(t.Context())
+	plan, err := newAttempt(caller).Plan(t.Context())
 	require.NoError(t, err)
 	return plan
 }
@@ -67,12 +75,48 @@ func TestMergeBetweenPagesOfAnInventoryLosesNoSpan(t *testing.T) {
 	}
 }
 
-func TestPlanOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
-	replicas := makeReplicasWithLongBounds(4200)
+// makeSurvivorsWithLongBounds returns shards of which only the first has a majority without node 2.
+func makeSurvivorsWithLongBounds(shardCount uint64) []*wire.ReplicaProgress {
+	replicas := makeReplicasWithLongBounds(shardCount)
 	for _, replica := range replicas[1:] {
 		replica.Shard.Replicas = append(replica.Shard.Replicas, &wire.Replica{NodeId: 2, ReplicaId: 2})
 	}
-	plan := requirePlan(t, &inventoryCaller{listReplicas: func() []*wire.ReplicaProgress { return replicas }})
-	require.NotEmpty(t, plan.Shards)
-	require.LessOrEqual(knownissue.ExpectFailure(t), plan.SizeVT(), wire.MaxMessageBytes)
+	return replicas
+}
+
+func TestPlanOfShardsWithLongBoundsFitsAMessage(t *testing.T) {
+	replicas := makeSurvivorsWithLongBounds(8400)
+	caller := &inventoryCaller{listReplicas: func() []*wire.ReplicaProgress { return replicas }}
+	attempt := newAttempt(caller)
+	plan, err := attempt.Plan(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, attempt.prepareShards(t.Context(), plan, false, func(_ context.Context, request *wire.ControlRequest) (*wire.ControlResponse, error) {
+		assert.LessOrEqual(t, request.SizeVT(), wire.MaxMessageBytes, "size of a request to the controller")
+		return &wire.ControlResponse{RebuiltShards: request.GetPrepareRebuild().Shards}, nil
+	}))
+	require.NoError(t, attempt.RecordShownPlan(t.Context(), plan))
+	assert.LessOrEqual(t, caller.shownPlan.SizeVT(), wire.MaxMessageBytes, "size of the shown plan")
+	summary := SummarizePlan(plan)
+	assert.LessOrEqual(t, summary.SizeVT(), wire.MaxMessageBytes, "size of the response")
+	for index, replica := range replicas[1:] {
+		require.Equal(t, replica.Shard.ShardId, summary.Shards[index].Survivor.Shard.ShardId)
+	}
+}
+
+func TestShownPlanWithLongBoundsPermitsOnlyItsOwnLoss(t *testing.T) {
+	replicas := makeSurvivorsWithLongBounds(6)
+	members := replicas[3].Shard.Replicas
+	replicas[3].Shard.Replicas, replicas[4].Stamp = members[:1], 2
+	attempt := newAttempt(&inventoryCaller{listReplicas: func() []*wire.ReplicaProgress { return replicas }})
+	getPlan := func() *wire.RebuildResult {
+		plan, err := attempt.Plan(t.Context())
+		require.NoError(t, err)
+		return plan
+	}
+	require.NoError(t, attempt.RecordShownPlan(t.Context(), getPlan()))
+	require.NoError(t, attempt.CheckShownPlan(getPlan()))
+	replicas[4].Stamp = 1
+	require.ErrorContains(t, attempt.CheckShownPlan(getPlan()), "may now lose more")
+	replicas[3].Shard.Replicas, replicas[4].Stamp = members, 2
+	require.ErrorContains(t, attempt.CheckShownPlan(getPlan()), "may now lose more")
 }

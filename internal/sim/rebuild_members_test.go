@@ -148,3 +148,17 @@ func TestAcceptedRebuildWaitsForTheSnapshotOfASplit(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f, expected := newSettledFixture(c), &wire.RebuildResult{}
+		c.Sleep(time.Second) // The survivor catches up.
+		f.client.InterceptResponse = func(request *wire.Request, response *wire.Response) bool {
+			return request.Operation != wire.Operation_OPERATION_REBUILD || len(expected.Shards) > 0 || response.DecodeResult(expected) != nil
+		}
+		result := f.killAndRebuild(f.leader, f.acknowledging)
+		require.NotEmpty(c, result.Shards)
+		require.Equal(c, expected.String(), result.String())
+		require.Empty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards, "the result of another command")
+	})
+}

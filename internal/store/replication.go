@@ -60,6 +60,7 @@ func (s *Store) answerReplicationRequest(ctx context.Context, body []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
+	result.OmitExcessBounds()
 	return wire.Marshal(result), nil
 }
 

@@ -28,8 +28,10 @@ type RebuildRequest struct {
 	LostNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// Unless it is set, nothing changes.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The same in all attempts of one command. If it is 0, the result lacks the shards of earlier attempts.
+	CommandId     uint64 `protobuf:"fixed64,3,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuildRequest) Reset() {
@@ -76,6 +78,14 @@ func (x *RebuildRequest) GetAcceptDataLoss() bool {
 	return false
 }
 
+func (x *RebuildRequest) GetCommandId() uint64 {
+	if x != nil {
+		return x.CommandId
+	}
+	return 0
+}
+
+// In a response to a client, the end of each long bound is replaced by a digest.
 type RebuildResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
@@ -352,7 +362,9 @@ type ReplicaInventory struct {
 	// The last RebuildStep.shown_plan since the node's start.
 	ShownPlan *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
 	// Unset in the last page of replicas.
-	NextCursor    *ReplicaCursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	NextCursor *ReplicaCursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The last RebuildStep.attempted_plan since the node's start. Set only in the last page.
+	AttemptedPlan *AttemptedPlan `protobuf:"bytes,6,opt,name=attempted_plan,json=attemptedPlan,proto3" json:"attempted_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +434,66 @@ func (x *ReplicaInventory) GetNextCursor() *ReplicaCursor {
 	return nil
 }
 
+func (x *ReplicaInventory) GetAttemptedPlan() *AttemptedPlan {
+	if x != nil {
+		return x.AttemptedPlan
+	}
+	return nil
+}
+
+// AttemptedPlan holds the shards that the attempts of one command were about to create. Cluster version 2 ignores it.
+type AttemptedPlan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommandId     uint64                 `protobuf:"fixed64,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	Summary       *RebuildResult         `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptedPlan) Reset() {
+	*x = AttemptedPlan{}
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptedPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptedPlan) ProtoMessage() {}
+
+func (x *AttemptedPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptedPlan.ProtoReflect.Descriptor instead.
+func (*AttemptedPlan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AttemptedPlan) GetCommandId() uint64 {
+	if x != nil {
+		return x.CommandId
+	}
+	return 0
+}
+
+func (x *AttemptedPlan) GetSummary() *RebuildResult {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 // ReplicaCursor asks for one page of a node's replicas. An empty one asks for the first.
 // Cluster version 2 ignores it, and returns all replicas as one page.
 type ReplicaCursor struct {
@@ -434,7 +506,7 @@ type ReplicaCursor struct {
 
 func (x *ReplicaCursor) Reset() {
 	*x = ReplicaCursor{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +518,7 @@ func (x *ReplicaCursor) String() string {
 func (*ReplicaCursor) ProtoMessage() {}
 
 func (x *ReplicaCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[6]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +531,7 @@ func (x *ReplicaCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCursor.ProtoReflect.Descriptor instead.
 func (*ReplicaCursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaCursor) GetPageId() uint64 {
@@ -481,7 +553,7 @@ type ShownPlan struct {
 
 func (x *ShownPlan) Reset() {
 	*x = ShownPlan{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +565,7 @@ func (x *ShownPlan) String() string {
 func (*ShownPlan) ProtoMessage() {}
 
 func (x *ShownPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[7]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +578,7 @@ func (x *ShownPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShownPlan.ProtoReflect.Descriptor instead.
 func (*ShownPlan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShownPlan) GetNamedNodeIds() []uint64 {
@@ -523,6 +595,7 @@ func (x *ShownPlan) GetSpans() []*ShownSpan {
 	return nil
 }
 
+// The end of each long key is replaced by a digest.
 type ShownSpan struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -535,7 +608,7 @@ type ShownSpan struct {
 
 func (x *ShownSpan) Reset() {
 	*x = ShownSpan{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +620,7 @@ func (x *ShownSpan) String() string {
 func (*ShownSpan) ProtoMessage() {}
 
 func (x *ShownSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[8]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +633,7 @@ func (x *ShownSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShownSpan.ProtoReflect.Descriptor instead.
 func (*ShownSpan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShownSpan) GetStartKey() []byte {
@@ -596,7 +669,7 @@ type ExcludedReplicas struct {
 
 func (x *ExcludedReplicas) Reset() {
 	*x = ExcludedReplicas{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +681,7 @@ func (x *ExcludedReplicas) String() string {
 func (*ExcludedReplicas) ProtoMessage() {}
 
 func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[9]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +694,7 @@ func (x *ExcludedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcludedReplicas.ProtoReflect.Descriptor instead.
 func (*ExcludedReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExcludedReplicas) GetShardId() uint64 {
@@ -650,14 +723,16 @@ type RebuildStep struct {
 	// Keep this plan.
 	ShownPlan *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
 	// If it is unset, the inventory has all replicas.
-	Cursor        *ReplicaCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor *ReplicaCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Keep this plan.
+	AttemptedPlan *AttemptedPlan `protobuf:"bytes,6,opt,name=attempted_plan,json=attemptedPlan,proto3" json:"attempted_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuildStep) Reset() {
 	*x = RebuildStep{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +744,7 @@ func (x *RebuildStep) String() string {
 func (*RebuildStep) ProtoMessage() {}
 
 func (x *RebuildStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[10]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +757,7 @@ func (x *RebuildStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildStep.ProtoReflect.Descriptor instead.
 func (*RebuildStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebuildStep) GetSurvivor() *Descriptor {
@@ -720,6 +795,13 @@ func (x *RebuildStep) GetCursor() *ReplicaCursor {
 	return nil
 }
 
+func (x *RebuildStep) GetAttemptedPlan() *AttemptedPlan {
+	if x != nil {
+		return x.AttemptedPlan
+	}
+	return nil
+}
+
 // PrepareRebuildRequest asks the controller to check that no displaced node may hold shards, and to add their tenants and fences.
 type PrepareRebuildRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +815,7 @@ type PrepareRebuildRequest struct {
 
 func (x *PrepareRebuildRequest) Reset() {
 	*x = PrepareRebuildRequest{}
-	mi := &file_internal_wire_rebuild_proto_msgTypes[11]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +827,7 @@ func (x *PrepareRebuildRequest) String() string {
 func (*PrepareRebuildRequest) ProtoMessage() {}
 
 func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_rebuild_proto_msgTypes[11]
+	mi := &file_internal_wire_rebuild_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +840,7 @@ func (x *PrepareRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRebuildRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_rebuild_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrepareRebuildRequest) GetShards() []*RebuiltShard {
@@ -786,10 +868,12 @@ var File_internal_wire_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/rebuild.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"^\n" +
+	"\x1binternal/wire/rebuild.proto\x12\x16driftproof.internal.v1\x1a\x19internal/wire/shard.proto\"}\n" +
 	"\x0eRebuildRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x04R\vlostNodeIds\x12(\n" +
-	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"c\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x03 \x01(\x06R\tcommandId\"c\n" +
 	"\rRebuildResult\x12<\n" +
 	"\x06shards\x18\x01 \x03(\v2$.driftproof.internal.v1.RebuiltShardR\x06shards\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\"\xe7\x01\n" +
@@ -810,7 +894,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\fis_remainder\x18\a \x01(\bR\visRemainder\"K\n" +
 	"\n" +
 	"Remainders\x12=\n" +
-	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\xbd\x02\n" +
+	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\x8b\x03\n" +
 	"\x10ReplicaInventory\x12C\n" +
 	"\breplicas\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\breplicas\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12D\n" +
@@ -818,7 +902,12 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\x12F\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +
-	"nextCursor\"(\n" +
+	"nextCursor\x12L\n" +
+	"\x0eattempted_plan\x18\x06 \x01(\v2%.driftproof.internal.v1.AttemptedPlanR\rattemptedPlan\"o\n" +
+	"\rAttemptedPlan\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x01 \x01(\x06R\tcommandId\x12?\n" +
+	"\asummary\x18\x02 \x01(\v2%.driftproof.internal.v1.RebuildResultR\asummary\"(\n" +
 	"\rReplicaCursor\x12\x17\n" +
 	"\apage_id\x18\x01 \x01(\x06R\x06pageId\"j\n" +
 	"\tShownPlan\x12$\n" +
@@ -830,7 +919,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x0ecomplete_until\x18\x03 \x01(\x06R\rcompleteUntil\"S\n" +
 	"\x10ExcludedReplicas\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12$\n" +
-	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\xb6\x02\n" +
+	"\x0eend_replica_id\x18\x02 \x01(\x04R\fendReplicaId\"\x84\x03\n" +
 	"\vRebuildStep\x12>\n" +
 	"\bsurvivor\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\bsurvivor\x12\x1d\n" +
 	"\n" +
@@ -838,7 +927,8 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\vreplacement\x18\x03 \x01(\v2%.driftproof.internal.v1.RebuildResultR\vreplacement\x12@\n" +
 	"\n" +
 	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\x12=\n" +
-	"\x06cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\x06cursor\"\x9c\x01\n" +
+	"\x06cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\x06cursor\x12L\n" +
+	"\x0eattempted_plan\x18\x06 \x01(\v2%.driftproof.internal.v1.AttemptedPlanR\rattemptedPlan\"\x9c\x01\n" +
 	"\x15PrepareRebuildRequest\x12<\n" +
 	"\x06shards\x18\x01 \x03(\v2$.driftproof.internal.v1.RebuiltShardR\x06shards\x12\"\n" +
 	"\rlost_node_ids\x18\x02 \x03(\x04R\vlostNodeIds\x12!\n" +
@@ -856,7 +946,7 @@ func file_internal_wire_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_wire_rebuild_proto_rawDescData
 }
 
-var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*RebuildRequest)(nil),        // 0: driftproof.internal.v1.RebuildRequest
 	(*RebuildResult)(nil),         // 1: driftproof.internal.v1.RebuildResult
@@ -864,40 +954,44 @@ var file_internal_wire_rebuild_proto_goTypes = []any{
 	(*ReplicaProgress)(nil),       // 3: driftproof.internal.v1.ReplicaProgress
 	(*Remainders)(nil),            // 4: driftproof.internal.v1.Remainders
 	(*ReplicaInventory)(nil),      // 5: driftproof.internal.v1.ReplicaInventory
-	(*ReplicaCursor)(nil),         // 6: driftproof.internal.v1.ReplicaCursor
-	(*ShownPlan)(nil),             // 7: driftproof.internal.v1.ShownPlan
-	(*ShownSpan)(nil),             // 8: driftproof.internal.v1.ShownSpan
-	(*ExcludedReplicas)(nil),      // 9: driftproof.internal.v1.ExcludedReplicas
-	(*RebuildStep)(nil),           // 10: driftproof.internal.v1.RebuildStep
-	(*PrepareRebuildRequest)(nil), // 11: driftproof.internal.v1.PrepareRebuildRequest
-	(*Descriptor)(nil),            // 12: driftproof.internal.v1.Descriptor
-	(*Fence)(nil),                 // 13: driftproof.internal.v1.Fence
-	(*EntryID)(nil),               // 14: driftproof.internal.v1.EntryID
+	(*AttemptedPlan)(nil),         // 6: driftproof.internal.v1.AttemptedPlan
+	(*ReplicaCursor)(nil),         // 7: driftproof.internal.v1.ReplicaCursor
+	(*ShownPlan)(nil),             // 8: driftproof.internal.v1.ShownPlan
+	(*ShownSpan)(nil),             // 9: driftproof.internal.v1.ShownSpan
+	(*ExcludedReplicas)(nil),      // 10: driftproof.internal.v1.ExcludedReplicas
+	(*RebuildStep)(nil),           // 11: driftproof.internal.v1.RebuildStep
+	(*PrepareRebuildRequest)(nil), // 12: driftproof.internal.v1.PrepareRebuildRequest
+	(*Descriptor)(nil),            // 13: driftproof.internal.v1.Descriptor
+	(*Fence)(nil),                 // 14: driftproof.internal.v1.Fence
+	(*EntryID)(nil),               // 15: driftproof.internal.v1.EntryID
 }
 var file_internal_wire_rebuild_proto_depIdxs = []int32{
 	2,  // 0: driftproof.internal.v1.RebuildResult.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	12, // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
+	13, // 1: driftproof.internal.v1.RebuiltShard.shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 2: driftproof.internal.v1.RebuiltShard.survivor:type_name -> driftproof.internal.v1.ReplicaProgress
-	13, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
-	12, // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
-	14, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
-	12, // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
+	14, // 3: driftproof.internal.v1.RebuiltShard.fences:type_name -> driftproof.internal.v1.Fence
+	13, // 4: driftproof.internal.v1.ReplicaProgress.shard:type_name -> driftproof.internal.v1.Descriptor
+	15, // 5: driftproof.internal.v1.ReplicaProgress.last_entry:type_name -> driftproof.internal.v1.EntryID
+	13, // 6: driftproof.internal.v1.ReplicaProgress.logged_shard:type_name -> driftproof.internal.v1.Descriptor
 	3,  // 7: driftproof.internal.v1.Remainders.spans:type_name -> driftproof.internal.v1.ReplicaProgress
 	3,  // 8: driftproof.internal.v1.ReplicaInventory.replicas:type_name -> driftproof.internal.v1.ReplicaProgress
-	9,  // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
-	7,  // 10: driftproof.internal.v1.ReplicaInventory.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
-	6,  // 11: driftproof.internal.v1.ReplicaInventory.next_cursor:type_name -> driftproof.internal.v1.ReplicaCursor
-	8,  // 12: driftproof.internal.v1.ShownPlan.spans:type_name -> driftproof.internal.v1.ShownSpan
-	12, // 13: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
-	1,  // 14: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
-	7,  // 15: driftproof.internal.v1.RebuildStep.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
-	6,  // 16: driftproof.internal.v1.RebuildStep.cursor:type_name -> driftproof.internal.v1.ReplicaCursor
-	2,  // 17: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 9: driftproof.internal.v1.ReplicaInventory.excluded:type_name -> driftproof.internal.v1.ExcludedReplicas
+	8,  // 10: driftproof.internal.v1.ReplicaInventory.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
+	7,  // 11: driftproof.internal.v1.ReplicaInventory.next_cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	6,  // 12: driftproof.internal.v1.ReplicaInventory.attempted_plan:type_name -> driftproof.internal.v1.AttemptedPlan
+	1,  // 13: driftproof.internal.v1.AttemptedPlan.summary:type_name -> driftproof.internal.v1.RebuildResult
+	9,  // 14: driftproof.internal.v1.ShownPlan.spans:type_name -> driftproof.internal.v1.ShownSpan
+	13, // 15: driftproof.internal.v1.RebuildStep.survivor:type_name -> driftproof.internal.v1.Descriptor
+	1,  // 16: driftproof.internal.v1.RebuildStep.replacement:type_name -> driftproof.internal.v1.RebuildResult
+	8,  // 17: driftproof.internal.v1.RebuildStep.shown_plan:type_name -> driftproof.internal.v1.ShownPlan
+	7,  // 18: driftproof.internal.v1.RebuildStep.cursor:type_name -> driftproof.internal.v1.ReplicaCursor
+	6,  // 19: driftproof.internal.v1.RebuildStep.attempted_plan:type_name -> driftproof.internal.v1.AttemptedPlan
+	2,  // 20: driftproof.internal.v1.PrepareRebuildRequest.shards:type_name -> driftproof.internal.v1.RebuiltShard
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rebuild_proto_init() }
@@ -912,7 +1006,7 @@ func file_internal_wire_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_rebuild_proto_rawDesc), len(file_internal_wire_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

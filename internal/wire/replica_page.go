@@ -31,6 +31,11 @@ func (c *ReplicaCursor) IsFirst() bool { return c.GetPageId() == 0 }
 // SelectPage returns the page at cursor, and the cursor of the next one or nil. It uses replicas only
 // if cursor.IsFirst, and returns them all for a nil cursor. drawID must not repeat after a restart.
 func (p *ReplicaPager[Replica]) SelectPage(cursor *ReplicaCursor, replicas []Replica, drawID func() uint64) ([]Replica, *ReplicaCursor, error) {
+	return p.SelectSizedPage(cursor, replicas, replicaPageBytes, drawID)
+}
+
+// SelectSizedPage is SelectPage with pageBytes in place of replicaPageBytes.
+func (p *ReplicaPager[Replica]) SelectSizedPage(cursor *ReplicaCursor, replicas []Replica, pageBytes int, drawID func() uint64) ([]Replica, *ReplicaCursor, error) {
 	if cursor == nil {
 		return replicas, nil, nil
 	}
@@ -46,7 +51,7 @@ func (p *ReplicaPager[Replica]) SelectPage(cursor *ReplicaCursor, replicas []Rep
 	}
 	byteCount := 0
 	for index, replica := range replicas {
-		if byteCount >= replicaPageBytes {
+		if byteCount >= pageBytes {
 			next := pagedList[Replica]{pageID: drawID() | 1, remaining: replicas[index:]}
 			if p.lists = append(p.lists, next); len(p.lists) > maxPagedListCount {
 				p.lists = slices.Delete(p.lists, 0, 1)

@@ -28,6 +28,21 @@ func (n *NodeReplication) GetLowestHeadroom(fallback time.Duration) time.Duratio
 	return lowest
 }
 
+// maxReplicationBoundBytes bounds the total size of the start and end keys in an encoded NodeReplication.
+const maxReplicationBoundBytes = 1 << 20
+
+// OmitExcessBounds removes the bounds that exceed maxReplicationBoundBytes, and modifies no route in place.
+// The controller learns those descriptors from the node's reports instead.
+func (n *NodeReplication) OmitExcessBounds() {
+	byteCount := 0
+	for _, led := range n.LedShards {
+		if byteCount += len(led.Route.Shard.StartKey) + len(led.Route.Shard.EndKey); byteCount > maxReplicationBoundBytes {
+			led.Route = led.Route.CloneVT()
+			led.Route.Shard.StartKey, led.Route.Shard.EndKey = nil, nil
+		}
+	}
+}
+
 // LedShards holds, for each shard, the view of the leader with the highest term.
 type LedShards map[keyspace.ShardID]*ShardReplication
 

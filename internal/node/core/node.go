@@ -131,6 +131,8 @@ type Node struct {
 	declarations declarationTable
 	// shownPlan is wire.ReplicaInventory.ShownPlan.
 	shownPlan atomic.Pointer[wire.ShownPlan]
+	// attemptedPlan is wire.ReplicaInventory.AttemptedPlan.
+	attemptedPlan atomic.Pointer[wire.AttemptedPlan]
 }
 
 // Open locks the data directory. The caller must call Run, which releases it.

@@ -31,7 +31,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	if err != nil {
 		return nil, err
 	}
-	attempt.NamedIDs = slices.Compact(slices.Sorted(slices.Values(request.LostNodeIds)))
+	attempt.NamedIDs, attempt.CommandID = slices.Compact(slices.Sorted(slices.Values(request.LostNodeIds))), request.CommandId
 	attempt.RetiredIDs, attempt.ListActiveNodes = n.directory.GetAbsentNodes().GetInactiveNodeIds(), n.member.ListActiveNodes
 	plan, err := attempt.Plan(ctx)
 	if err != nil {
@@ -51,7 +51,7 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 		if err := d.checkHeartbeats(); err != nil {
 			return nil, err
 		}
-		return &wire.RebuildResult{Shards: plan.Shards}, attempt.RecordShownPlan(ctx, plan)
+		return rebuild.SummarizePlan(&wire.RebuildResult{Shards: plan.Shards}), attempt.RecordShownPlan(ctx, plan)
 	}
 	if err := attempt.CheckShownPlan(plan); err != nil {
 		return nil, err
@@ -73,7 +73,8 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	if err := n.config.Runtime.Sleep(ctx, lease.ComputeMaxCeilingLead(n.config.MaxClockSkew)); err != nil {
 		return nil, n.describeUnavailable()
 	}
-	return attempt.Execute(ctx)
+	result, err := attempt.Execute(ctx)
+	return rebuild.SummarizePlan(result), err
 }
 
 // newRebuild requires that exactly the lost nodes are silent. Any other one could hold a newer replica, or complete a majority.
@@ -135,6 +136,9 @@ func (c *incarnation) handleRebuildStep(request *wire.Request) (*wire.ReplicaInv
 		return &wire.ReplicaInventory{}, c.store.CommitLog(step.Survivor)
 	case len(step.Replacement.GetShards()) > 0:
 		return &wire.ReplicaInventory{}, c.store.ReplaceSurvivor(step.Survivor, step.Replacement)
+	case step.AttemptedPlan != nil:
+		c.node.attemptedPlan.Store(step.AttemptedPlan)
+		return &wire.ReplicaInventory{}, nil
 	case step.ShownPlan != nil:
 		c.node.shownPlan.Store(step.ShownPlan)
 		return &wire.ReplicaInventory{}, nil
@@ -151,5 +155,8 @@ func (c *incarnation) getInventoryPage(cursor *wire.ReplicaCursor) (inventory *w
 	}
 	inventory.ShownPlan = c.node.shownPlan.Load()
 	inventory.Replicas, inventory.NextCursor, err = c.surveyCache.inventoryPager.SelectPage(cursor, inventory.Replicas, c.node.config.Runtime.Uint64)
+	if inventory.NextCursor == nil {
+		inventory.AttemptedPlan = c.node.attemptedPlan.Load()
+	}
 	return inventory, err
 }

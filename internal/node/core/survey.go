@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// inspectionTimeout bounds one request of a survey.
+	// inspectionTimeout bounds the request for a node's first page, and nextPageTimeout that for each later, larger one.
 	inspectionTimeout       = 1500 * time.Millisecond
+	nextPageTimeout         = 5 * time.Second
 	inspectionRetryInterval = 50 * time.Millisecond
 	// A Caller may fail a request with the error of an earlier dial, and only then dial again.
 	// inspectionRetryPeriod covers that, and silenceRetryPeriod also an earlier dial that hangs for its 2 s.
@@ -76,9 +77,13 @@ func (c *incarnation) handleInspection(encoded *wire.Request) (*wire.NodeReport,
 func (n *Node) fetchInspection(ctx context.Context, address string, request *wire.InspectionRequest) (report *wire.NodeReport, err error) {
 	request = request.CloneVT()
 	for request.Cursor = (&wire.ReplicaCursor{}); request.Cursor != nil; {
-		pageCtx, cancel := n.config.Runtime.WithTimeout(ctx, inspectionTimeout)
+		timeout := nextPageTimeout
+		if request.Cursor.IsFirst() {
+			timeout = inspectionTimeout
+		}
+		pageCtx, cancel := n.config.Runtime.WithTimeout(ctx, timeout)
 		response, err := n.config.Caller.Call(pageCtx, address, &wire.Request{
-			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: wire.Marshal(request), TimeoutMs: uint32(inspectionTimeout.Milliseconds()),
+			Operation: wire.Operation_OPERATION_INSPECT_NODE, Value: wire.Marshal(request), TimeoutMs: uint32(timeout.Milliseconds()),
 		})
 		cancel()
 		if err != nil {
