@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -73,7 +72,7 @@ func TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt(t *testing.T) {
 		{name: "slow disks", slowNodes: []keyspace.NodeID{2, 4}, isReplaced: true},
 		{name: "wrong clocks", wrongClockNodes: []keyspace.NodeID{2, 4}, isReplaced: true},
 		{name: "dead source", slowNodes: []keyspace.NodeID{2}, wrongClockNodes: []keyspace.NodeID{4}, sourceState: nodeDead, isReplaced: true},
-		{name: "balancing", slowNodes: []keyspace.NodeID{2, 4}, isBalancing: true},
+		{name: "balancing from a slow node", slowNodes: []keyspace.NodeID{2, 3, 4}, isBalancing: true},
 		{name: "healthy majority", slowNodes: []keyspace.NodeID{4}},
 		{name: "healthy learner", slowNodes: []keyspace.NodeID{1, 2}},
 		{name: "no healthy target", slowNodes: []keyspace.NodeID{2, 4, 5}},
@@ -129,5 +128,21 @@ func TestBalancingLearnerThatCannotBePromotedIsRemoved(t *testing.T) {
 	m.shards[0].leader, m.nodes[1].isDegraded, m.nodes[3].isDegraded = 1, true, true
 	descriptor := m.shards[0].descriptor
 	descriptor.Replicas = append(descriptor.Replicas, &wire.Replica{NodeId: 4, ReplicaId: descriptor.NextReplicaId, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: 3})
-	require.Equal(knownissue.ExpectFailure(t), []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 4}}, m.plan())
+	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 4}}, m.plan())
+}
+
+func TestAdditionalLearnerWithAWrongClockYieldsToAHealthyTarget(t *testing.T) {
+	m := newModel(t, 1, 1, 1, 1)
+	m.shards = m.shards[1:]
+	m.shards[0].leader = 1
+	descriptor := m.shards[0].descriptor
+	descriptor.Replicas = []*wire.Replica{{NodeId: 1, ReplicaId: 1}, {NodeId: 2, ReplicaId: 2, Role: wire.Role_ROLE_LEARNER}}
+	m.nodes[1].isDegraded = true
+	require.Empty(t, m.plan(), "the learner is only slow")
+	m.nodes[1].isDegraded, m.nodes[1].isClockUnhealthy, m.nodes[2].isClockUnhealthy = false, true, true
+	require.Empty(t, m.plan(), "no other node is healthy")
+	m.nodes[2].isClockUnhealthy = false
+	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 2}}, m.plan())
+	descriptor.Replicas = descriptor.Replicas[:1]
+	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, add: 3}}, m.plan())
 }

@@ -21,6 +21,8 @@ const (
 // zoneFilter reports whether zone may take a new replica, given how many of the shard's remaining voters it has.
 type zoneFilter func(zone *zoneNodes, voterCount int) bool
 
+func acceptAnyZone(*zoneNodes, int) bool { return true }
+
 // planRepairs restores the number of replicas first, and then their spread over zones.
 func (p *planner) planRepairs() {
 	for _, stage := range []func(*shardView){
@@ -62,14 +64,18 @@ func (p *planner) delaysRepair(shard *shardView, learner *wire.Replica) bool {
 }
 
 // needsHealthyTarget reports whether the shard's majority would depend on learner's unhealthy node, although a healthy one can
-// take the replica. The leader refuses such a promotion. Any other copy continues, because it may be what slows its node.
+// take or keep the replica. The leader refuses such a replacement. Any other copy continues, because it may be what slows its node.
 func (p *planner) needsHealthyTarget(shard *shardView, learner *wire.Replica) bool {
-	if learner.ReplacesNodeId == 0 || p.getNode(learner.Node()).isHealthy() || shard.hasHealthyMajority() {
+	node := p.getNode(learner.Node())
+	if node.isHealthy() || shard.hasHealthyMajority() {
 		return false
 	}
-	source := p.getNode(keyspace.NodeID(learner.ReplacesNodeId))
-	// Balancing would add the learner again whenever its node briefly reports no degradation.
-	if !source.isLeaving() && !source.isLost() {
+	source := &nodeLoad{}
+	if learner.ReplacesNodeId != 0 {
+		if source = p.getNode(keyspace.NodeID(learner.ReplacesNodeId)); !source.isLeaving() && !source.isLost() {
+			return source.state == nodeLive && source.isHealthy()
+		}
+	} else if !node.isClockUnhealthy { // An additional copy is worth a slow majority.
 		return false
 	}
 	withoutLearner := *shard
@@ -78,6 +84,9 @@ func (p *planner) needsHealthyTarget(shard *shardView, learner *wire.Replica) bo
 	accepts := p.makeSpreadFilter(&withoutLearner, source)
 	if source.isLost() {
 		accepts = p.makeRepairFilter(&withoutLearner, source)
+	}
+	if source.id == 0 {
+		accepts = acceptAnyZone
 	}
 	target := p.selectTarget(&withoutLearner, source, accepts)
 	return target != nil && target.isHealthy()
@@ -119,7 +128,7 @@ func (p *planner) hasSpareNode(zone string, descriptor *wire.Descriptor) bool {
 func (p *planner) addMissingVoter(shard *shardView) {
 	voterCount, factor := len(shard.descriptor.Replicas), getReplicationFactor(shard.descriptor.ID(), p.usableNodeCount)
 	if voterCount < factor && (voterCount != 3 || p.canReachVoterCount(shard.descriptor, factor)) {
-		p.moveReplica(shard, &nodeLoad{}, func(*zoneNodes, int) bool { return true })
+		p.moveReplica(shard, &nodeLoad{}, acceptAnyZone)
 	}
 }
 

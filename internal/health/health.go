@@ -83,13 +83,15 @@ type Monitor struct {
 	degradationCount uint64
 	// slowAt and normalAt are the last times at which the node measured as slow, and did not.
 	slowAt, normalAt, holdDuration time.Duration
+	// slowPeerCount is the number of peers that were about as slow as status.Delay at slowAt.
+	slowPeerCount int
 }
 
 // Update returns the status at now, on the monotonic clock.
 func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 	current := sample.computeStatus()
 	isSlower := func(delay time.Duration) bool {
-		return len(sample.Peers) > 0 && IsMuchSlower(delay, current.PeerDelay+wakeupsPerExchange*sample.OwnWork)
+		return len(sample.Peers) > 0 && sample.exceedsPeerDelay(delay, current.PeerDelay)
 	}
 	if !isSlower(current.Delay) {
 		m.normalAt = now
@@ -104,8 +106,10 @@ func (m *Monitor) Update(sample Sample, now time.Duration) Status {
 		if !m.status.IsDegraded() || current.Delay > m.status.Delay {
 			m.status = current
 		}
-	// The hold ends early if the peers have become as slow, as under a load that only moved to them.
-	case !m.status.IsDegraded() || now-m.slowAt >= m.holdDuration || !isSlower(m.status.Delay):
+		m.slowPeerCount = sample.countSlowPeers(m.status.Delay)
+	// The hold ends early if the peers have become as slow, as under a load that only moved to them, but not if fast ones have only left.
+	case !m.status.IsDegraded(), now-m.slowAt >= m.holdDuration,
+		!isSlower(m.status.Delay) && sample.countSlowPeers(m.status.Delay) > m.slowPeerCount:
 		m.status = Status{Delay: current.Delay + sample.Queue}
 	}
 	m.status.PeerDelay, m.status.DegradationCount = current.PeerDelay, m.degradationCount
@@ -117,6 +121,20 @@ func (m *Monitor) extendHold(now time.Duration) {
 		m.holdDuration = 0
 	}
 	m.holdDuration = min(max(2*m.holdDuration, minHoldDuration), maxHoldDuration)
+}
+
+func (s Sample) exceedsPeerDelay(delay, peerDelay time.Duration) bool {
+	return IsMuchSlower(delay, peerDelay+wakeupsPerExchange*s.OwnWork)
+}
+
+// countSlowPeers returns the number of peers that are not much faster than delay.
+func (s Sample) countSlowPeers(delay time.Duration) (count int) {
+	for _, peer := range s.Peers {
+		if !s.exceedsPeerDelay(delay, peer.Delay) {
+			count++
+		}
+	}
+	return count
 }
 
 // computeStatus returns the node's delay with its largest part. One slow link, or one peer whose calls fail, may be

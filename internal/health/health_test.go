@@ -125,3 +125,13 @@ func TestLossDegradesOnlyABusyNodeWithSeveralLossyLinks(t *testing.T) {
 		require.Equal(t, scenario.expected, new(Monitor).Update(sample, time.Hour).Cause, "links %v", scenario.links)
 	}
 }
+
+// A node loses its peers together with its learners. The end of its hold would bring those back at once.
+func TestHoldContinuesWhenFastPeersLeave(t *testing.T) {
+	const slow = 50 * millisecond
+	var monitor Monitor
+	require.True(t, monitor.Update(makeSample(slow, slow, millisecond, millisecond), time.Hour).IsDegraded())
+	require.True(t, monitor.Update(makeSample(slow, slow, millisecond), time.Hour+time.Second).IsDegraded())
+	require.True(t, monitor.Update(makeSample(slow), time.Hour+2*time.Second).IsDegraded())
+	require.False(t, monitor.Update(makeSample(slow), time.Hour+minHoldDuration).IsDegraded())
+}
