@@ -14,9 +14,6 @@ type Survey struct {
 	takenAt time.Time
 }
 
-// A node counts as silent until its first page has arrived, so that page is small.
-const firstInspectionPageBytes, inspectionPageBytes = 16 << 10, 1 << 20
-
 // InspectionPager divides a node's answers to surveys into pages.
 type InspectionPager struct {
 	pager wire.ReplicaPager[inspectedReplica]
@@ -36,11 +33,7 @@ func (p *InspectionPager) AddStoreState(report *wire.NodeReport, store Store, cu
 	for index, replica := range replicas {
 		page[index] = inspectedReplica{Route: replica.Route, isServing: replica.IsLeader && replica.IsServing}
 	}
-	pageBytes := inspectionPageBytes
-	if cursor.IsFirst() {
-		pageBytes = firstInspectionPageBytes
-	}
-	page, report.NextCursor, err = p.pager.SelectSizedPage(cursor, page, pageBytes, drawID)
+	page, report.NextCursor, err = p.pager.SelectPage(cursor, page, drawID)
 	for _, replica := range page {
 		if replica.isServing {
 			report.Serving = append(report.Serving, &wire.ShardReport{Route: replica.Route})

@@ -58,7 +58,7 @@ func requirePlan(t *testing.T, caller *inventoryCaller) *wire.RebuildResult {
 
 func TestMergeBetweenPagesOfAnInventoryLosesNoSpan(t *testing.T) {
 	for restartsNode, expectedCallCount := range map[bool]int{false: 2, true: 4} {
-		replicas, callCount, caller := makeReplicasWithLongBounds(2200), 0, &inventoryCaller{}
+		replicas, callCount, caller := makeReplicasWithLongBounds(100), 0, &inventoryCaller{}
 		caller.listReplicas = func() []*wire.ReplicaProgress {
 			if callCount++; callCount == 2 {
 				merged := replicas[0].CloneVT()

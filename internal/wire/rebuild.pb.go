@@ -359,7 +359,7 @@ type ReplicaInventory struct {
 	// At or above the node's time, and every ceiling that it has granted.
 	Floor    uint64              `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	Excluded []*ExcludedReplicas `protobuf:"bytes,3,rep,name=excluded,proto3" json:"excluded,omitempty"`
-	// The last RebuildStep.shown_plan since the node's start.
+	// The last RebuildStep.shown_plan since the node's start. Set only in the last page.
 	ShownPlan *ShownPlan `protobuf:"bytes,4,opt,name=shown_plan,json=shownPlan,proto3" json:"shown_plan,omitempty"`
 	// Unset in the last page of replicas.
 	NextCursor *ReplicaCursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`

@@ -7,7 +7,9 @@ import (
 
 const (
 	// replicaPageBytes bounds the replicas of a page, apart from the last.
-	replicaPageBytes = 16 << 20
+	replicaPageBytes = 1 << 20
+	// firstReplicaPageBytes is smaller, because a node counts as silent until its first page has arrived.
+	firstReplicaPageBytes = 16 << 10
 	// maxPagedListCount bounds the lists that callers are reading, or have abandoned.
 	maxPagedListCount = 8
 )
@@ -31,22 +33,18 @@ func (c *ReplicaCursor) IsFirst() bool { return c.GetPageId() == 0 }
 // SelectPage returns the page at cursor, and the cursor of the next one or nil. It uses replicas only
 // if cursor.IsFirst, and returns them all for a nil cursor. drawID must not repeat after a restart.
 func (p *ReplicaPager[Replica]) SelectPage(cursor *ReplicaCursor, replicas []Replica, drawID func() uint64) ([]Replica, *ReplicaCursor, error) {
-	return p.SelectSizedPage(cursor, replicas, replicaPageBytes, drawID)
-}
-
-// SelectSizedPage is SelectPage with pageBytes in place of replicaPageBytes.
-func (p *ReplicaPager[Replica]) SelectSizedPage(cursor *ReplicaCursor, replicas []Replica, pageBytes int, drawID func() uint64) ([]Replica, *ReplicaCursor, error) {
 	if cursor == nil {
 		return replicas, nil, nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	pageBytes := firstReplicaPageBytes
 	if !cursor.IsFirst() {
 		index := slices.IndexFunc(p.lists, func(list pagedList[Replica]) bool { return list.pageID == cursor.PageId })
 		if index < 0 {
 			return nil, nil, Errorf(Code_CODE_UNAVAILABLE, "it no longer has page %d of its replicas", cursor.PageId)
 		}
-		replicas = p.lists[index].remaining
+		replicas, pageBytes = p.lists[index].remaining, replicaPageBytes
 		p.lists = slices.Delete(p.lists, index, index+1)
 	}
 	byteCount := 0

@@ -153,10 +153,9 @@ func (c *incarnation) getInventoryPage(cursor *wire.ReplicaCursor) (inventory *w
 			return nil, err
 		}
 	}
-	inventory.ShownPlan = c.node.shownPlan.Load()
 	inventory.Replicas, inventory.NextCursor, err = c.surveyCache.inventoryPager.SelectPage(cursor, inventory.Replicas, c.node.config.Runtime.Uint64)
 	if inventory.NextCursor == nil {
-		inventory.AttemptedPlan = c.node.attemptedPlan.Load()
+		inventory.ShownPlan, inventory.AttemptedPlan = c.node.shownPlan.Load(), c.node.attemptedPlan.Load()
 	}
 	return inventory, err
 }
