@@ -22,6 +22,8 @@ import (
 const (
 	// retryInterval separates two requests to a node whose replicas are changing.
 	retryInterval = 50 * time.Millisecond
+	// stepTimeout covers the flush of an engine, and a page on a slow link.
+	stepTimeout = 30 * time.Second
 	// maxPreparedShardCount bounds the shards of one request to the controller, whose bounds then take at most 25 MiB.
 	maxPreparedShardCount = 1024
 )
@@ -230,7 +232,9 @@ func (r *Rebuild) fetchInventory(ctx context.Context, nodeID uint64) (*wire.Repl
 // sendStep makes one attempt, because a step may be outdated once it is refused.
 func (r *Rebuild) sendStep(ctx context.Context, nodeID uint64, step *wire.RebuildStep) (*wire.ReplicaInventory, error) {
 	node := r.Nodes[slices.IndexFunc(r.Nodes, func(node *wire.Node) bool { return node.Id == nodeID })]
-	response, err := r.Caller.Call(ctx, node.Address, &wire.Request{Operation: wire.Operation_OPERATION_REBUILD_STEP, Value: wire.Marshal(step)})
+	response, err := r.Caller.Call(ctx, node.Address, &wire.Request{
+		Operation: wire.Operation_OPERATION_REBUILD_STEP, Value: wire.Marshal(step), TimeoutMs: uint32(stepTimeout.Milliseconds()),
+	})
 	if err == nil {
 		err = response.Err()
 	}

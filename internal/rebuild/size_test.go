@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -46,7 +49,7 @@ func makeReplicasWithLongBounds(shardCount uint64) (replicas []*wire.ReplicaProg
 	return replicas
 }
 
-func newAttempt(caller *inventoryCaller) *Rebuild {
+func newAttempt(caller router.Caller) *Rebuild {
 	return &Rebuild{Nodes: []*wire.Node{{Id: 1}}, LostIDs: []uint64{2}, Caller: caller, Runtime: task.System{}}
 }
 
@@ -119,4 +122,29 @@ func TestShownPlanWithLongBoundsPermitsOnlyItsOwnLoss(t *testing.T) {
 	require.ErrorContains(t, attempt.CheckShownPlan(getPlan()), "may now lose more")
 	replicas[3].Shard.Replicas, replicas[4].Stamp = members, 2
 	require.ErrorContains(t, attempt.CheckShownPlan(getPlan()), "may now lose more")
+}
+
+// slowCaller answers after delay. Like a batchconn.Pool, it fails a call after its TimeoutMs, also if that is 0.
+type slowCaller struct {
+	router.Caller
+	delay time.Duration
+}
+
+func (c slowCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if timeout := time.Duration(request.TimeoutMs) * time.Millisecond; timeout < c.delay {
+		time.Sleep(timeout)
+		return nil, router.ErrExpired
+	}
+	time.Sleep(c.delay)
+	return c.Caller.Call(ctx, address, request)
+}
+
+func TestStepWaitsForASlowNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		node := &inventoryCaller{listReplicas: func() []*wire.ReplicaProgress { return makeReplicasWithLongBounds(1) }}
+		_, err := newAttempt(slowCaller{Caller: node, delay: 10 * time.Second}).Plan(ctx)
+		require.NoError(t, err)
+	})
 }
