@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -138,7 +137,7 @@ func (s *survey) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspac
 	}
 	// CommitLog may have applied a split that never committed. Both halves may then lack acknowledged writes.
 	followsLostSpan := len(s.spansWithoutMajority) > 0 && bytes.Equal(s.spansWithoutMajority[len(s.spansWithoutMajority)-1].End, span.Start)
-	if followsLostSpan && !consensus.HasAppliedEntry(&wire.ShardState{AppliedIndex: newest.LastEntry.GetIndex()}) {
+	if followsLostSpan && !newest.HasHadLeader {
 		return nil
 	}
 	for _, descriptor := range []*wire.Descriptor{newest.Shard, cmp.Or(newest.LoggedShard, newest.Shard)} {

@@ -71,6 +71,7 @@ func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
 		progress.HasLogTail, progress.LoggedShard = true, cmp.Or(changed, progress.LoggedShard)
 	}
+	progress.HasHadLeader = progress.HasLogTail || consensus.HasAppliedEntry(state)
 	return progress
 }
 
