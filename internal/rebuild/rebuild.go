@@ -170,7 +170,7 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 				"complete_until", shard.Survivor.GetStamp(), "readable_from", plan.Floor, "tenants", shard.TenantNames)
 		}
 		if _, err := r.sendStep(ctx, step.Replacement.Shards[0].Shard.Replicas[0].NodeId, step); err != nil {
-			return nil, err
+			return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "some shards may have been replaced: %v", err)
 		}
 	}
 	return r.addEarlierShards(plan), nil

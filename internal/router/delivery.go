@@ -282,8 +282,10 @@ func (d *delivery) conclude(response *wire.Response) *wire.Response {
 // coversAllAttempts reports whether code states the outcome of the request rather than of one attempt.
 func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	switch code {
-	case wire.Code_CODE_OK, wire.Code_CODE_CONDITION_FAILED, wire.Code_CODE_OUTCOME_UNKNOWN:
+	case wire.Code_CODE_OK, wire.Code_CODE_OUTCOME_UNKNOWN:
 		return true
+	case wire.Code_CODE_CONDITION_FAILED:
+		return !declaresNodesLost(d.request) // An earlier attempt may still run on another node.
 	case wire.Code_CODE_TENANT_NOT_FOUND:
 		return !d.request.ChecksFenceFirst
 	case wire.Code_CODE_TENANT_EXISTS, wire.Code_CODE_SNAPSHOT_NOT_FOUND:
@@ -291,6 +293,14 @@ func (d *delivery) coversAllAttempts(code wire.Code) bool {
 	default:
 		return false
 	}
+}
+
+func declaresNodesLost(request *wire.Request) bool {
+	if request.Operation == wire.Operation_OPERATION_REBUILD {
+		rebuild := &wire.RebuildRequest{}
+		return rebuild.UnmarshalVT(request.Value) == nil && rebuild.AcceptDataLoss
+	}
+	return request.Operation == wire.Operation_OPERATION_DECLARE_LOST
 }
 
 // backOff sleeps for a jittered interval that doubles up to maxBackoff. canAttempt reports cancellation.

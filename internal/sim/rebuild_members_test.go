@@ -162,3 +162,22 @@ func TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost(t *testing.T) {
 		require.Empty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards, "the result of another command")
 	})
 }
+
+func TestRefusedRepeatOfARebuildHasAnUnknownOutcome(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		f.lagging.Kill()
+		c.Sleep(3 * time.Second)
+		f.client.InterceptResponse = func(request *wire.Request, response *wire.Response) bool {
+			if request.Operation != wire.Operation_OPERATION_REBUILD || response.Err() != nil {
+				return true
+			}
+			f.client.InterceptResponse = nil
+			f.findSpare(f.lagging).Kill()
+			return false
+		}
+		_, err := f.client.Rebuild(true, f.lagging)
+		require.ErrorContains(c, err, "does not answer")
+		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
+	})
+}
