@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -28,7 +29,10 @@ func TestDeclaredNodeIsRepairedAtOnceAndRejoinsUnderNewID(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrInvalidArgument)
 
 	lost.Kill()
-	_, err = connection.DeclareNodesLost(f.ctx, 3, 4)
+	// A brief silence of the coordinator makes the client repeat the request, whose refusal then has an unknown outcome.
+	for err = client.ErrOutcomeUnknown; errors.Is(err, client.ErrOutcomeUnknown) && f.ctx.Err() == nil; {
+		_, err = connection.DeclareNodesLost(f.ctx, 3, 4)
+	}
 	require.ErrorIs(t, err, client.ErrConditionFailed)
 	output, err := f.runCommand(append(declare, lost.Address, "-o", "json")...)
 	require.NoError(t, err, output)
