@@ -11,6 +11,8 @@ A higher cost for degraded targets did not suffice: balancing had added the lear
 
 **Cost.** The copy starts again. The move still waits if the preferred zone has no healthy target.
 
-**Attempt.** Removing the learners of balancing too made a cycle of about 2 s: the slow node's degradation ended, and filling added them again. They therefore stay for up to 10 minutes, and delay other changes of their shards.
+**Balancing.** Its learner is removed too, if the node that it replaces is healthy. Alone, that made a cycle of about 2 s, with 38 degradations in 2 minutes:
+the slow node lost its peers together with its learners, which ended its hold, and filling added them again. Keeping the hold only while no peer is left gave 42.
+The hold now ends early only if more peers are slow than before, which gave 5, at growing intervals.
 
-**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`. `TestBalancingLearnerThatCannotBePromotedIsRemoved` is expected to fail.
+**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`, `TestBalancingLearnerThatCannotBePromotedIsRemoved` and `TestHoldContinuesWhenFastPeersLeave`.

@@ -18,7 +18,7 @@ keys, and learns no other. The timeout of a directory page doubles after a live 
 With 8,400 such shards on one node, its complete report and its inventory for a rebuild each had 69 MB. Its answer to an inspection, which precedes a rebuild, lists the same descriptors.
 
 **Fix.** A report has at most 4 MiB of served shards and 4 MiB of leaderless ones, and later reports have the rest in turn. A shard whose new term or descriptor is omitted counts as stopped until then.
-A report above 512 KiB bypasses the relays. Inventories and inspections have pages of 16 MiB. The node keeps the list until its last page is read,
+A report above 512 KiB bypasses the relays. Inventories and inspections have pages. The node keeps the list until its last page is read,
 because a span that a merge moved between pages would look lost.
 
 **Rejected.** The first version kept nothing, and restarted the list after any change of a descriptor. On real processes beside running repairs, no plan arrived within a minute.
@@ -28,4 +28,15 @@ because a span that a merge moved between pages would look lost.
 
 **Cost.** A new controller needs 17 reports to learn of all shards of such a node. A node of `457dfda` asks for, and answers with, a single page.
 
-**Left.** The plan of a rebuild has no pages: `TestPlanOfShardsWithLongBoundsFitsAMessage` shows 69 MB for 4,200 lost shards. By reading, a node's answer for the status has none either.
+## Plans, status answers and slow links
+
+The plan of a rebuild had 69 MB for 4,200 lost shards, and a node's answer for the status grew likewise.
+With 2,242 such shards on a link of 8 MB/s, a page of 16 MiB exceeded an inspection's 1.5 s. `declare-lost` and `rebuild` took the live node for silent, and refused.
+
+**Fix.** The response to the client and the recorded plans replace the end of each long bound by a digest, and the controller prepares 1,024 shards at a time.
+A status answer has at most 1 MiB of bounds. The first page of an inspection or inventory has 16 KiB, and later ones 1 MiB, for which an inspection waits 5 s.
+
+**Tests.** `TestPlanOfShardsWithLongBoundsFitsAMessage`, `TestShownPlanWithLongBoundsPermitsOnlyItsOwnLoss`, `TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters` and `TestNodeWithLongBoundsIsNotSilentOnASlowLink`.
+Only the slow link ran on real processes: a plan and a declaration each took under 10 s.
+
+**Cost.** One round trip for each MiB. If a long bound of a shown plan has disappeared, the rebuild asks for a new plan.

@@ -11,3 +11,4 @@
 **Test.** `TestMoveToAWrongClockWaitsIfTheMajorityWouldNeedIt`. Both original cases pass on real processes.
 
 **A second voter,** which replaces none, did the same for about 12 s, as another independent model showed. The leader now refuses that promotion too: `TestAdditionalVoterWithAWrongClockStopsNoShard`.
+The controller moves such a learner to a healthy node, if there is one: `TestAdditionalLearnerWithAWrongClockYieldsToAHealthyTarget`.

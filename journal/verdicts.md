@@ -21,7 +21,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 5 | A rebuild creates a shard empty although its plan named a survivor | [Fixed](bug-erased-survivor.md) | `TestRebuildUsesTheKeysOfAMissedSplit`, `TestRebuildRefusesAPlanThatHasBecomeWorse` |
 | | Two rebuilds run at once | [Fixed](bug-concurrent-declarations.md) | `TestOnlyOneOfTwoConcurrentRebuildsRuns` |
 | | A rebuild lists or replaces a healthy shard whose replicas move | [Fixed](bug-rebuild-of-moving-shards.md) | `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers`, `TestRebuildDoesNotReplaceAShardThatMovesToJoiningNodes` |
-| | A rebuild replaces a shard whose second live member awaits a snapshot | [Open](bug-rebuild-omits-catching-up-member.md) | Not attempted. Marked: `TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit` |
+| | A rebuild replaces a shard whose second live member awaits a snapshot | [Fixed](bug-rebuild-omits-catching-up-member.md) | `TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit`, `TestPlanCountsOnlyAMemberThatCanReceiveASnapshot` |
+| | A rebuild replaces shards, but reports none, or a refusal. It never finishes on a slow link | [Fixed](bug-unreported-rebuild.md) | `TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost`, `TestRefusedRepeatOfARebuildHasAnUnknownOutcome`, `TestStepWaitsForASlowNode` |
 | | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
 | | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](bug-live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
 | 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](bug-export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |
@@ -102,7 +103,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
 | | `cluster shards` names a dead node as a leader | [Fixed](bug-dead-leader-in-shard-list.md) | `TestListOfShardsNamesNoDeadLeader` |
 | | A node's report and its inventory exceed 64 MiB | [Fixed](bug-large-directory.md#reports-and-inventories) | `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` |
-| | So do the plan of a rebuild, and a node's status answer | [Open](bug-large-directory.md#reports-and-inventories) | No attempt is recorded. Marked: `TestPlanOfShardsWithLongBoundsFitsAMessage` |
+| | So do the plan of a rebuild, and a node's status answer | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestPlanOfShardsWithLongBoundsFitsAMessage`, `TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters` |
+| | `declare-lost` and `rebuild` take a node with long bounds on a slow link for silent | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestNodeWithLongBoundsIsNotSilentOnASlowLink` |
+| | A balancing learner that cannot be promoted stays for 10 minutes, and its slow node's degradation flaps | [Fixed](bug-decommission-waits-for-a-slow-learner.md) | `TestBalancingLearnerThatCannotBePromotedIsRemoved`, `TestHoldContinuesWhenFastPeersLeave` |
 | | A snapshot's renewal times out behind full pages that follow small ones | [Fixed](bug-bulk-commands-on-slow-links.md#renewals) | `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
 | | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
