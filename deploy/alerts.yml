@@ -9,6 +9,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is unreachable or has not opened its store."
           runbook: docs/runbook.md#a-lost-node
+      - alert: DriftproofMostNodesDown
+        # A secured node that reaches no other refuses the scraper's token, so no other rule sees its metrics.
+        expr: avg by (job) (up{job="driftproof"}) < 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most nodes cannot be scraped: they are down, or reach no other node and refuse tokens."
+          runbook: docs/runbook.md#a-lost-majority
       - alert: DriftproofShardsUnavailable
         expr: driftproof_leaderless_replicas > 0
         for: 1m

@@ -25,6 +25,20 @@ tests:
           - {labels: '{alertname="DriftproofClockOffsetHigh", instance="b"}', value: 1}
           - {labels: '{alertname="DriftproofLogStalled", instance="b"}', value: 1}
           - {labels: '{alertname="DriftproofWatermarkStalled", instance="b"}', value: 1}
+  # Node a fails, and node b 5 minutes later. Node c then refuses the scraper's token.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="driftproof", instance="a"}', values: 0x10}
+      - {series: 'up{job="driftproof", instance="b"}', values: 1x4 0x5}
+      - {series: 'up{job="driftproof", instance="c"}', values: 1x4 0x5}
+    promql_expr_test:
+      - expr: ALERTS{severity="critical"}
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="DriftproofMostNodesDown"}', value: 1}
   # A busy node has a small headroom, and a single sample can be negative.
   - interval: 15s
     input_series:
