@@ -15,6 +15,8 @@ import (
 const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 100 * time.Millisecond
+	// maxRefusedDelay replaces maxReconnectDelay while the node refuses the credentials. Each redial costs it a TLS handshake.
+	maxRefusedDelay = 10 * time.Second
 	// demandTimeout is how long an unreachable address is remembered after the last call to it.
 	demandTimeout = 10 * time.Second
 )
@@ -35,11 +37,19 @@ func (c *connection) run(ctx context.Context) {
 		c.timedPingID = 0
 		c.appendPing() // Its response, on the next stream, ends the failure.
 		c.mutex.Unlock()
+		delay = min(delay, selectMaxDelay(cause))
 		if !c.awaitRedial(ctx, delay, &lastDemand) {
 			return
 		}
-		delay = min(2*delay, maxReconnectDelay)
+		delay *= 2
 	}
+}
+
+func selectMaxDelay(cause error) time.Duration {
+	if refusal, _ := convertCallError(cause); refusal != nil {
+		return maxRefusedDelay
+	}
+	return maxReconnectDelay
 }
 
 // awaitRedial returns false if run must end. Each redial but the first needs a new call,

@@ -64,6 +64,14 @@ func (c *Connection) AwaitHandshake() error {
 	return err
 }
 
+// RecordRefusedCredentials makes the host's next handshakes share their turns with other refused hosts.
+// It does nothing on a nil connection, or after an authenticated request.
+func (c *Connection) RecordRefusedCredentials() {
+	if c != nil && c.hasHandshakeTurn.Load() {
+		c.limiter.handshakes.recordRefusal(c.getHost())
+	}
+}
+
 // BeginRequest marks the connection as busy until EndRequest, and moves it up to class. owner is a comparable
 // identity of the caller, or nil for its host. After an error, which means that class is full, the request has not begun.
 // The first request waits if owner exceeds its rate of handshakes. Both methods do nothing on a nil connection.
@@ -77,6 +85,7 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	}
 	var delay time.Duration
 	if c.hasHandshakeTurn.Swap(false) {
+		c.limiter.handshakes.clearRefusal(c.getHost())
 		delay = c.limiter.attributeHandshake(owner)
 	}
 	if owner == nil {

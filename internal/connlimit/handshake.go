@@ -15,12 +15,18 @@ const (
 	handshakeBurst = time.Second
 	// maxHandshakeWait bounds the wait for a turn, which no deadline of the socket interrupts.
 	maxHandshakeWait = 5 * time.Second
+	// refusalLifetime is how long a refusal of its credentials makes a host share its turns.
+	refusalLifetime = 5 * time.Minute
+	// maxRefusedHosts bounds the memory of those refusals.
+	maxRefusedHosts = 1 << 15
 )
 
 var errHandshakeRate = errors.New("the node has reached its rate limit for TLS handshakes")
 
 // handshakeLimiter bounds the CPU time that callers without credentials can take. Hosts take turns. The turns of one host
 // alternate between its oldest waiter, so that none starves, and its newest, whose client has not timed out yet.
+// All hosts whose credentials were refused count as one. A fleet with a revoked token redials without end,
+// and would otherwise make a round of turns longer than every other caller's timeout.
 type handshakeLimiter struct {
 	interval time.Duration
 
@@ -30,11 +36,14 @@ type handshakeLimiter struct {
 	// turns has the values of queues, the next one first.
 	turns  []*hostQueue
 	queues map[netip.Addr]*hostQueue
+	// refusedAt has each host whose credentials were refused after its last authenticated connection.
+	refusedAt map[netip.Addr]time.Time
 	// isScheduled is set while a call of admitWaiters is pending.
 	isScheduled bool
 }
 
 type hostQueue struct {
+	// host is the zero value for the refused hosts.
 	host netip.Addr
 	// waiters has the oldest first. Each is closed to admit its handshake.
 	waiters      []chan struct{}
@@ -49,6 +58,9 @@ func newHandshakeLimiter(coreCount int) *handshakeLimiter {
 func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) error {
 	admitted := make(chan struct{})
 	l.mutex.Lock()
+	if refusedAt, wasRefused := l.refusedAt[host]; wasRefused && time.Since(refusedAt) < refusalLifetime {
+		host = netip.Addr{}
+	}
 	queue := l.queues[host]
 	if queue == nil {
 		queue = &hostQueue{host: host}
@@ -69,6 +81,21 @@ func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) e
 		queue.waiters = slices.Delete(queue.waiters, index, index+1)
 	}
 	return errHandshakeRate
+}
+
+func (l *handshakeLimiter) recordRefusal(host netip.Addr) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.refusedAt == nil || len(l.refusedAt) >= maxRefusedHosts {
+		l.refusedAt = map[netip.Addr]time.Time{}
+	}
+	l.refusedAt[host] = time.Now()
+}
+
+func (l *handshakeLimiter) clearRefusal(host netip.Addr) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.refusedAt, host)
 }
 
 // refundTurn exempts an admitted handshake from the rate.

@@ -20,6 +20,7 @@ import (
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -98,6 +99,9 @@ func (g grpcGuard) authorize(ctx context.Context, access auth.Access, request an
 		return ctx, nil
 	}
 	principal, err := g.authenticator.Authenticate(ctx, getTLSState(ctx), metadata.ValueFromIncomingContext(ctx, "authorization"))
+	if caller, hasCaller := peer.FromContext(ctx); hasCaller && err != nil {
+		connlimit.FindConnection(caller.LocalAddr).RecordRefusedCredentials()
+	}
 	if err == nil {
 		name, id := findRequestTenant(request)
 		err = principal.Authorize(access, name, keyspace.TenantID(id))

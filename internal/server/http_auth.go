@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/dashboard"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -29,6 +30,8 @@ func (h *httpHandler) authorize(request *http.Request, route *route, variables p
 	}
 	principal, err := h.config.Authenticator.Authenticate(request.Context(), request.TLS, request.Header["Authorization"])
 	if err != nil {
+		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		connlimit.FindConnection(localAddress).RecordRefusedCredentials()
 		return request, err
 	}
 	var id keyspace.TenantID
