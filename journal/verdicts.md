@@ -63,6 +63,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
 | | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) for up to 64 callers for each core, open beyond | `TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner`. Marked: `TestHandshakesOfALargeFleetAreLimited` |
 | | One tenant's excess handshakes keep peers and other tenants out | [Fixed](bug-tenant-handshakes-block-peers.md) | `TestLargeFleetDelaysNoPeerOrOtherTenant` |
+| | So do Go clients with a revoked token | [Fixed](bug-revoked-fleet-blocks-handshakes.md) | `TestFleetWithARevokedTokenDelaysNoOtherHost`, `TestRefusedCredentialsSlowTheRedials` |
 | | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
 | | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
 | | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
@@ -70,6 +71,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
+| | A secured cluster without a majority fires no critical alert | [Fixed](bug-no-critical-alert-without-a-majority.md) | `TestAlertsFire` |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. With one write at a time, the engine's buffers still exceed it. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
 | | Every node keeps the revoked tokens in memory | [Fixed](bug-revoked-tokens-in-memory.md) | 9 of 332 bytes remain. `TestRevokedTokensLeaveTheLog` |
