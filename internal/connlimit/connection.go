@@ -60,15 +60,19 @@ func (c *Connection) AwaitHandshake() error {
 	c.isAwaitingTurn.Store(true)
 	defer c.isAwaitingTurn.Store(false)
 	err := c.limiter.handshakes.awaitTurn(c.getHost(), c.aborted)
+	if err == nil && c.isClosedByCaller() { // Its key exchange would only delay the live waiters.
+		c.limiter.handshakes.refundTurn()
+		err = net.ErrClosed
+	}
 	c.hasHandshakeTurn.Store(err == nil)
 	return err
 }
 
-// RecordRefusedCredentials makes the host's next handshakes share their turns with other refused hosts.
-// It does nothing on a nil connection, or after an authenticated request.
-func (c *Connection) RecordRefusedCredentials() {
+// RecordCredentials follows each check of credentials. The host then counts as refused until BeginRequest, whatever
+// refuses the request. It does nothing on a nil connection, or after an authorized request.
+func (c *Connection) RecordCredentials() {
 	if c != nil && c.hasHandshakeTurn.Load() {
-		c.limiter.handshakes.recordRefusal(c.getHost())
+		c.limiter.handshakes.recordHost(c.getHost(), Unauthenticated)
 	}
 }
 
@@ -85,7 +89,7 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	}
 	var delay time.Duration
 	if c.hasHandshakeTurn.Swap(false) {
-		c.limiter.handshakes.clearRefusal(c.getHost())
+		c.limiter.handshakes.recordHost(c.getHost(), class)
 		delay = c.limiter.attributeHandshake(owner)
 	}
 	if owner == nil {

@@ -15,10 +15,10 @@ const (
 	handshakeBurst = time.Second
 	// maxHandshakeWait bounds the wait for a turn, which no deadline of the socket interrupts.
 	maxHandshakeWait = 5 * time.Second
-	// refusalLifetime is how long a refusal of its credentials makes a host share its turns.
-	refusalLifetime = 5 * time.Minute
-	// maxRefusedHosts bounds the memory of those refusals.
-	maxRefusedHosts = 1 << 15
+	// hostRecordLifetime is how long a hostRecord applies, unless it is a peer's.
+	hostRecordLifetime = 5 * time.Minute
+	// maxHostRecords bounds the memory of those records.
+	maxHostRecords = 1 << 15
 )
 
 var errHandshakeRate = errors.New("the node has reached its rate limit for TLS handshakes")
@@ -26,20 +26,28 @@ var errHandshakeRate = errors.New("the node has reached its rate limit for TLS h
 // handshakeLimiter bounds the CPU time that callers without credentials can take. Hosts take turns. The turns of one host
 // alternate between its oldest waiter, so that none starves, and its newest, whose client has not timed out yet.
 // All hosts whose credentials were refused count as one. A fleet with a revoked token redials without end,
-// and would otherwise make a round of turns longer than every other caller's timeout.
+// and would otherwise make a round of turns longer than every other caller's timeout. The hosts of each Class have their own round,
+// and the classes alternate, so no number of other hosts delays one that has authenticated as a peer.
 type handshakeLimiter struct {
 	interval time.Duration
 
 	mutex sync.Mutex
 	// dueAt is when the rate covers all admitted handshakes.
 	dueAt time.Time
-	// turns has the values of queues, the next one first.
-	turns  []*hostQueue
-	queues map[netip.Addr]*hostQueue
-	// refusedAt has each host whose credentials were refused after its last authenticated connection.
-	refusedAt map[netip.Addr]time.Time
+	// turns has the values of queues, by the class of their hosts, the next one first.
+	turns     [ClassCount][]*hostQueue
+	lastClass Class
+	queues    map[netip.Addr]*hostQueue
+	hosts     map[netip.Addr]hostRecord
 	// isScheduled is set while a call of admitWaiters is pending.
 	isScheduled bool
+}
+
+// hostRecord is the result of a host's last connection with credentials.
+type hostRecord struct {
+	// class is Unauthenticated if they were refused. Peer is permanent.
+	class      Class
+	recordedAt time.Time
 }
 
 type hostQueue struct {
@@ -51,20 +59,25 @@ type hostQueue struct {
 }
 
 func newHandshakeLimiter(coreCount int) *handshakeLimiter {
-	return &handshakeLimiter{interval: time.Second / time.Duration(handshakesPerCore*coreCount), queues: map[netip.Addr]*hostQueue{}}
+	return &handshakeLimiter{
+		interval: time.Second / time.Duration(handshakesPerCore*coreCount), queues: map[netip.Addr]*hostQueue{}, hosts: map[netip.Addr]hostRecord{},
+	}
 }
 
 // awaitTurn fails after maxHandshakeWait, or when aborted is closed.
 func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) error {
 	admitted := make(chan struct{})
 	l.mutex.Lock()
-	if refusedAt, wasRefused := l.refusedAt[host]; wasRefused && time.Since(refusedAt) < refusalLifetime {
-		host = netip.Addr{}
+	class := Unauthenticated
+	if record, isKnown := l.hosts[host]; isKnown && (record.class == Peer || time.Since(record.recordedAt) < hostRecordLifetime) {
+		if class = record.class; class == Unauthenticated {
+			host = netip.Addr{}
+		}
 	}
 	queue := l.queues[host]
 	if queue == nil {
 		queue = &hostQueue{host: host}
-		l.queues[host], l.turns = queue, append(l.turns, queue)
+		l.queues[host], l.turns[class] = queue, append(l.turns[class], queue)
 	}
 	queue.waiters = append(queue.waiters, admitted)
 	l.admitWaiters()
@@ -83,19 +96,15 @@ func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) e
 	return errHandshakeRate
 }
 
-func (l *handshakeLimiter) recordRefusal(host netip.Addr) {
+func (l *handshakeLimiter) recordHost(host netip.Addr, class Class) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.refusedAt == nil || len(l.refusedAt) >= maxRefusedHosts {
-		l.refusedAt = map[netip.Addr]time.Time{}
+	if len(l.hosts) >= maxHostRecords {
+		clear(l.hosts)
 	}
-	l.refusedAt[host] = time.Now()
-}
-
-func (l *handshakeLimiter) clearRefusal(host netip.Addr) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	delete(l.refusedAt, host)
+	if l.hosts[host].class != Peer {
+		l.hosts[host] = hostRecord{class: class, recordedAt: time.Now()}
+	}
 }
 
 // refundTurn exempts an admitted handshake from the rate.
@@ -112,19 +121,24 @@ func (l *handshakeLimiter) admitWaiters() {
 	if l.dueAt.Before(now) {
 		l.dueAt = now
 	}
-	for len(l.turns) > 0 && l.dueAt.Sub(now) < handshakeBurst {
-		queue := l.turns[0]
-		l.turns = l.turns[1:]
+	for len(l.queues) > 0 && l.dueAt.Sub(now) < handshakeBurst {
+		l.lastClass = (l.lastClass + 1) % ClassCount
+		class := l.lastClass
+		if len(l.turns[class]) == 0 {
+			continue
+		}
+		queue := l.turns[class][0]
+		l.turns[class] = l.turns[class][1:]
 		if queue.admitNext() {
 			l.dueAt = l.dueAt.Add(l.interval)
 		}
 		if len(queue.waiters) > 0 {
-			l.turns = append(l.turns, queue)
+			l.turns[class] = append(l.turns[class], queue)
 		} else {
 			delete(l.queues, queue.host)
 		}
 	}
-	if len(l.turns) > 0 && !l.isScheduled {
+	if len(l.queues) > 0 && !l.isScheduled {
 		l.isScheduled = true
 		time.AfterFunc(l.interval, func() {
 			l.mutex.Lock()

@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,7 @@ func TestFleetWithARevokedTokenDelaysNoOtherHost(t *testing.T) {
 						connectedCount.Add(1)
 						return
 					}
-					limiter.recordRefusal(host)
+					limiter.recordHost(host, Unauthenticated)
 				}
 			})
 			time.Sleep(3 * time.Millisecond)
@@ -57,10 +58,48 @@ func TestAuthenticatedConnectionClearsTheRefusalOfItsHost(t *testing.T) {
 	f := startFixture(t, 4)
 	refused, accepted := f.acceptConnection(), f.acceptConnection()
 	require.NoError(t, refused.AwaitHandshake())
-	refused.RecordRefusedCredentials()
-	require.Contains(t, f.handshakes.refusedAt, refused.getHost())
+	refused.RecordCredentials()
+	require.Contains(t, f.handshakes.hosts, refused.getHost())
+	require.Equal(t, Unauthenticated, f.handshakes.hosts[refused.getHost()].class)
 	require.NoError(t, accepted.AwaitHandshake())
 	require.NoError(t, accepted.BeginRequest(Client, nil))
-	accepted.RecordRefusedCredentials()
-	require.Empty(t, f.handshakes.refusedAt)
+	accepted.RecordCredentials()
+	require.Equal(t, Client, f.handshakes.hosts[refused.getHost()].class)
+}
+
+func TestAuthenticatedHostWaitsForNoRoundOfAnotherClass(t *testing.T) {
+	for _, test := range []struct{ fleet, caller Class }{{Unauthenticated, Client}, {Unauthenticated, Peer}, {Client, Peer}} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := newHandshakeLimiter(1)
+			var waiters sync.WaitGroup
+			t.Cleanup(waiters.Wait)
+			for index := range 1000 {
+				host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
+				if test.fleet != Unauthenticated {
+					limiter.recordHost(host, test.fleet)
+				}
+				waiters.Go(func() { _ = limiter.awaitTurn(host, t.Context().Done()) })
+			}
+			limiter.recordHost(otherHost, test.caller)
+			synctest.Wait()
+			startedAt := time.Now()
+			require.NoError(t, limiter.awaitTurn(otherHost, nil))
+			require.LessOrEqual(t, time.Since(startedAt), 2*limiter.interval)
+		})
+	}
+}
+
+func TestHandshakeOfAClosedConnectionTakesNoTurn(t *testing.T) {
+	f := startFixture(t, 4)
+	f.handshakes.interval = time.Hour // One handshake exceeds the burst.
+	dialed, err := net.Dial("tcp", f.listener.Addr().String())
+	require.NoError(t, err)
+	closed, err := f.listener.Accept()
+	require.NoError(t, err)
+	require.NoError(t, dialed.Close())
+	_, err = closed.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.ErrorIs(t, FindConnection(closed.LocalAddr()).AwaitHandshake(), net.ErrClosed)
+	require.NoError(t, closed.Close())
+	require.NoError(t, f.acceptConnection().AwaitHandshake())
 }

@@ -99,8 +99,8 @@ func (g grpcGuard) authorize(ctx context.Context, access auth.Access, request an
 		return ctx, nil
 	}
 	principal, err := g.authenticator.Authenticate(ctx, getTLSState(ctx), metadata.ValueFromIncomingContext(ctx, "authorization"))
-	if caller, hasCaller := peer.FromContext(ctx); hasCaller && err != nil {
-		connlimit.FindConnection(caller.LocalAddr).RecordRefusedCredentials()
+	if caller, hasCaller := peer.FromContext(ctx); hasCaller {
+		connlimit.FindConnection(caller.LocalAddr).RecordCredentials()
 	}
 	if err == nil {
 		name, id := findRequestTenant(request)

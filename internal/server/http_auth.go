@@ -29,9 +29,9 @@ func (h *httpHandler) authorize(request *http.Request, route *route, variables p
 		return request, err
 	}
 	principal, err := h.config.Authenticator.Authenticate(request.Context(), request.TLS, request.Header["Authorization"])
+	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	connlimit.FindConnection(localAddress).RecordCredentials()
 	if err != nil {
-		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-		connlimit.FindConnection(localAddress).RecordRefusedCredentials()
 		return request, err
 	}
 	var id keyspace.TenantID

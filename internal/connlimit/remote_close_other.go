@@ -1,0 +1,5 @@
+//go:build !unix
+
+package connlimit
+
+func (c *Connection) isClosedByCaller() bool { return false }
