@@ -18,3 +18,19 @@ On real nodes with unchanged clients, all 24 connections succeeded, also with 50
 **Cost.** Beside such a fleet, a valid caller at a refused address waits in the fleet's queue. If a node of another cluster has refused a client, the client needs up to 15 s to use that address again.
 
 **Left.** A restarted node must refuse each address once, at 64 handshakes a second for each core at most. Other callers are delayed until it has.
+
+## Two more triggers
+
+The same model filled the queue with valid tokens.
+
+| Trigger | Before, in its runs | After |
+| --- | --- | --- |
+| Five nodes reboot beside 1,000 clients, and refuse them until they have read the tokens | Ready after 6 to 56 s | After 1 s, in four runs |
+| 500 hosts open a connection for each request, and get `permission_denied` | Of another tenant's 6 connections, 2 failed and 4 took about 5 s | None of 88 failed, and the slowest took 35 ms |
+
+- An address counts as refused from the check of its credentials until its request begins, so every kind of refusal counts.
+- Peers, addresses with an authorized connection in the last 5 minutes, and all others now have a round each, and the three alternate. A peer's address never counts as refused.
+  `TestAuthenticatedHostWaitsForNoRoundOfAnotherClass` fails without that.
+- A waiter whose caller has closed the socket returns its turn before the key exchange. `TestHandshakeOfAClosedConnectionTakesNoTurn` fails without that.
+
+The records are in memory, so a peer's first connection to a restarted node waits among the unknown addresses. Callers at one address still share a turn.
