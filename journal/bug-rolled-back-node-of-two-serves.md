@@ -22,5 +22,6 @@ and `TestNodeOfTwoIsRolledBackOnlyTogetherWithItsPeer`, which also runs the runb
 
 **Cost.** One node of two can no longer be rolled back alone. Each makes one call a second, and rewrites `accepted-moves` about twice a second while its peer syncs.
 
-**Limits.** A copy from after the last exchange is accepted. To refuse it, every response between the nodes would need a witness, durable before it is used. That was not attempted.
+**Limits.** A copy from after the last exchange is accepted. Both nodes then hold what they would if the first had stopped at the copy's time, apart from what clients have carried over, such as writes under a new tenant ID.
+A witness in every response between the nodes would not cover that. Each acknowledgement would have to wait for the other node's disk, so that neither could serve while the other is down.
 A peer of `457dfda` announces no witness. Without `--join`, an older copy serves until it reaches its peer.

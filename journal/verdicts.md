@@ -9,9 +9,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | --- | --- | --- | --- |
 | 1 | A cluster of one or two nodes serves an old copy of its disk | [Fixed](bug-sole-voter-serves-old-disk.md) | `TestSoleVoterRefusesOlderDisk` |
 | | The same after a reboot | Impossible | The boot memory is gone and the shard has no other replica, so the node's state is that of one that was stopped at the copy's time |
-| | The original of a moved one-node cluster serves alone after the cluster has grown | Open | Without `--join` it knows no peer. [A cluster of two](bug-moved-original-serves-in-a-pair.md) is fixed. Marked: `TestOriginalOfAMovedNodeDoesNotServeAlone` |
+| | The original of a moved one-node cluster serves alone after the cluster has grown | Impossible | Without `--join` it knows no peer. Its disk, boot memory and flags are those of a node that was only stopped, which must serve. [A cluster of two](bug-moved-original-serves-in-a-pair.md) is fixed. Marked: `TestOriginalOfAMovedNodeDoesNotServeAlone` |
 | | A rolled-back node of two serves beside a peer that has seen its later state | [Fixed](bug-rolled-back-node-of-two-serves.md) | `TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync`, `TestNodeOfTwoIsRolledBackOnlyTogetherWithItsPeer`, `TestRefusedSoleVoterExitsAndKeepsItsData` |
-| | So does a copy from after their last exchange | [Open](bug-rolled-back-node-of-two-serves.md) | Not attempted. Marked: `TestNodeOfTwoRefusesADirectoryWithoutASyncAfterTheLastExchange` |
+| | So does a copy from after their last exchange | [Impossible](bug-rolled-back-node-of-two-serves.md) without replication | Only clients have seen the later state. Marked: `TestNodeOfTwoRefusesADirectoryWithoutASyncAfterTheLastExchange` |
 | | After an older copy has run, a node of two is refused on its newest directory | [Open](bug-older-copy-replaces-boot-memory.md) | One fix was rejected on paper. Marked: `TestNodeOfTwoOpensItsNewestDirectoryAfterAnOlderCopyHasRun` |
 | 2 | An idle shard answers a read that it has refused as below the watermark | [Fixed](bug-refused-read-is-answered-later.md) | `TestRefusedReadIsNeverAnsweredLater` |
 | 3 | One simulated write was stamped an hour ahead | [Fixed](bug-brief-clock-error-reaches-timestamps.md) | `TestRequestFarAheadOfTheClusterTimeIsRefused`, `TestClockSeeds`. They cover every known cause. The seed is lost, so that run cannot be repeated |

@@ -173,6 +173,9 @@ func (e *election) tick() {
 	if m.now() < e.campaignAt || len(m.unsynced) > 0 {
 		return
 	}
+	if !m.state.Shard.HasQuorum(m.IsAlive) {
+		m.queryExcludedVoters()
+	}
 	// The candidate and its voter each wait for the sync in progress, and for their own.
 	backoff := campaignTimeout<<min(e.attemptCount, maxBackoffShift) + 4*conditions.SyncLatency
 	switch {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,7 +46,8 @@ type Member struct {
 	// applied holds Raft's acknowledgements of the entries that this cycle applied.
 	applied []*raftpb.Message
 	// snapshotTargets are the members that a snapshot is being sent to.
-	snapshotTargets []keyspace.ReplicaID
+	snapshotTargets     []keyspace.ReplicaID
+	nextExcludedQueryAt time.Duration
 	// retainIndex is the lowest log index that a live follower still needs, less one.
 	retainIndex atomic.Uint64
 }
@@ -176,6 +178,7 @@ func (m *Member) dispatch(from keyspace.NodeID, message Message) {
 		if m.recovery != nil {
 			m.recovery.receiveAnswer(from, sender, control.RecoveryAnswer)
 		}
+		m.sendMissingReplica(from, sender, control.RecoveryAnswer)
 	case control.GetSnapshotRequest() != nil:
 		m.sendSnapshot(sender)
 	case !m.activate() || m.isExcluded(from):

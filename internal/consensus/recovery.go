@@ -100,10 +100,6 @@ func (r *recovery) receiveAnswer(from keyspace.NodeID, sender keyspace.ReplicaID
 	}
 	r.answers.record(receivedAnswer{RecoveryAnswer: answer, node: from, id: sender}, m.now())
 	r.evaluateAnswers()
-	// A voter that has skipped the shard's split has no replica. Without one, the awaited node cannot be declared lost.
-	if answer.Shard == nil && !answer.IsDestroyed && m.state.Shard.FindByID(sender).IsVoter() && len(r.getStatus().AwaitedNodes) > 0 {
-		m.sendSnapshot(sender)
-	}
 }
 
 // evaluateAnswers bounds the member, or lowers its bound, if the answers are complete.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -180,26 +181,47 @@ func TestShardSplitsBesideAnIsolatedLearner(t *testing.T) {
 	})
 }
 
+// newFixtureWithoutRightHalf returns a lagging node that has only the left half of a split, and the timestamp of a write to the right one.
+func newFixtureWithoutRightHalf(c *Cluster) (*splitFixture, hlc.Timestamp) {
+	f := newSplitFixture(c)
+	f.lagging.Kill()
+	f.client.MustSplit(f.tenant.ID, "middle")
+	written := f.client.MustPut(f.tenant, "right")
+	c.Sleep(truncationDelay)
+	right, _ := c.Locate(f.tenant.ID, "right")
+	f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == right.ID() }
+	c.HealNetwork()
+	f.lagging.Start()
+	c.WaitUntil("the lagging node has only the left half", func() bool {
+		return f.findDescriptor(f.lagging, "left") != nil && f.findDescriptor(f.lagging, "right") == nil
+	})
+	return f, written.Timestamp
+}
+
 func TestLostNodeIsDeclaredAlthoughAVoterHasYetToReceiveTheRightHalf(t *testing.T) {
 	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
-		f := newSplitFixture(c)
-		f.lagging.Kill()
-		f.client.MustSplit(f.tenant.ID, "middle")
-		written := f.client.MustPut(f.tenant, "right")
-		c.Sleep(truncationDelay)
-		right, _ := c.Locate(f.tenant.ID, "right")
-		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool { return descriptor.ID() == right.ID() }
-		c.HealNetwork()
-		f.lagging.Start()
-		c.WaitUntil("the lagging node has only the left half", func() bool {
-			return f.findDescriptor(f.lagging, "left") != nil && f.findDescriptor(f.lagging, "right") == nil
-		})
+		f, written := newFixtureWithoutRightHalf(c)
 		f.leader.Kill()
 		f.acknowledging.CutPower(1)
 		f.acknowledging.Start()
 		f.lagging.DropsSnapshot, f.leader.lostID = nil, f.leader.id
 		c.Sleep(5 * time.Second)
 		require.NoError(c, f.client.DeclareLost(f.leader.id))
-		c.WaitUntil("the right half serves its write", func() bool { return f.client.Get(f.tenant, "right", Read{}).Version == written.Timestamp })
+		c.WaitUntil("the right half serves its write", func() bool { return f.client.Get(f.tenant, "right", Read{}).Version == written })
+	})
+}
+
+// The survivor needs the catalog to work with the returning node again (R4), and the catalog waits for the declaration.
+func TestLostNodeIsDeclaredAlthoughAnExcludedVoterLacksTheRightHalf(t *testing.T) {
+	runScenario(t, makeTruncatingConfig(3), func(c *Cluster) {
+		f, written := newFixtureWithoutRightHalf(c)
+		f.lagging.CutPower(1)
+		c.Sleep(5 * time.Second)
+		f.leader.Kill()
+		f.lagging.DropsSnapshot, f.leader.lostID = nil, f.leader.id
+		f.lagging.Start()
+		c.Sleep(10 * time.Second)
+		require.NoError(c, f.client.DeclareLost(f.leader.id))
+		c.WaitUntil("the right half serves its write", func() bool { return f.client.Get(f.tenant, "right", Read{}).Version == written })
 	})
 }
