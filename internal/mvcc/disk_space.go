@@ -12,10 +12,17 @@ import (
 )
 
 // A compaction frees its inputs only at its end, so its size is bounded by the free space (S6). Compactions take about a quarter of that.
-// Imports leave half of the reserve, or a third if they block commits, to them, to flushes and to the log.
 // On a full disk the cleaner copies one file at a time.
+//
+// Each step that frees space must still fit after all steps before it, or a full disk would stay full. So their floors descend:
+// a log backlog leaves 1/8 of the reserve, or 1/10 without puts, and an import that shrinks its shard leaves 1/12.
+// Compactions and the cleaner have no floor, only a margin in proportion to their size.
 const (
 	compactionDivisor = 4
+	// Shrinking imports leave 1/shrinkingImportDivisor of the reserve to flushes and to the log, and so does a large copy of the cleaner.
+	shrinkingImportDivisor = 12
+	// Partitions shrink with the free space down to 1/partitionReserveDivisor of the reserve, which bounds the number of tables.
+	partitionReserveDivisor = 8
 	// A manual compaction takes at most 1/minPartitionCount of the tables at once, however much space is free.
 	minPartitionCount = 8
 	minPartitionBytes = 1 << 20
@@ -46,12 +53,13 @@ func (e *Engine) HasHeadroom(byteCount uint64) bool {
 
 // FitsInReserve reports whether an import that may use the reserve can continue. It may take half of that, or a quarter
 // if it enlarges its shard. Such imports keep their space, and could otherwise leave none for those that free some.
+// If less of the reserve is left, a differential import that shrinks its shard may take half of the remainder.
 func (i *Import) FitsInReserve() bool {
-	var extraBytes uint64
+	e := i.engine
 	if i.receivedBytes > i.storedBytes {
-		extraBytes = i.engine.options.GetReserveBytes() / 4
+		return e.hasSpaceFor(e.options.GetReserveBytes()/4, 2)
 	}
-	return i.engine.hasSpaceFor(extraBytes, 2)
+	return e.hasSpaceFor(0, 2) || (i.IsDifferential() && i.GetStagedBytes() <= e.readAvailableBytes() && e.hasSpaceFor(0, shrinkingImportDivisor))
 }
 
 // FitsWhileBlockingCommits replaces FitsInReserve for an import without which its shard has no majority.
@@ -60,9 +68,46 @@ func (i *Import) FitsWhileBlockingCommits() bool {
 	return i.FitsInReserve() || (i.IsDifferential() && i.engine.hasSpaceFor(0, 3))
 }
 
+// hasSpaceToCopy reports whether a copy of liveBytes would leave as much again, or the floor of shrinking imports.
+// The cleaner survives ENOSPC, but a concurrent write of the log or the engine does not.
+func (e *Engine) hasSpaceToCopy(liveBytes uint64) bool {
+	return liveBytes <= e.readAvailableBytes()/2 || e.hasSpaceFor(liveBytes, shrinkingImportDivisor)
+}
+
+// hasSpaceToCompact reports whether a compaction of keys would leave a quarter of the reserve, or half of the free space.
+func (e *Engine) hasSpaceToCompact(keys keyRange) (bool, error) {
+	inputBytes, err := e.sumTableBytes(keys)
+	if err != nil {
+		return false, err
+	}
+	if e.hasSpaceFor(inputBytes, compactionDivisor) {
+		return true, nil
+	}
+	tables, _, err := e.listTables()
+	return sumExpandedInputBytes(tables, keys) <= e.readAvailableBytes()/2, err
+}
+
+// sumExpandedInputBytes returns the size of the tables that overlap keys, or another such table of a higher level.
+// A table that was written with more free space may span several partitions.
+func sumExpandedInputBytes(tables []tableExtent, keys keyRange) (totalBytes uint64) {
+	slices.SortStableFunc(tables, func(a, b tableExtent) int { return a.level - b.level })
+	expanded, level := keys, 0
+	for _, table := range tables {
+		if table.level != level {
+			keys, level = expanded, table.level
+		}
+		if bytes.Compare(table.start, keys.end) <= 0 && bytes.Compare(keys.start, table.end) <= 0 {
+			totalBytes += table.byteCount
+			expanded.start = slices.MinFunc([][]byte{expanded.start, table.start}, bytes.Compare)
+			expanded.end = slices.MaxFunc([][]byte{expanded.end, table.end}, bytes.Compare)
+		}
+	}
+	return totalBytes
+}
+
 // computePartitionBytes returns the size of the tables that one compaction may rewrite.
 func (e *Engine) computePartitionBytes() uint64 {
-	return max(max(e.readAvailableBytes(), e.options.GetReserveBytes()/2)/compactionDivisor, minPartitionBytes)
+	return max(max(e.readAvailableBytes(), e.options.GetReserveBytes()/partitionReserveDivisor)/compactionDivisor, minPartitionBytes)
 }
 
 // tableExtent is the key range, with an inclusive end, and the size of a table.
@@ -165,11 +210,11 @@ func (e *Engine) compactPartitions(ctx context.Context, keys keyRange) (isComple
 		if start = end; partition.isEmpty() {
 			continue
 		}
-		inputBytes, err := e.sumTableBytes(partition)
+		hasSpace, err := e.hasSpaceToCompact(partition)
 		if err != nil {
 			return false, err
 		}
-		if !e.hasSpaceFor(inputBytes, compactionDivisor) {
+		if !hasSpace {
 			isComplete = false
 		} else if err := e.db.Compact(ctx, partition.start, partition.end, false); err != nil {
 			return false, err

@@ -175,7 +175,7 @@ func TestGrowingImportLeavesSpaceForShrinkingOnes(t *testing.T) {
 	growing, shrinking := small.stageDifference(large.exportShard(testShard)), large.stageDifference(small.exportShard(testShard))
 	defer growing.Abort()
 	defer shrinking.Abort()
-	for percent, expected := range map[uint64][2]bool{80: {true, true}, 70: {false, true}, 45: {false, false}} {
+	for percent, expected := range map[uint64][2]bool{80: {true, true}, 70: {false, true}, 45: {false, true}, 10: {false, true}, 8: {false, false}} {
 		availableBytes.Store(reserveBytes * percent / 100)
 		require.Equal(t, expected, [2]bool{growing.FitsInReserve(), shrinking.FitsInReserve()}, "%d%% of the reserve is free", percent)
 	}
@@ -203,4 +203,57 @@ func TestImportOfFewerCompressibleValuesCountsAsShrinking(t *testing.T) {
 		require.True(t, staged.FitsInReserve(), "%d bytes replace %d", staged.receivedBytes, staged.storedBytes)
 		staged.Abort()
 	}
+}
+
+func TestShrinkingImportTakesHalfOfTheRemainingReserve(t *testing.T) {
+	t.Parallel()
+	source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
+	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
+	source.putLogged(formatTestKey(0), 1)
+	target.writeSparseFiles()
+	require.NoError(t, target.Flush())
+	staged := target.stageDifference(source.exportShard(testShard))
+	defer staged.Abort()
+	stagedBytes := staged.GetStagedBytes()
+	var availableBytes atomic.Uint64
+	target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return 4 * stagedBytes }
+	availableBytes.Store(stagedBytes)
+	require.True(t, staged.FitsInReserve())
+	availableBytes.Store(stagedBytes - 1)
+	require.False(t, staged.FitsInReserve())
+}
+
+func TestCompactionFreesSpaceAtTheFloorOfImports(t *testing.T) {
+	t.Parallel()
+	const reserveBytes = 96 << 20
+	var availableBytes atomic.Uint64
+	availableBytes.Store(reserveBytes / 12)
+	load := newLimitedLoad(t, &availableBytes, true)
+	load.options.GetReserveBytes = func() uint64 { return reserveBytes }
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	initialBytes := load.Metrics().Table.Local.LiveSize
+	load.deleteShare(20)
+	require.NoError(t, load.ReclaimSpace(t.Context()))
+	require.Less(t, load.Metrics().Table.Local.LiveSize, initialBytes*97/100)
+}
+
+func TestCompactionInputIncludesTablesBelowAWideTable(t *testing.T) {
+	t.Parallel()
+	makeRange := func(start, end string) keyRange { return keyRange{[]byte(start), []byte(end)} }
+	tables := []tableExtent{{makeRange("a", "b"), 6, 10}, {makeRange("b", "c"), 5, 1}, {makeRange("c", "d"), 6, 100}, {makeRange("e", "f"), 6, 1000}}
+	require.EqualValues(t, 111, sumExpandedInputBytes(tables, makeRange("a", "b")))
+	require.EqualValues(t, 1000, sumExpandedInputBytes(tables, makeRange("e", "f")))
+}
+
+func TestCleanerStartsNoCopyThatExceedsTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, eagerOptions)
+	// The first file has no live value, and the second has lost one.
+	f.writeSegments(2, func(index int) bool { return index <= valuesPerSegment })
+	var availableBytes atomic.Uint64
+	f.options.FS, f.options.GetReserveBytes = limitedFS{f.fs, &availableBytes}, func() uint64 { return 1 << 30 }
+	availableBytes.Store(testValueBytes)
+	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
+	availableBytes.Store(2 * valuesPerSegment * testValueBytes)
+	require.Equal(t, 1, f.cleanWithHost(makeCleanerHost(0)))
 }

@@ -47,6 +47,11 @@ func (c *cleaning) cleanFiles(victims []fileUsage) error {
 	e := c.engine
 	relocationsByFile := map[valuefile.ID][]relocation{}
 	for len(victims) > 0 && c.shouldContinue(victims[0]) {
+		if !e.hasSpaceToCopy(uint64(victims[0].liveBytes)) {
+			delete(relocationsByFile, victims[0].ID)
+			victims = victims[1:] // A later file may have fewer live bytes.
+			continue
+		}
 		if len(relocationsByFile) == 0 {
 			for _, victim := range victims[:countWithinBudget(victims, e.options.getRelocationBytes(), func(f fileUsage) int64 { return f.indexBytes })] {
 				relocationsByFile[victim.ID] = nil

@@ -56,13 +56,10 @@ func TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace(t *testing.T)
 		putValues(client, tenant, 128<<10)
 		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
 		c.Sleep(30 * time.Second) // The other nodes truncate their logs.
-		reportFreeSpace(lagging, 4<<20, 10<<20)
+		defer reportFreeSpace(lagging, 4<<20, 10<<20)()
 		c.HealNetwork()
-		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second),
+		require.True(c, isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second),
 			"with 4 MiB free, the node refuses a snapshot that replaces 2 MiB with 128 KiB")
-
-		defer reportFreeSpace(lagging, 6<<20, 10<<20)()
-		require.True(c, isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/consensus"
 	"github.com/driftproof/driftproof/internal/keyspace"
 	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/raftlog"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -39,7 +40,7 @@ const (
 	backlogWithPuts backlogClass = iota
 	// backlogBlockingCommits takes two thirds of that. Its shard may have no majority without this node.
 	backlogBlockingCommits
-	// backlogWithoutPuts leaves an eighth of the reserve.
+	// backlogWithoutPuts takes all above its floor.
 	backlogWithoutPuts
 )
 
@@ -102,7 +103,18 @@ func (a backlogAppend) computeLimit(availableBytes, admittedBytes int64) int64 {
 	case backlogWithoutPuts:
 		limitBytes = availableBytes
 	}
-	return min(limitBytes, availableBytes-a.reserveBytes/8)
+	return min(limitBytes, availableBytes-a.computeFloorBytes())
+}
+
+// computeFloorBytes returns the free space that the append's class always leaves. Deletes must fit after puts have reached their floor,
+// and a snapshot that frees space after both. The log grows by whole segments, so in a small reserve the floors are whole segments too.
+func (a backlogAppend) computeFloorBytes() int64 {
+	const maxSegmentCount = 3
+	segmentCount := min(a.reserveBytes/4/raftlog.DefaultSegmentBytes, maxSegmentCount)
+	if a.class == backlogWithoutPuts {
+		return max(a.reserveBytes/10, (segmentCount-1)*raftlog.DefaultSegmentBytes)
+	}
+	return max(a.reserveBytes/8, segmentCount*raftlog.DefaultSegmentBytes)
 }
 
 // admitBacklog reports whether the replica in slot should see received. It asks for a snapshot in place of a backlog that does not fit.
