@@ -205,7 +205,7 @@ func TestImportOfFewerCompressibleValuesCountsAsShrinking(t *testing.T) {
 	}
 }
 
-func TestShrinkingImportTakesHalfOfTheRemainingReserve(t *testing.T) {
+func TestShrinkingImportTakesTwoThirdsOfTheRemainingReserve(t *testing.T) {
 	t.Parallel()
 	source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
 	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
@@ -217,9 +217,9 @@ func TestShrinkingImportTakesHalfOfTheRemainingReserve(t *testing.T) {
 	stagedBytes := staged.GetStagedBytes()
 	var availableBytes atomic.Uint64
 	target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return 4 * stagedBytes }
-	availableBytes.Store(stagedBytes)
+	availableBytes.Store(stagedBytes / 2)
 	require.True(t, staged.FitsInReserve())
-	availableBytes.Store(stagedBytes - 1)
+	availableBytes.Store(stagedBytes/2 - 1)
 	require.False(t, staged.FitsInReserve())
 }
 

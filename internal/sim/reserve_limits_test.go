@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +62,38 @@ func TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace(t *testing.T)
 		c.HealNetwork()
 		require.True(c, isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second),
 			"with 4 MiB free, the node refuses a snapshot that replaces 2 MiB with 128 KiB")
+	})
+}
+
+func TestFullFollowerFreesTheRightHalfOfAMissedSplit(t *testing.T) {
+	const keyCount = 64
+	// Long keys fill many table blocks, so that the size estimate distinguishes the halves.
+	formatKey := func(index int) string { return fmt.Sprint("right", index, strings.Repeat("k", 4000)) }
+	runScenario(t, Config{}, func(c *Cluster) {
+		client, tenant, _ := createTenantWithKey(c)
+		client.MustLead(tenant.ID, "key", c.Nodes[0])
+		writeRightHalf := func(write Write) {
+			for index := range keyCount {
+				require.True(c, client.Write(tenant, formatKey(index), write).IsServed())
+			}
+		}
+		lagging, lastKey := c.Nodes[2], formatKey(keyCount-1)
+		writeRightHalf(Write{PaddingBytes: 32 << 10})
+		waitForStoredVersions(c, tenant, lastKey, 1)
+		lagging.FlushEngine()
+		c.Partition(lagging)
+		writeRightHalf(Write{IsDelete: true})
+		putValues(client, tenant, 1<<20)
+		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, lastKey, 2*time.Minute))
+		client.MustSplit(tenant.ID, "r")
+		c.Sleep(30 * time.Second) // The other nodes truncate their logs.
+		reportFreeSpace(lagging, 4<<20, 10<<20)
+		c.HealNetwork()
+		require.True(knownissue.ExpectFailure(t), isKeyRemovedWithin(lagging, tenant, lastKey, 30*time.Second),
+			"the snapshot that frees 2 MiB waits for that of the left half, which adds 1 MiB")
+
+		defer reportFreeSpace(lagging, 9<<20, 10<<20)()
+		require.True(c, isKeyRemovedWithin(lagging, tenant, lastKey, time.Minute))
 	})
 }
 
