@@ -55,4 +55,5 @@ A leader that is asked for a snapshot offers that backlog again after 5 s, and g
 | --- | --- | --- |
 | Entries that were uncommitted when they were sent are never dropped. Each leading node queues up to 48 MiB of those for a slow link | The follower writes more than its free space | `TestDelayedAppendsDoNotExceedTheFreeSpace` |
 | A snapshot depends on the follower's own view of the voters | No delete commits while the two current nodes cannot reach each other | `TestFullFollowerTakesTheSnapshotOfALeaderThatReachesNoOtherVoter` |
-| With less than half of the reserve left, snapshots above 64 KiB wait for space while all of their voters run | The node refuses a snapshot that would free space | `TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace` |
+
+A node with less than half of its reserve also [refused the snapshots that would free space](bug-reserve-floors.md).
