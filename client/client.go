@@ -88,7 +88,13 @@ func WithCAFile(path string) ConnectOption {
 	return func(config *connectConfig) { config.credentials.CAFile = path }
 }
 
-// WithTLS selects TLS with any configuration. It takes precedence over [WithCAFile].
+// WithCertDirectory authenticates with a node's certificate directory, and takes precedence over [WithCAFile].
+// The client reads it again for each new connection, and keeps the last valid content.
+func WithCertDirectory(path string) ConnectOption {
+	return func(config *connectConfig) { config.credentials.CertDirectory = path }
+}
+
+// WithTLS selects TLS with any configuration. It takes precedence over [WithCAFile] and [WithCertDirectory].
 func WithTLS(tlsConfig *tls.Config) ConnectOption {
 	return func(config *connectConfig) { config.tls = tlsConfig }
 }
@@ -136,7 +142,7 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 		return nil, wire.InvalidArgumentf("%v", err)
 	}
 	if config.tls != nil {
-		credentials.TLS, credentials.CAFile = config.tls, ""
+		credentials.TLS, credentials.CAFile, credentials.CertDirectory = config.tls, "", ""
 	}
 	var shardRouter *router.Router
 	pool := newRotatingPool(credentials, func(credentials auth.Credentials) *batchconn.Pool {

@@ -111,4 +111,5 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A snapshot's renewal times out behind full pages that follow small ones | [Fixed](bug-bulk-commands-on-slow-links.md#renewals) | `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
 | | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
+| | A command with `--cert-dir` does not follow a replacement of the CA | [Fixed](bug-cert-directory-not-reloaded.md) | `TestCommandWithCertDirectoryFollowsCAReplacement` |
 | | A timed-out `decommission` advises `undrain` for a retired node | [Fixed](bug-undrain-advised-for-retired-node.md) | `TestUndrainIsNotAdvisedForARetiredNode` |

@@ -41,7 +41,9 @@ func (f *credentialFlags) loadCredentials() (auth.Credentials, error) {
 // listCredentialOptions passes files by their paths, so that a long export or backup follows their changes.
 func listCredentialOptions(credentials auth.Credentials) []client.ConnectOption {
 	authority, token := client.WithTLS(credentials.TLS), client.WithToken(credentials.Token)
-	if credentials.CAFile != "" {
+	if credentials.CertDirectory != "" {
+		authority = client.WithCertDirectory(credentials.CertDirectory)
+	} else if credentials.CAFile != "" {
 		authority = client.WithCAFile(credentials.CAFile)
 	}
 	if credentials.TokenFile != "" {

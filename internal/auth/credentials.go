@@ -24,8 +24,8 @@ type Credentials struct {
 	// TLS may be nil with a Token, which then selects the system's CAs. A token is never sent in plaintext.
 	TLS   *tls.Config
 	Token string
-	// CAFile and TokenFile are empty unless TLS and Token can be reloaded from them.
-	CAFile, TokenFile string
+	// CAFile, CertDirectory and TokenFile are empty unless TLS and Token can be reloaded from them.
+	CAFile, CertDirectory, TokenFile string
 }
 
 // CredentialSource names a client's credentials. Any field may be empty.
@@ -45,6 +45,7 @@ func (s CredentialSource) Load() (loaded Credentials, err error) {
 		}
 	}
 	if s.CertDirectory != "" {
+		loaded.CertDirectory = findReloadableCertDirectory(s.CertDirectory)
 		loaded.TLS, err = certs.LoadNodeConfig(s.CertDirectory)
 	} else if s.CAFile != "" {
 		loaded.CAFile = findReloadablePath(s.CAFile)
@@ -90,6 +91,17 @@ func findReloadablePath(path string) string {
 	return absolute
 }
 
+// findReloadableCertDirectory is findReloadablePath for all files of a node's certificate directory.
+func findReloadableCertDirectory(directory string) string {
+	var path string
+	for _, name := range []string{certs.CAFile, certs.NodeFile, certs.NodeKeyFile} {
+		if path = findReloadablePath(filepath.Join(directory, name)); path == "" {
+			return ""
+		}
+	}
+	return filepath.Dir(path)
+}
+
 // ReloadToken returns c with the present content of its TokenFile, if it has one.
 func (c Credentials) ReloadToken() (_ Credentials, err error) {
 	if c.TokenFile != "" {
@@ -112,11 +124,14 @@ func (c Credentials) DialOptions() (options []grpc.DialOption) {
 	return options
 }
 
-// NewDialer is DialOptions for streams. It reads CAFile again for each connection.
+// NewDialer is DialOptions for streams. It reads CertDirectory or CAFile again for each connection.
 func (c Credentials) NewDialer() (dialer framing.Dialer) {
-	if c.CAFile != "" {
-		dialer.Credentials = certs.NewClientCredentials(c.TLS, c.CAFile)
-	} else if c.IsSecure() {
+	switch {
+	case c.CertDirectory != "":
+		dialer.Credentials = certs.NewClientCredentials(c.TLS, func() (*tls.Config, error) { return certs.LoadNodeConfig(c.CertDirectory) })
+	case c.CAFile != "":
+		dialer.Credentials = certs.NewClientCredentials(c.TLS, func() (*tls.Config, error) { return certs.LoadClientConfig(c.CAFile) })
+	case c.IsSecure():
 		dialer.Credentials = credentials.NewTLS(c.TLS)
 	}
 	if c.Token != "" {
