@@ -23,6 +23,10 @@ and a node protects a handshake for 250 ms. The flood now has its own process, w
 | Strict, with the flood in its own process | 2 | 3 of 4, in 37 to 119 s |
 | The same with the fix | 2 or 4 | 8 of 8, in 30 to 56 s |
 
+**Review.** An independent model found the test as strict as at `1173dc8` and before `6bdf7d4`: it has the same deadlines, requests, connections, key exchange and assertions.
+Only the [limit of open files](bug-open-files-reserve.md) had changed earlier. Without the connection limits, the unsecured scenario fails with "too many open files".
+Evictions a second on one node of a loaded machine, with the flood in its own process and in the test's: 394 and 340 unsecured, 32 and 31 with a token, and 385 and 613 to 705 without one (one or two runs each).
+
 **Cost.** On the gRPC port, a caller with both a node certificate and a token counts as `peer`, and not as `client`.
 
 **Open.** A gRPC caller with a token has the same short grace period, and any [handshake can be evicted](bug-handshake-flood.md#evicted-handshakes).
