@@ -28,7 +28,7 @@ the shard had 27 MiB of live data that the follower lacked. One of those runs ha
 **Cost.** A snapshot that turns out too large holds more of the reserve until it is aborted. Below half of the reserve, tables are up to four times smaller.
 Near the floor, the cleaner skips files that are mostly live.
 
-**Open.** A snapshot whose additions exceed its limit waits, however much it deletes. After a missed split, the right half's snapshot waits for that of the left half, which may be a growing one:
+**Open.** A snapshot whose additions exceed its limit waits, however much it deletes: `TestFullFollowerFreesDeletesBesidePutsThatDoNotFit`. After a missed split, the right half's snapshot waits for that of the left half, which may be a growing one:
 `TestFullFollowerFreesTheRightHalfOfAMissedSplit`, seen once on real processes. Comparing the left half with the whole stored span was rejected on paper, since any grown and split shard could then keep the space down to the floor.
 The same model showed it with 200 MiB of missed puts in the left half. If those exceed the free space, no limit helps: the node would have to give up the right half's keys
 while its voter of the left half still covers them, and could be elected. That was not attempted, since it risks lost data.

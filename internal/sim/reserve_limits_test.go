@@ -45,23 +45,33 @@ func TestFullFollowerTakesTheSnapshotOfALeaderThatReachesNoOtherVoter(t *testing
 	})
 }
 
+// isDeletedValueFreed lets a follower miss the deletion of 2 MiB and puts of addedBytes. Its reserve is 10 MiB.
+func isDeletedValueFreed(c *Cluster, addedBytes int, freeBytes uint64) bool {
+	client, tenant, _ := createTenantWithKey(c)
+	client.MustLead(tenant.ID, "key", c.Nodes[0])
+	require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 2 << 20}).IsServed())
+	waitForStoredVersions(c, tenant, "large", 1)
+	lagging := c.Nodes[2]
+	lagging.FlushEngine()
+	c.Partition(lagging)
+	require.True(c, client.Write(tenant, "large", Write{IsDelete: true}).IsServed())
+	putValues(client, tenant, addedBytes)
+	require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
+	c.Sleep(30 * time.Second) // The other nodes truncate their logs.
+	defer reportFreeSpace(lagging, freeBytes, 10<<20)()
+	c.HealNetwork()
+	return isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second)
+}
+
 func TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
-		client, tenant, _ := createTenantWithKey(c)
-		client.MustLead(tenant.ID, "key", c.Nodes[0])
-		require.True(c, client.Write(tenant, "large", Write{PaddingBytes: 2 << 20}).IsServed())
-		waitForStoredVersions(c, tenant, "large", 1)
-		lagging := c.Nodes[2]
-		lagging.FlushEngine()
-		c.Partition(lagging)
-		require.True(c, client.Write(tenant, "large", Write{IsDelete: true}).IsServed())
-		putValues(client, tenant, 128<<10)
-		require.True(c, isKeyRemovedWithin(c.Nodes[0], tenant, "large", 2*time.Minute))
-		c.Sleep(30 * time.Second) // The other nodes truncate their logs.
-		defer reportFreeSpace(lagging, 4<<20, 10<<20)()
-		c.HealNetwork()
-		require.True(c, isKeyRemovedWithin(lagging, tenant, "large", 30*time.Second),
-			"with 4 MiB free, the node refuses a snapshot that replaces 2 MiB with 128 KiB")
+		require.True(c, isDeletedValueFreed(c, 128<<10, 4<<20), "with 4 MiB free, the node refuses a snapshot that replaces 2 MiB with 128 KiB")
+	})
+}
+
+func TestFullFollowerFreesDeletesBesidePutsThatDoNotFit(t *testing.T) {
+	runScenario(t, Config{}, func(c *Cluster) {
+		require.True(knownissue.ExpectFailure(t), isDeletedValueFreed(c, 1<<20, 1<<20), "with 1 MiB free, the node refuses a snapshot that replaces 2 MiB with 1 MiB")
 	})
 }
 
