@@ -71,7 +71,7 @@ func TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace(t *testing.T)
 
 func TestFullFollowerFreesDeletesBesidePutsThatDoNotFit(t *testing.T) {
 	runScenario(t, Config{}, func(c *Cluster) {
-		require.True(knownissue.ExpectFailure(t), isDeletedValueFreed(c, 1<<20, 1<<20), "with 1 MiB free, the node refuses a snapshot that replaces 2 MiB with 1 MiB")
+		require.True(knownissue.ExpectFailure(t), isDeletedValueFreed(c, 1920<<10, 900<<10), "with 0.9 MiB free, the node refuses a snapshot that replaces 2 MiB with 1.9 MiB")
 	})
 }
 
