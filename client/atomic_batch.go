@@ -13,7 +13,7 @@ const (
 	// MaxAtomicBatchBytes is 5 MiB: the most bytes of keys and values in one [Tenant.WriteAtomic].
 	MaxAtomicBatchBytes = wire.MaxAtomicBatchBytes
 	// MaxGroupBytes is 32 MiB. It counts a key group's current keys and values, and 256 bytes for each key.
-	// A put that would leave its group above it fails with [ErrLimitExceeded]. Reads and deletes still work.
+	// Shortly after a group exceeds it, its puts fail with [ErrLimitExceeded]. Reads and deletes still work.
 	MaxGroupBytes = keyspace.MaxGroupBytes
 )
 

@@ -34,8 +34,8 @@ var (
 	ErrConditionFailed = newSentinel(wire.Code_CODE_CONDITION_FAILED, "condition failed")
 	// ErrBelowWatermark means that garbage collection has passed the read timestamp.
 	ErrBelowWatermark = newSentinel(wire.Code_CODE_BELOW_WATERMARK, "timestamp is below the watermark")
-	// ErrLimitExceeded means that the call would exceed a limit on the number of snapshots or tokens, or leave a key
-	// group above [MaxGroupBytes]. A retry fails until some are removed.
+	// ErrLimitExceeded means that the call would exceed a limit on the number of snapshots or tokens, or puts a key
+	// in a group above [MaxGroupBytes]. A retry fails until some are removed.
 	ErrLimitExceeded = newSentinel(wire.Code_CODE_LIMIT_EXCEEDED, "count limit exceeded")
 	// ErrOverloaded means that the node shed the request. The client does not retry it: back off first.
 	ErrOverloaded = newSentinel(wire.Code_CODE_OVERLOADED, "node is overloaded")

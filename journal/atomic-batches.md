@@ -40,7 +40,7 @@ The record of a failure adds the hash of the failed key, from which a repeat rec
 | Scan the group in the write | Up to 131,072 keys on the shard's worker |
 | **Measure a sample of the written bytes, on a read task** | A multiplication and a comparison in a put with a rule, and a bit test in one without. The limit is late by the sample and the scan |
 
-An [exact check](bug-key-group-overshoot.md) has since replaced the sample. With the sample, a group can be above the limit, so a restore must be exempt, or a valid backup could not be loaded. An import is not exempt.
+A group can thus be above the limit, so a restore must be exempt, or a valid backup could not be loaded. An import is not exempt.
 A new leader has no measurements, and accepts about 256 KiB more before it samples the group again.
 
 ## Evidence

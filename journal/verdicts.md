@@ -80,7 +80,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 30 | A token detects an earlier tenant of its name | [Fixed](bug-token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
 | 31 | A failed write of the manifest panics | [Fixed](bug-disk-error-panics.md) | `TestAbortPrecedesPebblesPanic` |
 | 32 | Nodes together exceed a rate limit when load starts | [Open](bug-rate-limit-overshoot.md) | Smaller shares for idle nodes refused a tenant at a sixth of its limit. Leased shares were not built. Marked: `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` |
-| | A key group exceeds its size limit | [Fixed](bug-key-group-overshoot.md) | The leader knows the size before each put. `TestKeyGroupStaysWithinItsSizeLimit` |
+| | A key group exceeds its size limit | [Open](bug-key-group-overshoot.md) | An exact check in the leader [stalled writes after each change of leader](bug-group-writes-stall-after-leader-change.md), and was reverted. A replicated size was not built. Marked: `TestKeyGroupStaysWithinItsSizeLimit` |
 | 33 | Two concurrent `declare-lost` commands both succeed | [Fixed](bug-concurrent-declarations.md) | `TestDeclarationDoesNotCountTheNodeOfAReservedOne`, `TestReservationSurvivesARestart`. Neither has an asymmetric partition |
 | | A retired node receives a replica of a shard with three | [Fixed](bug-retired-node-received-replicas.md) | `TestLeavingNodeReceivesNoReplica`, on nine nodes |
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |

@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/driftproof/driftproof/internal/hlc"
@@ -21,35 +19,6 @@ func (r *Reader) MeasurePage(span keyspace.Span, at hlc.Timestamp) (usage Usage,
 		usage.KeyBytes += uint64(len(item.Key))
 	}
 	return usage, resumeUserKey, err
-}
-
-// MeasureNewest is MeasurePage for the newest versions, with a page that ends at the first key after maxSteps versions.
-// It never waits for the pacer, so a shard's worker may call it.
-func (r *Reader) MeasureNewest(span keyspace.Span, maxSteps int) (usage Usage, resumeUserKey []byte, err error) {
-	if r.err != nil || span.IsEmpty() {
-		return Usage{}, nil, r.err
-	}
-	cursor, err := newVersionCursor(r.iterator, makeSpanRange(tagVersion, span))
-	if err != nil {
-		return Usage{}, nil, r.engine.fail(err)
-	}
-	defer func() { err = r.engine.fail(errors.Join(err, cursor.iterator.Close())) }()
-	var userKey []byte
-	for ; cursor.isPositioned(); cursor.advanceTo(r.key) {
-		prefix, isFirstKey := getPrefix(cursor.key), userKey == nil
-		userKey = appendUserKey(userKey[:0], prefix)
-		if cursor.stepCount > maxSteps && !isFirstKey {
-			return usage, userKey, nil
-		}
-		// A key whose newest version is swept is absent.
-		if cursor.state == pebble.IterValid && decodeSuffix(cursor.key).kind == kindValue {
-			usage.KeyCount++
-			usage.KeyBytes += uint64(len(userKey))
-			usage.ValueBytes += uint64(getValueLength(cursor.iterator))
-		}
-		r.key = appendPrefixEnd(r.key[:0], prefix)
-	}
-	return usage, nil, cursor.iterator.Error()
 }
 
 // FindFirstTenant returns the first tenant that has a version in span, even a swept one.

@@ -39,7 +39,7 @@ func (r *Replica) applyReshape(reshape *wire.Reshape) {
 	if l := r.leader; l != nil {
 		l.ScheduleSync()
 		l.evaluator.cacheOwner = r.host.Cache().newOwner()
-		l.restrictGroups(r.view.Span)
+		l.groups.restrictTo(r.view.Span)
 		l.evaluator.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
 	}
 }

@@ -23,6 +23,8 @@ type Read struct {
 	// cache takes the result of a get, unless reservation is 0.
 	cache       *Cache
 	reservation cacheReservation
+	// measurement, if set, replaces a scan.
+	measurement *groupMeasurement
 }
 
 // Execute answers the read from reader, which was opened after the read was
@@ -57,6 +59,9 @@ func (read Read) fetch(reader *mvcc.Reader) (response *wire.Response, err error)
 	response = &wire.Response{}
 	switch request.Operation {
 	case wire.Operation_OPERATION_SCAN:
+		if read.measurement != nil {
+			return response, read.measurement.measureSizes(reader)
+		}
 		return read.fetchScanPage(reader)
 	case wire.Operation_OPERATION_HISTORY:
 		return read.fetchHistoryPage(reader)

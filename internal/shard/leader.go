@@ -35,7 +35,7 @@ func newLeadership(data *shardData, member *consensus.Member, leader *consensus.
 func (l *leadership) isServing() bool { return l != nil && l.Phase == consensus.PhaseServing }
 
 func (l *leadership) hasCalls() bool {
-	return len(l.writes)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible)+len(l.groups.measurements) > 0
+	return len(l.writes)+len(l.stamper.blocked)+len(l.proposals)+len(l.unconfirmed)+len(l.rounds)+len(l.admissible) > 0 || l.groups.hasWork()
 }
 
 // endLeadership answers proposed writes as unknown, since a successor may still commit them, and redirects all other calls.
@@ -64,9 +64,6 @@ func (l *leadership) removeWaitingCalls(remove func(*Call) bool) {
 	l.stamper.blocked = slices.DeleteFunc(l.stamper.blocked, func(blocked blockedCall) bool { return remove(blocked.call) })
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, remove)
 	l.admissible = slices.DeleteFunc(l.admissible, remove)
-	for _, measurement := range l.groups.measurements {
-		measurement.waiting = slices.DeleteFunc(measurement.waiting, remove)
-	}
 	for _, round := range l.rounds {
 		round.calls = slices.DeleteFunc(round.calls, remove)
 	}
@@ -85,6 +82,7 @@ func (r *Replica) tickLeader() {
 		r.cleanup.proposeWatermark(l)
 		l.reshaper.continueMembershipChange()
 		r.decideMerge()
+		r.measureGroups()
 		l.reshaper.handOverIfNeighbourIsMissing()
 	default:
 		r.proposeFloor()

@@ -76,8 +76,7 @@ func (r *Replica) IsIdle() bool {
 // HasWork reports whether another cycle would make progress without further input.
 func (r *Replica) HasWork() bool {
 	l := r.leader
-	return r.Member.HasWork() ||
-		(l.isServing() && ((len(l.writes) > 0 && l.hasCapacity() && !r.isPaused()) || l.needsRound() || l.findReadyMeasurement() >= 0))
+	return r.Member.HasWork() || (l.isServing() && ((len(l.writes) > 0 && l.hasCapacity() && !r.isPaused()) || l.needsRound()))
 }
 
 // Advance proposes queued work, sends messages, appends to the log and adds committed entries to the host's batch.
@@ -85,7 +84,6 @@ func (r *Replica) Advance() {
 	r.Member.Prepare()
 	if r.leader.isServing() {
 		r.leader.startReadRound()
-		r.measureGroups()
 		r.proposeWrites()
 	} else if r.leader != nil {
 		r.proposeFloor()

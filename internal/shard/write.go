@@ -127,16 +127,9 @@ func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp
 		call.Finish(wire.Refusef(wire.Code_CODE_DISK_FULL,
 			"the disk of a replica of shard %d is nearly full; reads and deletes still work", r.state.Shard.ShardId))
 		return nil
-	case call.tenant().HasGroups():
-		return r.evaluateGroupWrite(call, p, timestamp)
-	}
-	return r.evaluateConditions(call, p, timestamp)
-}
-
-// evaluateConditions adds call's result to p and, if its conditions hold, its writes.
-func (r *Replica) evaluateConditions(call *Call, p *proposal, timestamp hlc.Timestamp) error {
-	l, request := r.leader, call.Request
-	if request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
+	case call.tenant().HasGroups() && !l.admitToGroup(call, timestamp):
+		return nil
+	case request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH:
 		return l.evaluator.evaluateAtomicBatch(call, p, timestamp)
 	}
 	refusal, err := l.evaluator.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)

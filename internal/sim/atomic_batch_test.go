@@ -155,11 +155,11 @@ func TestOversizedGroupRefusesPutsUntilKeysAreDeleted(t *testing.T) {
 			return wire.CodeOf(err)
 		}
 		require.Equal(c, wire.Code_CODE_OK, put("g/0"), "an overwritten version does not count")
-		for index := range keyspace.MaxGroupBytes / (keyspace.GroupKeyOverheadBytes + len("g/00") + len(value)) {
+		for index := range keyspace.MaxGroupBytes / len(value) {
 			require.Equal(c, wire.Code_CODE_OK, put("g/"+strconv.Itoa(index)))
 		}
 		require.Equal(c, wire.Code_CODE_LIMIT_EXCEEDED, put("g/new"), "the group has no limit")
-		_, err = tenant.WriteAtomic(ctx, []kv.AtomicItem{{Write: kv.Write{Key: []byte("g/new"), Value: value}}}, "")
+		_, err = tenant.WriteAtomic(ctx, []kv.AtomicItem{{Write: kv.Write{Key: []byte("g/new")}}}, "")
 		require.ErrorContains(c, err, `limit_exceeded: key group "g/"`)
 		require.Equal(c, wire.Code_CODE_OK, put("h/new"))
 		_, err = tenant.Write(ctx, kv.Write{Key: []byte("g/restored"), IgnoresGroupLimit: true})

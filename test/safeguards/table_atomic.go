@@ -34,10 +34,10 @@ var atomicSafeguards = []safeguard{
 	},
 	{
 		name: "A3-group-limit", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group has no limit`,
-		edits: []edit{{"internal/shard/group_limit.go", "byteCount > keyspace.MaxGroupBytes && isLimitedByGroup(call.Request)", "false"}},
+		edits: []edit{{"internal/shard/group_limit.go", "isOversized && putBytes > 0", "false"}},
 	},
 	{
 		name: "A3-measurement-after-delete", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group stays closed after a delete`,
-		edits: []edit{{"internal/shard/group_limit.go", "if prefix == nil {", "if prefix == nil || measurePuts(call.Request) == 0 {"}},
+		edits: []edit{{"internal/shard/group_limit.go", "needsMeasurement || isOversized", "needsMeasurement"}},
 	},
 }
