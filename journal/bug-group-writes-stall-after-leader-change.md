@@ -13,7 +13,7 @@
 The scans took turns, so each waited for the sum of all. They visited every tombstone, whose number the limit does not bound, and advanced by 1,024 versions in each cycle of the worker, so load slowed them.
 The change had been measured only with one group of live keys, whose first put took 24 and 50 ms.
 
-**Fix.** A later commit reverts it. The leader measures a sample of groups on a read task, and no write waits for that.
+**Fix.** Commit `d40ff56` reverts it. The leader measures a sample of groups on a read task, and no write waits for that.
 
 **Test.** `TestPutDoesNotWaitForAGroupMeasurementAfterALeaderChange` fails with `c06b631`.
 

@@ -11,7 +11,7 @@ and so do those until the next sample and during its scan. A new leader has no m
 
 ## An attempt that was reverted
 
-Commit `c06b631` made the leader know the size before it proposed a put, with no new format or message. A later commit reverted it.
+Commit `c06b631` made the leader know the size before it proposed a put, with no new format or message. Commit `d40ff56` reverted it.
 
 - A group of up to 32 versions was scanned in each put. The bytes of all pending proposals were added, which gave an upper bound.
 - Any other group, or one whose bound was above the limit, was scanned once in each leadership, at most 1,024 versions in each cycle of the worker. Its writes waited meanwhile.
