@@ -43,6 +43,7 @@ type Batch struct {
 	// dataBytes counts what Pebble stores of versions, and separatedBytes the values that it does not.
 	dataBytes, separatedBytes uint64
 	key, scratch              []byte
+	hasPurgedTenant           bool
 	err                       error
 }
 
@@ -152,6 +153,7 @@ func (b *Batch) putMessage(key []byte, value message) {
 
 // PurgeTenant removes tenant's versions and retry records within span (N4). The tenant must be fenced there.
 func (b *Batch) PurgeTenant(span keyspace.Span, tenant keyspace.TenantID) {
+	b.hasPurgedTenant = true
 	b.PurgeSpan(keyspace.TenantSpan(tenant).Intersect(span))
 }
 
@@ -169,8 +171,12 @@ func (b *Batch) Commit() error {
 	if b.writes == nil && len(b.garbage.records) == 0 {
 		return b.err
 	}
+	var purgedTenants []garbageSpan
 	for _, span := range b.purged {
-		b.recordError(b.engine.recordRemovedSpan(span))
+		byteCount, err := b.engine.recordRemovedSpan(span)
+		if b.recordError(err); b.hasPurgedTenant && byteCount >= minReclaimBytes {
+			purgedTenants = append(purgedTenants, garbageSpan{span, byteCount})
+		}
 	}
 	b.garbage.writeRecords(b)
 	if b.err != nil {
@@ -182,6 +188,9 @@ func (b *Batch) Commit() error {
 	}
 	if err := commit(b.writes); err != nil {
 		return err
+	}
+	if len(purgedTenants) > 0 {
+		b.engine.space.addPurgedTenants(purgedTenants)
 	}
 	b.engine.deleted.excludePuts(&b.puts)
 	b.engine.backlog.unsweptWriteCount.Add(b.garbage.publishRecords())

@@ -278,7 +278,7 @@ func (i *Import) Install(replaced keyspace.Span) error {
 			return err
 		}
 		i.releaseBase()
-		if err := e.recordRemovedSpan(cloneSpan(replaced)); err != nil {
+		if _, err := e.recordRemovedSpan(cloneSpan(replaced)); err != nil {
 			return err
 		}
 		e.garbage.remove(i.shard.ID())

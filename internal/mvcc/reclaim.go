@@ -45,6 +45,8 @@ type spaceTracker struct {
 	// spans are disjoint and in key order. Their counts are upper bounds, since they ignore what
 	// Pebble's own compactions have dropped.
 	spans []garbageSpan
+	// purgedTenants are the parts of spans that deleted tenants had.
+	purgedTenants []garbageSpan
 }
 
 type garbageSpan struct {
@@ -82,14 +84,14 @@ func (t *spaceTracker) addGarbage(span keyspace.Span, byteCount uint64) {
 	t.spans = slices.Replace(t.spans, first, last, garbageSpan{span, byteCount})
 }
 
-// recordRemovedSpan counts the data in span as garbage. It keeps span.
-func (e *Engine) recordRemovedSpan(span keyspace.Span) error {
+// recordRemovedSpan counts the data in span as garbage, and returns its size. It keeps span.
+func (e *Engine) recordRemovedSpan(span keyspace.Span) (uint64, error) {
 	size, err := e.EstimateSize(span)
 	if size > 0 {
 		e.space.addGarbage(span, size)
 		e.separated.removedBytes.Add(int64(size))
 	}
-	return err
+	return size, err
 }
 
 // ReclaimSpace returns the disk space of swept and purged data. One task calls it every few seconds.
@@ -125,6 +127,10 @@ func (e *Engine) reclaimSpace(ctx context.Context) error {
 	}
 	if e.isThorough() {
 		return e.compactGarbage(ctx)
+	}
+	// Pebble drops only the tables that a range deletion covers wholly, and light writes compact no others.
+	if ranges := e.space.takePurgedRanges(uint64(busyGarbageRatio * float64(diskBytes))); len(ranges) > 0 {
+		return e.compactRanges(ctx, ranges...)
 	}
 	// Pebble leaves deletions in an intermediate level until that level is full.
 	deletedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate
@@ -214,4 +220,29 @@ func (t *spaceTracker) removeSpan(span keyspace.Span) {
 	t.spans = slices.DeleteFunc(t.spans, func(other garbageSpan) bool {
 		return bytes.Equal(other.span.Start, span.Start) && bytes.Equal(other.span.End, span.End)
 	})
+	t.purgedTenants = slices.DeleteFunc(t.purgedTenants, func(purged garbageSpan) bool { return purged.span.Overlaps(span) })
+}
+
+func (t *spaceTracker) addPurgedTenants(purged []garbageSpan) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.purgedTenants = append(t.purgedTenants, purged...)
+}
+
+// takePurgedRanges empties purgedTenants and returns their key ranges, if they have more than minBytes in all.
+func (t *spaceTracker) takePurgedRanges(minBytes uint64) (ranges []keyRange) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var totalBytes uint64
+	for _, purged := range t.purgedTenants {
+		totalBytes += purged.byteCount
+	}
+	if totalBytes <= minBytes {
+		return nil
+	}
+	for _, purged := range t.purgedTenants {
+		ranges = append(ranges, makeDataRanges(purged.span)...)
+	}
+	t.purgedTenants = nil
+	return ranges
 }

@@ -84,6 +84,32 @@ func TestIdleNodeReturnsDiskSpace(t *testing.T) {
 	}
 }
 
+func TestPurgedTenantReturnsItsSpaceBesideLightWrites(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes = 12_800, 1000
+	load := newOverwriteLoad(newFixture(t, Options{}), 100, valueBytes)
+	load.write(func(batch *Batch) {
+		for index := range keyCount {
+			load.putVersion(batch, 64*index+1, false)
+		}
+	})
+	require.NoError(t, load.Flush())
+	require.NoError(t, load.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false))
+	require.Greater(t, load.Metrics().BlobFiles.LiveSize, uint64(keyCount*valueBytes*3/4))
+	tenant, _ := load.makeKey(1)
+	load.write(func(batch *Batch) { batch.PurgeTenant(keyspace.FullSpan(), tenant) })
+	for deadline := time.Now().Add(time.Minute); load.Metrics().BlobFiles.LiveSize > keyCount*valueBytes/10; time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "the blob files remain\n%s", load.Metrics())
+		load.space.writtenBytes.Add(idleWriteBytes + 1)
+		require.NoError(t, load.ReclaimSpace(t.Context()))
+	}
+	load.read(func(reader *Reader) {
+		items, _, err := reader.Scan(keyspace.TenantSpan(tenant+1), hlc.Max, 0)
+		require.NoError(t, err)
+		require.Len(t, items, 2, "the keys of the next tenant")
+	})
+}
+
 func TestReclaimSpaceAddsNoWorkOnBusyNodeOrWithoutGarbage(t *testing.T) {
 	t.Parallel()
 	load := newOverwriteLoad(newFixture(t, Options{ManualFlush: true}), 10_000, 1000)
