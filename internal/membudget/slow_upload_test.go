@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func tryUpload(ctx context.Context, budget *Budget, tenant int, requestBytes int64, duration time.Duration) (isComplete bool) {
@@ -65,6 +67,16 @@ func TestUploadsOfOverAMinuteComplete(t *testing.T) {
 		require.Equal(t, 4, countCompletedTransfers(t, 4, func(ctx context.Context, budget *Budget, tenant int) bool {
 			return tryUpload(ctx, budget, tenant, 4<<20, 90*time.Second)
 		}))
+	})
+}
+
+func TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tryBatch := func(ctx context.Context, budget *Budget, tenant int) bool {
+			return tryUpload(ctx, budget, tenant, testCapacity/2, 90*time.Second)
+		}
+		require.Equal(t, 1, countCompletedTransfers(t, 1, tryBatch))
+		require.Equal(knownissue.ExpectFailure(t), 2, countCompletedTransfers(t, 2, tryBatch))
 	})
 }
 

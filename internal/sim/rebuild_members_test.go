@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -160,6 +161,28 @@ func TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost(t *testing.T) {
 		require.NotEmpty(c, result.Shards)
 		require.Equal(c, expected.String(), result.String())
 		require.Empty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards, "the result of another command")
+	})
+}
+
+func TestRebuildReportsTheShardsOfAnAttemptBeforeARestart(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f, expected := newSettledFixture(c), &wire.RebuildResult{}
+		c.Sleep(time.Second) // The survivor catches up.
+		f.client.InterceptResponse = func(request *wire.Request, response *wire.Response) bool {
+			if request.Operation != wire.Operation_OPERATION_REBUILD || len(expected.Shards) > 0 || response.DecodeResult(expected) != nil {
+				return true
+			}
+			for _, node := range listOthers(c, f.leader) {
+				if node != f.acknowledging {
+					node.Kill()
+					node.Start()
+				}
+			}
+			return false
+		}
+		result := f.killAndRebuild(f.leader, f.acknowledging)
+		require.NotEmpty(c, expected.Shards)
+		require.Len(knownissue.ExpectFailure(t), result.Shards, len(expected.Shards))
 	})
 }
 
