@@ -22,6 +22,14 @@ func TestForbiddenControlRequestIsNotDecoded(t *testing.T) {
 	}), float64(reportCount))
 }
 
+func TestDeferredListIsAuthorizedAgain(t *testing.T) {
+	value := wire.Marshal(&wire.ControlRequest{Operation: &wire.ControlRequest_ListSnapshots{ListSnapshots: &wire.ListSnapshotsRequest{TenantId: ownTenantID}}})
+	request := &wire.Request{Operation: wire.Operation_OPERATION_CONTROL, Value: value}
+	for range 2 {
+		require.NoError(t, sendGuarded(t, newTokenPrincipal(wire.TokenRole_TOKEN_ROLE_READ_ONLY), request, acceptRequest).Err())
+	}
+}
+
 func TestControlRequestsOfATenantAreLimitedOverAllStreams(t *testing.T) {
 	authenticator := NewAuthenticator(Config{})
 	value := wire.Marshal(&wire.ControlRequest{Operation: &wire.ControlRequest_ListSnapshots{ListSnapshots: &wire.ListSnapshotsRequest{TenantId: ownTenantID}}})

@@ -112,6 +112,7 @@ func (g *guard) submitControl(request *wire.Request, respond func(*wire.Response
 	if request.RelayToNodeId != 0 { // As in authorizeRequest.
 		control.ProtoReflect().SetUnknown(nil)
 	}
+	request = request.CloneVT() // The stream may submit the original again, which must not claim a role.
 	request.Value = wire.Marshal(control)
 	if router.IsReadOnly(request) {
 		respond = g.reauthorizeResponses(respond)

@@ -129,6 +129,8 @@ type queuedResponse struct {
 	response *wire.Response
 	cost     int
 	memory   heldMemory
+	// exceedsBudget is set if the response needs memory and got none.
+	exceedsBudget bool
 }
 
 // activeBatch counts as active until its last request is answered, because they share one buffer. The stream's mutex guards it.
@@ -213,7 +215,7 @@ func (s *serverStream) submitBatch(requests []*wire.Request, batch *activeBatch)
 		default:
 			s.activeCount++
 			admitted = append(admitted, request)
-			if request.IsSheddable() && !request.IsWrite() {
+			if (request.IsSheddable() && !request.IsWrite()) || request.IsList() {
 				batch.reads = append(slices.Grow(batch.reads, len(requests)-index), request)
 			}
 		}
@@ -260,7 +262,7 @@ func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBat
 		s.budget.Release(reservedBytes)
 		return true
 	}
-	queued := queuedResponse{response, response.SizeVT() + responseOverheadBytes, heldMemory{largeBytes: reservedBytes}}
+	queued := queuedResponse{response: response, cost: response.SizeVT() + responseOverheadBytes, memory: heldMemory{largeBytes: reservedBytes}}
 	if len(response.Value) > 0 || len(response.Items) > 0 {
 		var isReserved bool
 		switch queued.memory, isReserved = s.reserveResponse(int64(queued.cost), reservedBytes); {
@@ -270,6 +272,8 @@ func (s *serverStream) enqueueResponse(response *wire.Response, batch *activeBat
 			queued.response = wire.Refusef(wire.Code_CODE_OUTCOME_UNKNOWN,
 				"the response was dropped: the stream has %d unsent bytes; the limit is %d", s.unsentBytes, s.limits.dropBytes).WithID(response.Id)
 			queued.cost = queued.response.SizeVT() + responseOverheadBytes
+		default:
+			queued.exceedsBudget = !isReserved
 		}
 	}
 	s.unsentBytes += queued.cost

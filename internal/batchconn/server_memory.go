@@ -108,6 +108,9 @@ func (s *serverStream) deferRead(batch *activeBatch, id uint64, cost int64) bool
 		return false
 	}
 	request := batch.reads[index]
+	if !request.IsSheddable() && !slices.ContainsFunc(s.queue, func(queued queuedResponse) bool { return queued.exceedsBudget }) {
+		return false // One list of each stream may exceed the budget, so that other callers cannot block it.
+	}
 	if batch.deferredAt.IsZero() {
 		batch.deferredAt = time.Now()
 	}

@@ -48,6 +48,35 @@ func TestLargeReadIsRepeatedOnceItHasMemory(t *testing.T) {
 	requireAllMemory(t, budget)
 }
 
+func TestOneListOfAStreamExceedsTheBudget(t *testing.T) {
+	const requestCount = 10
+	countUnsentResponses := func(operation wire.Operation, message wire.Marshaler) int {
+		stream := &serverStream{writer: closedWriter{}, budget: membudget.New(membudget.MinCapacity), limits: defaultLimits}
+		requireAllMemory(t, stream.budget)
+		for id := range uint64(requestCount) {
+			stream.submitBatch([]*wire.Request{{Id: id, Operation: operation, Value: wire.Marshal(message)}}, &activeBatch{
+				submit: func(_ []*wire.Request, respond func(*wire.Response)) {
+					respond(&wire.Response{Id: id, Value: make([]byte, largeValueBytes)})
+				},
+			})
+		}
+		stream.mutex.Lock()
+		defer stream.mutex.Unlock()
+		return stream.unsentBytes / largeValueBytes
+	}
+	for _, list := range []*wire.ControlRequest{
+		{After: 1, Operation: &wire.ControlRequest_ListTenants{ListTenants: &wire.ListTenantsRequest{}}},
+		{IsTenantToken: true, Operation: &wire.ControlRequest_ListSnapshots{ListSnapshots: &wire.ListSnapshotsRequest{}}},
+		{Operation: &wire.ControlRequest_ListShards{ListShards: &wire.ListShardsRequest{}}},
+	} {
+		require.Equal(t, 1, countUnsentResponses(wire.Operation_OPERATION_CONTROL, list), list)
+	}
+	listTokens := &wire.TokenRequest{Operation: &wire.TokenRequest_List{List: &wire.ListTokensRequest{}}}
+	require.Equal(t, 1, countUnsentResponses(wire.Operation_OPERATION_TOKEN, listTokens))
+	report := &wire.ControlRequest{Operation: &wire.ControlRequest_Report{Report: &wire.NodeReport{}}}
+	require.Equal(t, requestCount, countUnsentResponses(wire.Operation_OPERATION_CONTROL, report), "other control requests wait for no memory")
+}
+
 func TestLargeRequestWithoutMemoryIsRefusedAndTheStreamContinues(t *testing.T) {
 	budget := membudget.New(membudget.MinCapacity)
 	pool, address := startPool(t, NewHandler(echoValues, budget))
@@ -81,6 +110,8 @@ func TestStalledReaderLosesItsMemoryToAWaiter(t *testing.T) {
 type closedWriter struct{ streamWriter }
 
 func (closedWriter) ScheduleWrite() {}
+
+func (closedWriter) WriteNow() {}
 
 func (closedWriter) Context() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())

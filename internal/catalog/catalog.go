@@ -61,6 +61,7 @@ type Catalog struct {
 	highWater     atomic.Uint64
 	runningClock  runningClock
 	snapshotRates snapshotRates
+	listLimiter   listLimiter
 	// snapshots is nil until a transaction has listed them.
 	snapshots atomic.Pointer[snapshotCache]
 	// clusterVersion is that of the root after the last successful commit.

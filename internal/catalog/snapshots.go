@@ -178,6 +178,11 @@ func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keysp
 	if err := c.raiseHighWater(ctx, origin.After); err != nil {
 		return nil, 0, err
 	}
+	release, err := c.listLimiter.admitList(ctx, c.config.Runtime, getListOwner(origin, tenant))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer release()
 	t, err := c.beginTransaction(ctx)
 	if err != nil {
 		return nil, 0, err

@@ -30,6 +30,8 @@ type DB struct {
 	releaseCount atomic.Int64
 	// isRevalidating is set while a task of startRevalidation runs.
 	isRevalidating atomic.Bool
+	// estimatedTenantCount is the length of the last list of tenants, or twice what a refused one had read.
+	estimatedTenantCount atomic.Int64
 }
 
 // New returns a DB that sends its requests through router.

@@ -6,6 +6,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// listEntryBytes approximates the memory of a listed tenant or snapshot, with its copies in the response and its encoding.
+const listEntryBytes = 320
+
 // Reservation accounts for the data that one call reads. It is safe for concurrent use.
 type Reservation interface {
 	// Reserve returns an error if the call may not hold byteCount more bytes. The read then fails with that error.
@@ -33,13 +36,19 @@ func reserveResult(ctx context.Context, response *wire.Response) *wire.Response 
 	for _, item := range response.Items {
 		byteCount += len(item.Key) + len(item.Value)
 	}
-	if byteCount == 0 {
-		return response
-	}
-	if reservation := GetReservation(ctx); reservation != nil {
-		if err := reservation.Reserve(int64(byteCount)); err != nil {
-			return wire.ErrorResponse(err)
-		}
+	if err := reserveBytes(ctx, byteCount); err != nil {
+		return wire.ErrorResponse(err)
 	}
 	return response
+}
+
+// reserveBytes does nothing unless byteCount is positive and ctx has a Reservation.
+func reserveBytes(ctx context.Context, byteCount int) error {
+	if byteCount <= 0 {
+		return nil
+	}
+	if reservation := GetReservation(ctx); reservation != nil {
+		return reservation.Reserve(int64(byteCount))
+	}
+	return nil
 }

@@ -131,6 +131,9 @@ func (s *Session) listSnapshots(ctx context.Context, tenant keyspace.TenantID) (
 	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListSnapshots{
 		ListSnapshots: &wire.ListSnapshotsRequest{TenantId: uint64(tenant)},
 	}})
+	if err := reserveBytes(ctx, len(response.GetSnapshots())*listEntryBytes); err != nil {
+		return nil, err
+	}
 	for _, snapshot := range response.GetSnapshots() {
 		snapshots = append(snapshots, decodeSnapshot(snapshot))
 	}

@@ -107,15 +107,30 @@ func (s *Session) ListTenants(ctx context.Context) ([]TenantInfo, error) {
 // ListTenantsAt is ListTenants at timestamp at, if that is set.
 func (s *Session) ListTenantsAt(ctx context.Context, at OptionalTimestamp) ([]TenantInfo, error) {
 	var tenants []TenantInfo
+	reservedCount := 0
 	for page := (&wire.ListTenantsRequest{At: uint64(at.Encode())}); ; {
 		response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ListTenants{ListTenants: page}})
 		if err != nil {
 			return nil, at.CorrectError(err)
 		}
+		// The later pages are reserved in advance, because a list that is refused memory starts again from the first.
+		readCount, estimatedCount := len(tenants)+len(response.Tenants), int(s.db.estimatedTenantCount.Load())
+		neededCount := max(readCount, reservedCount)
+		if response.ResumeName != "" {
+			neededCount = max(neededCount, estimatedCount)
+		}
+		if err := reserveBytes(ctx, (neededCount-reservedCount)*listEntryBytes); err != nil {
+			if readCount > estimatedCount {
+				s.db.estimatedTenantCount.Store(2 * int64(readCount))
+			}
+			return nil, err
+		}
+		reservedCount = neededCount
 		for _, tenant := range response.Tenants {
 			tenants = append(tenants, decodeTenant(tenant))
 		}
 		if response.ResumeName == "" {
+			s.db.estimatedTenantCount.Store(int64(readCount))
 			return tenants, nil
 		}
 		page = &wire.ListTenantsRequest{StartName: response.ResumeName, At: response.Timestamp}

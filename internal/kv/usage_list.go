@@ -10,6 +10,9 @@ import (
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
+// usageWorkerBytes is the memory of the goroutines that measure a page.
+const usageWorkerBytes = usageConcurrency * 8 << 10
+
 var usageListDigest = digestQuery("usage", "")
 
 // UsagePage has consecutive tenants in name order. It may be short or empty without being the last.
@@ -31,6 +34,9 @@ func (s *Session) ListUsage(ctx context.Context, token string, at OptionalTimest
 	}})
 	if err != nil {
 		return UsagePage{}, at.CorrectError(err)
+	}
+	if err := reserveBytes(ctx, usageWorkerBytes+len(listed.Tenants)*listEntryBytes); err != nil {
+		return UsagePage{}, err
 	}
 	usages, err := s.measureTenants(ctx, listed.Tenants, position.timestamp)
 	page, nextName := UsagePage{Timestamp: position.timestamp, Tenants: usages}, listed.ResumeName

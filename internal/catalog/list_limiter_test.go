@@ -1,0 +1,54 @@
+package catalog_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/catalog"
+	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestSnapshotListsAreLimitedAndBlockNoOtherCaller(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const readDuration, tenantCount = 100 * time.Millisecond, 6
+		var readCount, failureCount atomic.Int64
+		f.cluster.Intercept(func(_ context.Context, _ string, _ *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			readCount.Add(1)
+			time.Sleep(readDuration)
+			return execute(), nil
+		})
+		listSnapshots := func(origin catalog.Origin, tenant keyspace.TenantID) error {
+			ctx, cancel := context.WithTimeout(f.ctx, wire.DefaultTimeout)
+			defer cancel()
+			_, _, err := f.catalog.ListSnapshots(ctx, origin, tenant)
+			return err
+		}
+		var lists sync.WaitGroup
+		for index := range keyspace.TenantID(100 * tenantCount) {
+			lists.Go(func() {
+				if listSnapshots(catalog.Origin{IsTenantToken: true}, 1+index%tenantCount) != nil {
+					failureCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(readDuration / 2)
+		assert.EqualValues(f, 4, readCount.Load(), "lists in progress")
+		for _, origin := range []catalog.Origin{{}, {IsReadAllToken: true}, {IsTenantToken: true}} {
+			startedAt := time.Now()
+			assert.NoError(f, listSnapshots(origin, tenantCount+1))
+			assert.Less(f, time.Since(startedAt), 6*readDuration)
+		}
+		lists.Wait()
+		require.Positive(f, failureCount.Load())
+		for tenant := range keyspace.TenantID(tenantCount) {
+			require.NoError(f, listSnapshots(catalog.Origin{IsTenantToken: true}, tenant+1), "a list after those that timed out")
+		}
+	})
+}

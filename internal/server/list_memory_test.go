@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const listPageLength, listPageCount = 1000, 9
+
+// largeCatalogCaller is a cluster with listPageCount pages of tenants, and listPageLength snapshots. Each response takes a millisecond.
+type largeCatalogCaller struct{ tenantPageCount atomic.Int64 }
+
+func (c *largeCatalogCaller) Call(_ context.Context, _ string, request *wire.Request) (*wire.Response, error) {
+	time.Sleep(time.Millisecond)
+	control, result := &wire.ControlRequest{}, &wire.ControlResponse{Timestamp: 2}
+	if request.Operation != wire.Operation_OPERATION_CONTROL {
+		return &wire.Response{Timestamp: 2}, nil
+	}
+	if err := control.UnmarshalVT(request.Value); err != nil {
+		return nil, err
+	}
+	for index := range uint64(listPageLength) {
+		if control.GetListSnapshots() != nil {
+			result.Snapshots = append(result.Snapshots, &wire.Snapshot{Id: index + 1})
+		} else if page := control.GetListTenants(); page != nil {
+			result.Tenants = append(result.Tenants, &wire.Tenant{Id: index + 1, Name: page.StartName + strconv.FormatUint(index, 10), CreatedAt: 1})
+		}
+	}
+	if page := control.GetListTenants(); page != nil {
+		if c.tenantPageCount.Add(1); len(page.StartName) < listPageCount-1 {
+			result.ResumeName = page.StartName + "t"
+		}
+	}
+	return wire.EncodeResult(result, nil), nil
+}
+
+func TestLargeListsNeedMemoryAndTheStatusDoesNot(t *testing.T) {
+	for _, target := range []string{"/v1/tenants", "/v1/snapshots", "/v1/usage?at=2"} {
+		synctest.Test(t, func(t *testing.T) {
+			config := newCallerConfig(&largeCatalogCaller{})
+			handler := NewHTTPHandler(config)
+			require.Equal(t, 200, serveRequest(handler, "GET", target, "").Code, target)
+			require.True(t, config.Budget.TryAcquire(budgetBytes), "a finished list holds no memory")
+			require.Equal(t, 429, serveRequest(handler, "GET", target, "").Code, target)
+			require.Equal(t, 200, serveRequest(handler, "GET", "/v1/status", "").Code)
+		})
+	}
+}
+
+func TestConcurrentTenantListsAboveTheBudgetComplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const listCount = 20
+		caller := &largeCatalogCaller{}
+		config := newCallerConfig(caller)
+		config.Budget = membudget.New(membudget.MinCapacity)
+		handler := NewHTTPHandler(config)
+		for range 2 {
+			caller.tenantPageCount.Store(0)
+			var lists sync.WaitGroup
+			for range listCount {
+				lists.Go(func() {
+					body := serveRequest(handler, "GET", "/v1/tenants", "").Body.String()
+					assert.Equal(t, listPageCount*listPageLength, strings.Count(body, `"name"`), "the body starts with %.200s", body)
+				})
+			}
+			lists.Wait()
+		}
+		require.Positive(t, config.Budget.GetWaitCount())
+		require.LessOrEqual(t, caller.tenantPageCount.Load(), int64(listCount*(listPageCount+1)), "with a known length, a list repeats only its first page")
+	})
+}
