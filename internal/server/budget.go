@@ -89,6 +89,14 @@ func (r *reservation) awaitRefusedBytes(ctx context.Context) bool {
 	return true
 }
 
+// releaseExcess reduces a read's large bytes to encodedBytes, once only its encoded response remains.
+func (r *reservation) releaseExcess(encodedBytes int64) {
+	if !r.hasLargeRequest && encodedBytes < r.largeBytes {
+		r.budget.Release(r.largeBytes - encodedBytes)
+		r.largeBytes, r.usedBytes = encodedBytes, encodedBytes
+	}
+}
+
 func (r *reservation) watchDownload(byteCount int64, abort func()) (stop func()) {
 	heldBytes := max(r.largeBytes, r.usedBytes)
 	return r.budget.WatchDownload(membudget.Download{

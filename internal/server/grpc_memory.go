@@ -238,6 +238,7 @@ func encodeLargeResponse(message generatedMessage, size int, memory *reservation
 		memory.release()
 		return nil, err
 	}
+	memory.releaseExcess(int64(size))
 	// gRPC does not free the buffers of a connection that has failed.
 	abort := func() {
 		memory.connection.Abort()

@@ -81,3 +81,16 @@ func TestConcurrentTenantListsAboveTheBudgetComplete(t *testing.T) {
 		require.LessOrEqual(t, caller.tenantPageCount.Load(), int64(listCount*(listPageCount+1)), "with a known length, a list repeats only its first page")
 	})
 }
+
+func TestUnsentGRPCListHoldsOnlyItsEncodedSize(t *testing.T) {
+	memory := &reservation{budget: membudget.New(budgetBytes)}
+	require.NoError(t, memory.Reserve(budgetBytes))
+	list := &wire.ControlResponse{ResumeName: strings.Repeat("t", 2*membudget.SmallBytes)}
+	buffers, err := encodeLargeResponse(list, list.SizeVT(), memory)
+	require.NoError(t, err)
+	require.True(t, memory.budget.TryAcquire(budgetBytes-int64(list.SizeVT())))
+	require.False(t, memory.budget.TryAcquire(1))
+	buffers.Free()
+	require.True(t, memory.budget.TryAcquire(int64(list.SizeVT())))
+	require.False(t, memory.budget.TryAcquire(1))
+}
