@@ -24,6 +24,8 @@ const (
 	// A connection may hold backlogFactor times the free bytes of the share, so that slow ones always leave some.
 	backlogFactor        = 4
 	backlogCheckInterval = time.Second
+	// A list counts toward the share if it has at most the capacity divided by maxListDivisor, which leaves some bytes free.
+	maxListDivisor = 16
 )
 
 // emptyPooledData has a capacity for which gRPC returns a buffer to its pool.
@@ -64,10 +66,31 @@ func (b *responseBacklog) checkCapacity(ctx context.Context) error {
 	return nil
 }
 
-// encodeResponse returns buffers that count until gRPC has sent them. Only a read can still be refused.
-func (b *responseBacklog) encodeResponse(ctx context.Context, response any) (mem.BufferSlice, error) {
+func isDataRead(response any) bool {
 	switch response.(type) {
 	case *pb.GetResponse, *pb.MultiGetResponse, *pb.ScanResponse, *pb.HistoryResponse:
+		return true
+	}
+	return false
+}
+
+func isList(response any) bool {
+	switch response.(type) {
+	case *pb.ListTenantsResponse, *pb.ListSnapshotsResponse, *pb.ListUsageResponse:
+		return true
+	}
+	return false
+}
+
+// acceptsResponse reports whether response, of size bytes, belongs in the backlog. Lists need ten times their size
+// until they are encoded, so their waits would abort each other's downloads long before those fill a budget.
+func (b *responseBacklog) acceptsResponse(response any, size int) bool {
+	return size <= membudget.SmallBytes || (isList(response) && int64(size) <= b.capacity/maxListDivisor)
+}
+
+// encodeResponse returns buffers that count until gRPC has sent them. Only a read can still be refused.
+func (b *responseBacklog) encodeResponse(ctx context.Context, response any) (mem.BufferSlice, error) {
+	if isDataRead(response) || isList(response) {
 		if err := b.checkCapacity(ctx); err != nil {
 			return nil, err
 		}

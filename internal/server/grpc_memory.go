@@ -56,7 +56,7 @@ func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.Met
 			return a.receiveRequest(ctx, memory, request, nil)
 		}, interceptor)
 		if message, isGenerated := response.(generatedMessage); err == nil && isGenerated && memory.largeBytes > 0 {
-			if size := message.SizeVT(); size > membudget.SmallBytes {
+			if size := message.SizeVT(); !backlog.acceptsResponse(response, size) {
 				return encodeLargeResponse(message, size, memory)
 			}
 		}

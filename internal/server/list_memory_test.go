@@ -12,7 +12,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -93,4 +96,27 @@ func TestUnsentGRPCListHoldsOnlyItsEncodedSize(t *testing.T) {
 	buffers.Free()
 	require.True(t, memory.budget.TryAcquire(int64(list.SizeVT())))
 	require.False(t, memory.budget.TryAcquire(1))
+}
+
+func TestUnsentGRPCListsLimitOnlyTheirConnection(t *testing.T) {
+	config := newCallerConfig(&largeCatalogCaller{})
+	config.Budget = membudget.New(4 << 20)
+	other := serveGRPC(t, config)
+	slow, err := grpc.NewClient(other.Target(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	require.NoError(t, err)
+	defer slow.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for range 24 {
+		stream, err := slow.NewStream(ctx, &grpc.StreamDesc{}, pb.Driftproof_ListTenants_FullMethodName)
+		require.NoError(t, err)
+		_ = stream.SendMsg(&pb.ListTenantsRequest{}) // It fails if the call is already refused.
+		_, _ = stream.Header()                       // It returns once the response is queued or refused.
+	}
+	_, err = pb.NewDriftproofClient(slow).ListTenants(ctx, &pb.ListTenantsRequest{})
+	require.ErrorContains(t, err, "overloaded: the connection has")
+	listed, err := pb.NewDriftproofClient(other).ListTenants(ctx, &pb.ListTenantsRequest{})
+	require.NoError(t, err)
+	require.Len(t, listed.Tenants, listPageCount*listPageLength)
+	require.Zero(t, config.Budget.GetWaitCount())
 }
