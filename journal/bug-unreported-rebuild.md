@@ -14,4 +14,7 @@ A refusal after an unresolved attempt is `outcome_unknown`, also for `declare-lo
 
 **Tests.** `TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost`, `TestRefusedRepeatOfARebuildHasAnUnknownOutcome` and `TestStepWaitsForASlowNode`. Both pauses and the delay pass on real processes.
 
-**Cost.** One more round trip. The record is in memory: if all of its nodes restart between two attempts, or the client is of `457dfda`, the result still lacks the earlier shards.
+**Cost.** One more round trip.
+
+**Open.** The record is in memory: if all of its nodes restart between two attempts, or the client is of `457dfda`, the result still lacks the earlier shards.
+Marked: `TestRebuildReportsTheShardsOfAnAttemptBeforeARestart`.

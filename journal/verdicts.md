@@ -23,6 +23,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A rebuild lists or replaces a healthy shard whose replicas move | [Fixed](bug-rebuild-of-moving-shards.md) | `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers`, `TestRebuildDoesNotReplaceAShardThatMovesToJoiningNodes` |
 | | A rebuild replaces a shard whose second live member awaits a snapshot | [Fixed](bug-rebuild-omits-catching-up-member.md) | `TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit`, `TestPlanCountsOnlyAMemberThatCanReceiveASnapshot` |
 | | A rebuild replaces shards, but reports none, or a refusal. It never finishes on a slow link | [Fixed](bug-unreported-rebuild.md) | `TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost`, `TestRefusedRepeatOfARebuildHasAnUnknownOutcome`, `TestStepWaitsForASlowNode` |
+| | It omits the shards of an earlier attempt if the nodes with that record restart | [Open](bug-unreported-rebuild.md) | Not attempted. Marked: `TestRebuildReportsTheShardsOfAnAttemptBeforeARestart` |
 | | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
 | | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](bug-live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
 | 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](bug-export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |
@@ -67,7 +68,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
 | | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
 | | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
+| | So do batches of over a minute that each need the whole budget | [Open](bug-slow-uploads-abort-each-other.md) | Marked: `TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete` |
 | | Small gRPC responses take unbounded memory on a slow link | [Fixed](bug-unsent-grpc-responses.md) | `TestUnsentSmallResponsesLimitOnlyTheirConnection` |
+| | Concurrent lists exceed `--memory` | [Fixed](bug-concurrent-lists-exceed-memory.md) | `TestLargeListsNeedMemoryAndTheStatusDoesNot`, `TestSnapshotListsAreLimitedAndBlockNoOtherCaller`, `TestOneListOfAStreamExceedsTheBudget` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
@@ -86,6 +89,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
 | 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
+| | Part of a large deleted tenant remains beside light writes | [Fixed](bug-deleted-tenant-beside-light-writes.md) | `TestPurgedTenantReturnsItsSpaceBesideLightWrites` |
 | | A full node returns, needs Raft snapshots, and has little garbage, all at once | Not reproduced | In two runs of real processes, a full node with 2 GiB missed the deletion of 9% of its data. It installed 7 snapshots, kept over 310 MiB free, and accepted a put after 23 and 34 s. In one run it was full again at once, and was not watched further; in the other, 30 of 30 later puts succeeded. No test combines the three |
 | 35 | A minority of clocks steps backwards for over 64 s | [Fixed](bug-minority-of-wrong-clocks-verified.md) | `TestClockSeeds` draws steps of a minority by minus an hour or 10 s, for 80 s and longer |
 | | A clock that steps back gives a snapshot an `expires_at` in the past | [Fixed](bug-snapshot-expiry-from-unverified-clock.md) | `TestUnverifiedClockSetsNoSnapshotExpiry`, `TestUnverifiedClockDoesNotDelayTheSafePoint` |
