@@ -9,3 +9,6 @@
 **Fix.** The leader requires a voter of the new configuration to which a majority would grant a ceiling, by its own measurements of their clocks. The move waits otherwise.
 
 **Test.** `TestMoveWaitsIfTheRemainingClocksDisagreeWithEachOther` fails without the fix, for the move of a follower and of the leader.
+
+**Open.** Another independent model showed that the controller keeps such a learner until it times out, after 10 minutes, because it judges each clock alone.
+No fix was tried. `TestLearnerWhoseClockDisagreesWithAVotersIsRemoved` is expected to fail.

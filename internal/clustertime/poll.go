@@ -144,9 +144,16 @@ func (p *poll) isWallUncontested() bool {
 		return false // A slow answer fits a clock that is wrong by its round trip.
 	}
 	if contradicting == 0 {
-		return len(p.answers) == len(p.nodes) || p.waitDuration >= startTimeout || (following > 0 && p.waitDuration >= joinTimeout)
+		return len(p.answers) == len(p.nodes) || p.hasQuorumWaited() || (following > 0 && p.waitDuration >= joinTimeout)
 	}
 	return p.isFinal() && following > contradicting
+}
+
+// hasQuorumWaited reports whether each node of a quorum has had startTimeout in which to hear a contest.
+func (p *poll) hasQuorumWaited() bool {
+	_, disagreeing := p.compareWalls()
+	waited := p.sumAnswers(func(a answer) bool { return p.hasSameWall(a) && a.stableDuration >= startTimeout })
+	return p.waitDuration >= startTimeout && p.isQuorum(waited, disagreeing)
 }
 
 // recordContest remembers a time that contradicts the local wall clock. Only another node with that clock may have heard it.

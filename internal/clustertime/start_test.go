@@ -50,3 +50,16 @@ func TestSlowAnswersConfirmAClockAfterTheHoldoverWhileMostNodesAreDown(t *testin
 	require.Zero(t, chooseOffset(holdoverDuration-time.Second))
 	require.Equal(t, offset, chooseOffset(holdoverDuration))
 }
+
+func TestNodeThatHasWaitedAloneLetsItsQuorumHearTheRunningNodes(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	early, late := c.nodes[0], c.nodes[1]
+	early.wallOffset, early.partition, late.partition = time.Hour, 1, 2
+	early.restart()
+	c.runChecked(t, 2*startTimeout)
+	late.wallOffset, late.partition = time.Hour, 1
+	late.restart()
+	c.runChecked(t, startTimeout-time.Second)
+	late.isBridge = true
+	c.runChecked(t, holdoverDuration/2)
+}

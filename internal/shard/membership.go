@@ -25,23 +25,6 @@ func (l *leadership) hasPendingDescriptor() bool {
 	return slices.ContainsFunc(l.proposals, func(p *proposal) bool { return p.changesDescriptor() })
 }
 
-// keepsGrants reports whether some voter of next would get a ceiling from the members for which counts is true, or none does at present.
-func (r *reshaper) keepsGrants(next *wire.Descriptor, counts func(*wire.Replica) bool) bool {
-	hasGrants := func(descriptor *wire.Descriptor) bool {
-		return slices.ContainsFunc(descriptor.Replicas, func(leader *wire.Replica) bool {
-			return leader.IsLastingVoter() &&
-				descriptor.HasQuorum(func(member *wire.Replica) bool { return counts(member) && r.member.CanGrantTo(member, leader) })
-		})
-	}
-	return hasGrants(next) || !hasGrants(r.state.Shard)
-}
-
-// keepsQuorum reports whether next has a live majority. It may depend on a slow disk or a wrong clock only if the present majority does.
-func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
-	keepsDisks := next.HasQuorum(r.member.CanSync) || !r.state.Shard.HasQuorum(r.member.CanSync)
-	return next.HasQuorum(r.member.IsAlive) && keepsDisks && r.keepsGrants(next, r.member.IsAlive) && r.keepsGrants(next, r.member.CanSync)
-}
-
 func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descriptor, problem string) {
 	if problem := r.findChangeProblem(request.Generation); problem != "" {
 		return nil, problem
@@ -102,11 +85,7 @@ func (r *reshaper) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
-		if !r.leader.HasCaughtUp(learner) || !next.HasQuorum(r.member.IsAlive) || (replaced != nil && !r.keepsQuorum(next)) {
-			return
-		}
-		// An additional voter is worth a slow majority, but not one that grants no ceiling.
-		if !r.keepsGrants(next, r.member.IsAlive) {
+		if !r.leader.HasCaughtUp(learner) || !r.keepsQuorum(next) {
 			return
 		}
 		memberRuns = r.leader.ListMemberRuns()

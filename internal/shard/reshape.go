@@ -13,8 +13,9 @@ import (
 // reshaper proposes a leader's changes of the descriptor: of its members, splits and merges.
 type reshaper struct {
 	*shardData
-	member *consensus.Member
-	leader *leadership
+	member        *consensus.Member
+	leader        *leadership
+	quorumHistory quorumHistory
 }
 
 // findChangeProblem says why the descriptor cannot be changed from generation now, or returns "".
