@@ -128,7 +128,7 @@ func (c *Clock) chooseOffset(t *timeline, p *poll, now hlc.Reading) time.Duratio
 	switch {
 	case held != 0 && (held-p.offset).Abs() > p.maxSkew:
 		return held
-	case held != 0 || p.isWallUncontested():
+	case held != 0 || p.isWallUncontested() || p.isWallInUse():
 		return c.approachWall(t, p, now)
 	}
 	return 0

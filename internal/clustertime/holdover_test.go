@@ -318,3 +318,16 @@ func TestContestedNodesAcceptOnlyTheTimeThatContestedThem(t *testing.T) {
 	c.runChecked(t, 2*startTimeout)
 	require.Subset(t, []int{0}, c.listUnverified())
 }
+
+func TestTwoClocksThatDriftApartWithinTheBoundStayVerified(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	behind, ahead := c.nodes[0], c.nodes[1]
+	c.nodes[2].partition, ahead.partition = 1, 2
+	behind.wallOffset, ahead.wallOffset = -350*time.Millisecond, 350*time.Millisecond
+	behind.monotonicOffset -= 450 * time.Millisecond
+	ahead.monotonicOffset += 450 * time.Millisecond
+	c.run(2 * checkInterval)
+	ahead.partition = 0
+	c.run(2 * checkInterval)
+	require.Empty(t, c.listUnverified())
+}

@@ -56,8 +56,16 @@ func (p *poll) hasSameWall(a answer) bool { return a.wall.Admits(p.offset, p.max
 
 // followsWall reports whether a node stamps with the time of the local wall clock. One in a holdover does not, however slow its answer.
 func (p *poll) followsWall(a answer) bool {
-	hasStepped := (a.accepted.Low - a.wall.Low).Abs() > p.maxSkew
-	return a.hasTime && a.accepted.Admits(p.offset, p.maxSkew) && (!hasStepped || !p.hasSameWall(a))
+	return a.hasTime && a.accepted.Admits(p.offset, p.maxSkew) && (!p.hasStepped(a) || !p.hasSameWall(a))
+}
+
+func (p *poll) hasStepped(a answer) bool { return (a.accepted.Low - a.wall.Low).Abs() > p.maxSkew }
+
+// isWallInUse reports whether a quorum with this node stamps with its own wall clocks, and those agree. The times that
+// they last accepted can still be beyond the bound from each other's clocks, because their monotonic clocks have drifted.
+func (p *poll) isWallInUse() bool {
+	usesWall := func(a answer) bool { return a.hasTime && !p.hasStepped(a) && p.hasSameWall(a) }
+	return usesWall(p.answers[0]) && p.isQuorum(p.sumAnswers(usesWall), p.sumAnswers(func(a answer) bool { return !usesWall(a) }))
 }
 
 // confirmsWall is followsWall for every time that the round trip allows.

@@ -74,6 +74,7 @@ const holdoverTimeout = 80 * time.Second
 // isAwaitingHoldover reports whether a node has started during a holdover, and too few nodes hold the earlier time for it to join that (T6).
 func (c *Cluster) isAwaitingHoldover() bool {
 	var holdingCount, startedCount int
+	var isContested bool // A started node remembers the earlier time after the last node that held it has restarted.
 	for _, node := range c.Nodes {
 		if !node.IsOpen() {
 			continue
@@ -82,11 +83,12 @@ func (c *Cluster) isAwaitingHoldover() bool {
 		switch answer := node.instance.components.Clock.Receive(0, &wire.ClockMessage{MinimumWall: math.MaxInt64}).Answer; {
 		case answer.HasNoTime:
 			startedCount++
+			isContested = isContested || answer.MinContestingTime != 0
 		case time.Duration(answer.Accepted-answer.Wall).Abs() > maxClockSkew:
 			holdingCount++
 		default:
 			return false
 		}
 	}
-	return c.commonStepAt != 0 && holdingCount > 0 && startedCount >= holdingCount
+	return c.commonStepAt != 0 && (holdingCount > 0 || isContested) && startedCount >= holdingCount
 }
