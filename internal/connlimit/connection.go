@@ -26,6 +26,8 @@ type Connection struct {
 	usedAt atomic.Int64
 	// receivedBytes is the sum of the counts that Read has returned.
 	receivedBytes atomic.Int64
+	// sentBytes is the sum of the counts that Write has returned.
+	sentBytes atomic.Int64
 	// requestCount is the number of requests in progress.
 	requestCount atomic.Int32
 	// isAwaitingTurn is set during AwaitHandshake.
@@ -158,6 +160,30 @@ func (c *Connection) GetReceivedBytes() int64 {
 		return 0
 	}
 	return c.receivedBytes.Load()
+}
+
+func (c *Connection) Write(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Write(buffer)
+	c.sentBytes.Add(int64(count))
+	return count, err
+}
+
+// GetSentBytes returns how many bytes Write has sent, or 0 on a nil connection.
+func (c *Connection) GetSentBytes() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.sentBytes.Load()
+}
+
+// GetOwner returns the comparable identity that the connection counts toward, or nil on a nil or removed connection.
+func (c *Connection) GetOwner() any {
+	if c == nil {
+		return nil
+	}
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	return c.owner
 }
 
 // IsClosed reports whether the socket has been closed. It is false on a nil connection.

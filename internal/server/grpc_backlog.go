@@ -24,6 +24,10 @@ const (
 	// A connection may hold backlogFactor times the free bytes of the share, so that slow ones always leave some.
 	backlogFactor        = 4
 	backlogCheckInterval = time.Second
+	// Whatever is free, the owners of connections may hold equal parts of the capacity divided by guaranteeDivisor.
+	guaranteeDivisor = 4
+	// minProgressBytes exceeds what pings make a connection send within transferTimeout.
+	minProgressBytes = 64 << 10
 	// A list counts toward the share if it has at most the capacity divided by maxListDivisor, which leaves some bytes free.
 	maxListDivisor = 16
 )
@@ -40,26 +44,40 @@ type responseBacklog struct {
 	connections      map[net.Addr]*connectionBacklog
 	totalBytes       int64
 	isCheckScheduled bool
+	// ownerBytes divides totalBytes among the owners of the connections: tenants, tokens or hosts. It has no zero value.
+	ownerBytes map[any]int64
 }
 
 type connectionBacklog struct {
 	connection *connlimit.Connection
 	byteCount  int64
-	// progressedAt is when the backlog began or last shrank.
+	owner      any
+	// progressedAt is when the backlog began or last shrank, or the connection had sent another minProgressBytes.
 	progressedAt time.Time
+	// sentBytes is the connection's count at progressedAt.
+	sentBytes int64
+}
+
+func (c *connectionBacklog) recordProgress() {
+	c.progressedAt, c.sentBytes = time.Now(), c.connection.GetSentBytes()
 }
 
 func newResponseBacklog(capacity int64) *responseBacklog {
-	return &responseBacklog{capacity: capacity, connections: map[net.Addr]*connectionBacklog{}}
+	return &responseBacklog{capacity: capacity, connections: map[net.Addr]*connectionBacklog{}, ownerBytes: map[any]int64{}}
 }
 
-// checkCapacity refuses the call of ctx if its connection has too many unsent bytes.
+// exceedsGuarantee requires b.mutex, and an owner in b.ownerBytes. Many slow connections of one owner leave no free bytes.
+func (b *responseBacklog) exceedsGuarantee(owner any) bool {
+	return b.ownerBytes[owner] > b.capacity/guaranteeDivisor/int64(len(b.ownerBytes))
+}
+
+// checkCapacity refuses the call of ctx if both its connection and the owner of that have too many unsent bytes.
 func (b *responseBacklog) checkCapacity(ctx context.Context) error {
 	caller, _ := peer.FromContext(ctx)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	limitBytes := max(backlogFactor*(b.capacity-b.totalBytes), membudget.SmallBytes) // The limit on connections allows for SmallBytes.
-	if backlog := b.connections[caller.Addr]; backlog != nil && backlog.byteCount > limitBytes {
+	if backlog := b.connections[caller.Addr]; backlog != nil && backlog.byteCount > limitBytes && b.exceedsGuarantee(backlog.owner) {
 		return convertToGRPCError(wire.Errorf(wire.Code_CODE_OVERLOADED,
 			"the connection has %d bytes of unsent responses; this node's --memory now limits them to %d", backlog.byteCount, limitBytes))
 	}
@@ -112,11 +130,14 @@ func (b *responseBacklog) addResponse(caller *peer.Peer, byteCount int64) (remov
 	defer b.mutex.Unlock()
 	backlog := b.connections[caller.Addr]
 	if backlog == nil {
-		backlog = &connectionBacklog{connection: connlimit.FindConnection(caller.LocalAddr), progressedAt: time.Now()}
+		connection := connlimit.FindConnection(caller.LocalAddr)
+		backlog = &connectionBacklog{connection: connection, owner: connection.GetOwner()}
+		backlog.recordProgress()
 		b.connections[caller.Addr] = backlog
 		b.scheduleCheck()
 	}
 	backlog.byteCount += byteCount
+	b.ownerBytes[backlog.owner] += byteCount
 	b.totalBytes += byteCount
 	return func() {
 		b.mutex.Lock()
@@ -131,7 +152,10 @@ func (b *responseBacklog) addResponse(caller *peer.Peer, byteCount int64) (remov
 func (b *responseBacklog) removeBytes(address net.Addr, byteCount int64) {
 	backlog := b.connections[address]
 	b.totalBytes -= byteCount
-	backlog.progressedAt = time.Now()
+	if b.ownerBytes[backlog.owner] -= byteCount; b.ownerBytes[backlog.owner] == 0 {
+		delete(b.ownerBytes, backlog.owner)
+	}
+	backlog.recordProgress()
 	if backlog.byteCount -= byteCount; backlog.byteCount == 0 {
 		delete(b.connections, address)
 	}
@@ -150,6 +174,10 @@ func (b *responseBacklog) removeFailedConnections() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for address, backlog := range b.connections {
+		// gRPC interleaves the frames of all responses, so a steady reader can complete none within transferTimeout.
+		if backlog.connection.GetSentBytes()-backlog.sentBytes >= minProgressBytes {
+			backlog.recordProgress()
+		}
 		if backlog.connection.IsClosed() || time.Since(backlog.progressedAt) > transferTimeout {
 			backlog.connection.Abort()
 			b.removeBytes(address, backlog.byteCount)

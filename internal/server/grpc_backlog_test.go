@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
+	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -67,5 +69,63 @@ func TestFullBacklogKeepsTheResponseOfAWriteAndEndsAfterAStall(t *testing.T) {
 		require.NoError(t, backlog.checkCapacity(ctx))
 		remove()
 		require.Zero(t, backlog.totalBytes)
+	})
+}
+
+// acceptCaller returns both ends of a connection of owner.
+func acceptCaller(t *testing.T, owner string) (caller *peer.Peer, client net.Conn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	client, err = net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	accepted, err := connlimit.New([connlimit.ClassCount]int{1, 1, 1}).WrapListener(listener).Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
+	require.NoError(t, connlimit.FindConnection(accepted.LocalAddr()).BeginRequest(connlimit.Client, owner))
+	return &peer.Peer{Addr: accepted.RemoteAddr(), LocalAddr: accepted.LocalAddr()}, client
+}
+
+func TestSlowConnectionsOfOneTenantLeaveBacklogToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backlog := newResponseBacklog(8 << 20)
+		var slow *peer.Peer
+		for range 32 {
+			slow, _ = acceptCaller(t, "a")
+			defer backlog.addResponse(slow, 256<<10)()
+		}
+		fast, _ := acceptCaller(t, "b")
+		for range 3 { // These exceed the guarantee unless each sent response is removed.
+			remove := backlog.addResponse(fast, 512<<10)
+			require.NoError(t, backlog.checkCapacity(peer.NewContext(t.Context(), fast)))
+			require.ErrorContains(t, backlog.checkCapacity(peer.NewContext(t.Context(), slow)), "overloaded")
+			remove()
+		}
+		defer backlog.addResponse(fast, 1<<20+1)()
+		require.ErrorContains(t, backlog.checkCapacity(peer.NewContext(t.Context(), fast)), "overloaded")
+	})
+}
+
+func TestConnectionWithABacklogStaysOpenWhileItReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller, client := acceptCaller(t, "a")
+		connection := connlimit.FindConnection(caller.LocalAddr)
+		defer newResponseBacklog(8<<20).addResponse(caller, 4<<20)()
+		sendFrames := func(frameBytes int) error {
+			frame := make([]byte, frameBytes)
+			for range 30 {
+				time.Sleep(transferTimeout / 10)
+				if _, err := connection.Write(frame); err != nil {
+					return err
+				}
+				_, err := io.ReadFull(client, frame)
+				require.NoError(t, err)
+			}
+			return nil
+		}
+		const dataFrameBytes, pingFrameBytes = 16 << 10, 17
+		require.NoError(t, sendFrames(dataFrameBytes))
+		require.ErrorIs(t, sendFrames(pingFrameBytes), net.ErrClosed)
 	})
 }
