@@ -7,7 +7,7 @@
 **Cause.** A response below about 72 KiB released its memory when its handler returned. gRPC then queued it without a limit.
 
 **Fix.** Such responses count toward a share of their own until gRPC frees them. A connection may hold four times the free part of that share, and at least 64 KiB.
-Beyond that its new calls, and its finished reads, get `overloaded`. A write that has run keeps its response. A connection whose backlog does not shrink for a minute is closed.
+Beyond that its new calls, and its finished reads, get `overloaded`. A write that has run keeps its response. A connection that [stalls](bug-steady-grpc-reader-closed.md) for a minute is closed. Each tenant has a [guaranteed part](bug-grpc-backlog-refuses-other-tenants.md).
 Keeping the bytes in the share of calls in progress was rejected, because one slow connection would then get every other's calls refused.
 
 | Peak resident MiB, one run each | Before | After |

@@ -70,6 +70,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
 | | So do batches of over a minute that each need the whole budget | [Open](bug-slow-uploads-abort-each-other.md) | Marked: `TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete` |
 | | Small gRPC responses take unbounded memory on a slow link | [Fixed](bug-unsent-grpc-responses.md) | `TestUnsentSmallResponsesLimitOnlyTheirConnection` |
+| | One tenant's slow gRPC connections get another's small calls refused | [Fixed](bug-grpc-backlog-refuses-other-tenants.md) | Open among the connections of one tenant, token or address. `TestSlowConnectionsOfOneTenantLeaveBacklogToAnother` |
+| | A gRPC connection that reads steadily is closed as stalled | [Fixed](bug-steady-grpc-reader-closed.md) | `TestConnectionWithABacklogStaysOpenWhileItReads` |
 | | Concurrent lists exceed `--memory` | [Fixed](bug-concurrent-lists-exceed-memory.md) | `TestLargeListsNeedMemoryAndTheStatusDoesNot`, `TestSnapshotListsAreLimitedAndBlockNoOtherCaller`, `TestOneListOfAStreamExceedsTheBudget` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |

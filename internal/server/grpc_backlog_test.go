@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/internal/connlimit"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -87,14 +88,30 @@ func acceptCaller(t *testing.T, owner string) (caller *peer.Peer, client net.Con
 	return &peer.Peer{Addr: accepted.RemoteAddr(), LocalAddr: accepted.LocalAddr()}, client
 }
 
+// newFullBacklog returns a share of 8 MiB that the connections of owner have used up, and one of those.
+func newFullBacklog(t *testing.T, owner string) (backlog *responseBacklog, slow *peer.Peer) {
+	backlog = newResponseBacklog(8 << 20)
+	for range 32 {
+		slow, _ = acceptCaller(t, owner)
+		t.Cleanup(backlog.addResponse(slow, 256<<10))
+	}
+	return backlog, slow
+}
+
+func TestSlowConnectionsLeaveBacklogToAFastOneOfTheirOwner(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		backlog, _ := newFullBacklog(t, "a")
+		fast, _ := acceptCaller(t, "a")
+		defer backlog.addResponse(fast, 128<<10)()
+		err = backlog.checkCapacity(peer.NewContext(t.Context(), fast))
+	})
+	require.NoError(knownissue.ExpectFailure(t), err)
+}
+
 func TestSlowConnectionsOfOneTenantLeaveBacklogToAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backlog := newResponseBacklog(8 << 20)
-		var slow *peer.Peer
-		for range 32 {
-			slow, _ = acceptCaller(t, "a")
-			defer backlog.addResponse(slow, 256<<10)()
-		}
+		backlog, slow := newFullBacklog(t, "a")
 		fast, _ := acceptCaller(t, "b")
 		for range 3 { // These exceed the guarantee unless each sent response is removed.
 			remove := backlog.addResponse(fast, 512<<10)
