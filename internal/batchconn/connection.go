@@ -62,9 +62,11 @@ type connection struct {
 	// timedPingID is the unanswered ping that was queued at timedPingAt, or 0.
 	timedPingID uint64
 	timedPingAt time.Time
-	// answeredPingID is the last timed ping with a response, and roundTripTicks is how long that took.
+	// answeredPingID is the last timed ping with a response, and roundTripTicks is how long that took, unless resumeAfterSilence has raised it.
 	answeredPingID uint64
 	roundTripTicks int
+	// latePingID was timedPingID when a silence of an open stream last failed the calls.
+	latePingID uint64
 	// failure is not nil while the node is unreachable or silent. calls is then empty.
 	failure error
 }
@@ -198,6 +200,11 @@ func (c *connection) appendPing() {
 	c.scheduleWrite()
 }
 
+// countPingTicks returns the age of the timed ping, up to redialTicks. It requires c.mutex.
+func (c *connection) countPingTicks() int {
+	return min(int(time.Since(c.timedPingAt)/tickInterval), redialTicks)
+}
+
 // takeBatch is the stream's framing.Source.
 func (c *connection) takeBatch(buffer []byte) (extended []byte, hasMore bool) {
 	c.mutex.Lock()
@@ -241,7 +248,7 @@ func (c *connection) deliverResponses(responses []*wire.Response, buffer []*call
 	for _, response := range responses {
 		if c.timedPingID != 0 && response.Id == c.timedPingID {
 			c.answeredPingID = response.Id
-			c.timedPingID, c.roundTripTicks = 0, min(int(time.Since(c.timedPingAt)/tickInterval), redialTicks)
+			c.timedPingID, c.roundTripTicks = 0, c.countPingTicks()
 		}
 		buffer = append(buffer, c.calls[response.Id])
 		delete(c.calls, response.Id)

@@ -22,7 +22,7 @@ type streamLimits struct {
 	pauseBytes int
 	// Beyond dropBytes, which active reads can still reach, responses lose their data and the client retries.
 	dropBytes int
-	// A stream is closed if no batch has arrived between two checks, idleCheckInterval apart. 0 means never.
+	// A stream is closed if no batch has arrived and no backlog of responses has advanced between two checks, idleCheckInterval apart. 0 means never.
 	idleCheckInterval time.Duration
 }
 
@@ -111,7 +111,7 @@ type serverStream struct {
 	queue                    []queuedResponse
 	// unsentBytes is the cost of queue.
 	unsentBytes int
-	// hasReceived is set by each batch and by reportProgress, and cleared by closeWhenIdle.
+	// hasReceived is set by each batch, by reportProgress and by takeResponses, and cleared by closeWhenIdle.
 	hasReceived bool
 	deferred    []deferredRead
 	// holderCount is the number of responses in queue that hold memory. writing is the memory of those in the socket's backlog.
@@ -308,6 +308,7 @@ func (s *serverStream) takeResponses(buffer []byte) (extended []byte, hasMore bo
 	}
 	hasMore = len(responses) < len(s.queue)
 	if hasMore {
+		s.hasReceived = true // The client is reading a backlog, during which awaitCapacity may block its pings.
 		clear(s.queue[:len(responses)])
 		s.queue = s.queue[len(responses):]
 	} else {

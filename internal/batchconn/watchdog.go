@@ -16,7 +16,7 @@ const (
 	// pingTicks of silence with outstanding calls cause a ping. A later ping would let a held request count as a silence.
 	pingTicks = 1
 	// Silence for silenceFactor times the longest recent one fails the calls, within minFailTicks to failTicks, which
-	// are the nodes' shortest and longest lease. The stream stays open, and its next response ends the failure.
+	// are the nodes' shortest and longest lease. The stream stays open, and its next bytes end the failure.
 	silenceFactor           = 3
 	minFailTicks, failTicks = 4, 16
 	// silenceMemoryTicks is the most ticks with a response over which the effect of a silence decays.
@@ -98,6 +98,9 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 			}
 		}
 	}
+	if silentTicks == 0 {
+		c.resumeAfterSilence()
+	}
 	// A slow link extends both limits by twice its round trip, less what the limits already allow for.
 	extraTicks := 2 * max(c.roundTripTicks-minFailTicks, 0)
 	limit := c.silences.getFailTicks()
@@ -112,6 +115,9 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 	case silentTicks >= limit+extraTicks && silentTicks >= limit+extraTicks+c.countUploadTicks():
 		c.failCalls(describeSilence(silentTicks))
 		c.appendPing()
+		if c.stream != nil {
+			c.latePingID = c.timedPingID
+		}
 	}
 	isIdle = c.failure == nil && len(c.calls) == 0 && silentTicks == 0
 	if isIdle {
@@ -121,6 +127,14 @@ func (c *connection) checkCalls(silentTicks int) (isIdle bool, err error) {
 		}
 	}
 	return isIdle, nil
+}
+
+// resumeAfterSilence handles bytes that arrive after a silence has failed the calls. On a slow link the ping's response can be minutes
+// behind those of the failed calls, so its age serves as the round trip until then, or each gap would fail the repeats too. It requires c.mutex.
+func (c *connection) resumeAfterSilence() {
+	if c.timedPingID != 0 && c.timedPingID == c.latePingID {
+		c.failure, c.roundTripTicks = nil, max(c.roundTripTicks, c.countPingTicks())
+	}
 }
 
 // postponeExpiry keeps an overdue call with a router.IdleTimeout while it may be waiting for a slow link, where a repeat would

@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/batchconn"
 	"github.com/driftproof/driftproof/internal/framing/framingtest"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
@@ -29,6 +30,7 @@ const (
 	packetBytes    = 4 << 10
 	valueBytes     = 16 << 10
 	usagePageCount = 50
+	burstDuration  = 600 * time.Millisecond
 )
 
 // linkFixture is a job whose client reaches one fake node over a limited link, in the virtual time of synctest.
@@ -40,6 +42,8 @@ type linkFixture struct {
 	putCount, responseDelay                      atomic.Int64
 	isUnavailable, isDroppingRequests, isEmpty   atomic.Bool
 	usageLimiter                                 *rate.Limiter
+	// downlinkGap follows each burstDuration of the downlink, as if other nodes' bytes were ahead in its buffer.
+	downlinkGap atomic.Int64
 }
 
 type limitedConnection struct {
@@ -74,6 +78,9 @@ func (c limitedConnection) Write(data []byte) (int, error) {
 func (c limitedConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), packetBytes)])
 	c.delayPacket(byteCount, &c.fixture.downlinkBytesPerSecond)
+	if gap := time.Duration(c.fixture.downlinkGap.Load()); gap > 0 {
+		_ = task.System{}.Sleep(c.ctx, gap-time.Duration(time.Now().UnixNano())%(gap+burstDuration))
+	}
 	return byteCount, err
 }
 
@@ -216,16 +223,44 @@ func TestArrivingPageOutlastsTheTimeout(t *testing.T) {
 	})
 }
 
+// growWindow reads empty pages until the job admits concurrent full ones.
+func (f *linkFixture) growWindow(t *testing.T) {
+	f.isEmpty.Store(true)
+	f.responseDelay.Store(int64(time.Millisecond)) // The reads overlap.
+	for range 2 {
+		require.NoError(t, f.readConcurrentPages(t.Context()))
+	}
+	f.isEmpty.Store(false)
+}
+
+func readPagesInBursts(t *testing.T, gap time.Duration) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLinkFixture(t)
+		f.downlinkBytesPerSecond.Store(200 << 10)
+		f.growWindow(t)
+		f.downlinkGap.Store(int64(gap))
+		err = f.readConcurrentPages(t.Context())
+	})
+	return err
+}
+
+func TestPagesCompleteAfterAGapFailsTheirFirstAttempts(t *testing.T) {
+	require.NoError(t, readPagesInBursts(t, 1200*time.Millisecond))
+}
+
+func TestPagesCompleteWithGapsOfSeveralSeconds(t *testing.T) {
+	err := readPagesInBursts(t, 10*time.Second) // The gap exceeds every extension of the silence limit.
+	if err != nil {
+		require.ErrorContains(t, err, "request timed out")
+	}
+	require.NoError(knownissue.ExpectFailure(t), err)
+}
+
 func TestRenewalPassesFullPagesThatFollowEmptyOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startLinkFixture(t)
 		f.downlinkBytesPerSecond.Store(100 << 10)
-		f.isEmpty.Store(true)
-		f.responseDelay.Store(int64(time.Millisecond)) // The reads overlap.
-		for range 2 {
-			require.NoError(t, f.readConcurrentPages(t.Context()))
-		}
-		f.isEmpty.Store(false)
+		f.growWindow(t)
 		var reads errgroup.Group
 		reads.Go(func() error { return f.readConcurrentPages(t.Context()) })
 		time.Sleep(time.Second)
