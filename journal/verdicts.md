@@ -115,6 +115,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | `declare-lost` and `rebuild` take a node with long bounds on a slow link for silent | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestNodeWithLongBoundsIsNotSilentOnASlowLink` |
 | | A balancing learner that cannot be promoted stays for 10 minutes, and its slow node's degradation flaps | [Fixed](bug-decommission-waits-for-a-slow-learner.md) | `TestBalancingLearnerThatCannotBePromotedIsRemoved`, `TestHoldContinuesWhenFastPeersLeave` |
 | | A snapshot's renewal times out behind full pages that follow small ones | [Fixed](bug-bulk-commands-on-slow-links.md#renewals) | `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
+| | A backup from several nodes fails on a slow link with a buffer | [Fixed](bug-buffered-link-fails-backup.md) for delays below 2 s, open beyond | `TestPagesCompleteAfterAGapFailsTheirFirstAttempts`. Marked: `TestPagesCompleteWithGapsOfSeveralSeconds` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
 | | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
 | | A command with `--cert-dir` does not follow a replacement of the CA | [Fixed](bug-cert-directory-not-reloaded.md) | `TestCommandWithCertDirectoryFollowsCAReplacement` |
