@@ -47,7 +47,7 @@ type Budget struct {
 	shares map[any]*tenantShare
 	// waiters has the current waits for large bytes, and those that have failed within failedWaitDuration.
 	waiters map[*waiter]struct{}
-	// slowTenants has the time when each tenant's request above maxExemptBytes was last slow or deferred.
+	// slowTenants has the time until which each tenant counts as slow, after a slow or deferred request.
 	slowTenants map[any]time.Time
 	// exemptUpload stays exempt until its release or replacement. It may be nil.
 	exemptUpload        *watchedUpload

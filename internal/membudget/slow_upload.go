@@ -60,7 +60,7 @@ func (b *Budget) tryExemptUpload(upload *watchedUpload) bool {
 		return false
 	}
 	if upload.isSlow = true; keptBytes > 0 {
-		b.recordSlowTenant(hold.tenant)
+		b.recordSlowTenant(hold.tenant, time.Now().Add(slowTenantDuration))
 		if b.hasWaiterAbove(b.capacity-keptBytes, isEndingSoon) {
 			return false
 		}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// slowTenantDuration outlasts an exemption, so that a tenant that waits for one still counts as slow after it.
-	slowTenantDuration = 2 * maxExemptDuration
+	// slowTenantDuration covers the exemption of the upload that follows a tenant's slow one.
+	slowTenantDuration = maxExemptDuration
 	// failedWaitDuration includes a check of every slow transfer.
 	failedWaitDuration = 2 * stallTimeout
 )
@@ -53,7 +53,9 @@ func (b *Budget) attemptWait(ctx context.Context, current *waiter) (isAcquired b
 	isDeferred := b.mustDefer(current)
 	current.isDeferred, current.interrupt, b.waiters[current] = isDeferred, interrupt, struct{}{}
 	if isDeferred {
-		b.recordSlowTenant(current.tenant)
+		// Only an immediate retry stays deferred. A tenant that pauses longer could miss the end of every exemption.
+		deadline, _ := ctx.Deadline()
+		b.recordSlowTenant(current.tenant, deadline.Add(failedWaitDuration))
 	}
 	b.mutex.Unlock()
 	if isDeferred {
@@ -96,10 +98,12 @@ func (b *Budget) hasWaiterAbove(byteCount int64, skipsSlowTenants bool) bool {
 }
 
 func (b *Budget) isSlowTenant(tenant any) bool {
-	return time.Since(b.slowTenants[tenant]) < slowTenantDuration
+	return time.Now().Before(b.slowTenants[tenant])
 }
 
-func (b *Budget) recordSlowTenant(tenant any) {
+func (b *Budget) recordSlowTenant(tenant any, expiresAt time.Time) {
 	maps.DeleteFunc(b.slowTenants, func(other any, _ time.Time) bool { return !b.isSlowTenant(other) })
-	b.slowTenants[tenant] = time.Now()
+	if expiresAt.After(b.slowTenants[tenant]) {
+		b.slowTenants[tenant] = expiresAt
+	}
 }
