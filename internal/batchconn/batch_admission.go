@@ -3,31 +3,28 @@ package batchconn
 // A client sends each large write of a batch in a frame of its own. If every frame queued behind all other
 // streams, an overloaded node would apply a part of each batch and complete none.
 
-import (
-	"time"
+import "time"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
-)
-
-// maxAdmissionBytes bounds how long one stream precedes the others of its tenant. A larger batch then queues again.
-const maxAdmissionBytes = 4 * keyspace.MaxValueBytes
+// maxAdmissionFrames bounds how long one stream precedes the others of its tenant. A longer batch then queues again.
+const maxAdmissionFrames = 4
 
 // batchAdmission follows a stream's consecutive large frames with one batch_id. They wait for their tenant's memory at the position of the first.
 type batchAdmission struct {
-	batchID   uint64
-	byteCount int
-	arrivedAt time.Time
+	batchID    uint64
+	frameCount int
+	arrivedAt  time.Time
 	// isRefused is set if the last frame got no memory.
 	isRefused bool
 }
 
 // addFrame returns how long the frame may wait. That is 0 after a refusal, because the batch cannot complete any more.
-func (a *batchAdmission) addFrame(batchID uint64, size int) (timeout time.Duration) {
-	if batchID == 0 || batchID != a.batchID || a.byteCount >= maxAdmissionBytes {
+// Each earlier batch delays it by up to maxAdmissionFrames frames, so maxFrameWait grows by that factor, within half of requestTimeout.
+func (a *batchAdmission) addFrame(batchID uint64, requestTimeout time.Duration) (timeout time.Duration) {
+	if batchID == 0 || batchID != a.batchID || (a.frameCount >= maxAdmissionFrames && !a.isRefused) {
 		*a = batchAdmission{batchID: batchID, arrivedAt: time.Now()}
 	}
-	if a.byteCount += size; a.isRefused {
+	if a.frameCount++; a.isRefused {
 		return 0
 	}
-	return maxFrameWait
+	return min(max(requestTimeout/2, maxFrameWait), maxAdmissionFrames*maxFrameWait)
 }

@@ -2,6 +2,7 @@ package batchconn
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,7 @@ import (
 )
 
 // countAppliedWrites sends a batch of each length from a client of its own, to a node that applies one large write in each writeDuration.
-func countAppliedWrites(t *testing.T, writeDuration time.Duration, batchLengths ...int) []int {
+func countAppliedWrites(t *testing.T, writeDuration, timeout time.Duration, batchLengths ...int) []int {
 	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		time.AfterFunc(writeDuration, func() { respond(&wire.Response{Id: requests[0].Id}) })
 	}, membudget.New(membudget.MinCapacity))
@@ -23,18 +24,22 @@ func countAppliedWrites(t *testing.T, writeDuration time.Duration, batchLengths 
 	var clients sync.WaitGroup
 	for index, length := range batchLengths {
 		pool := (&simulatedLink{}).startPool(t, handler)
-		clients.Go(func() { appliedCounts[index] = sendLargeWrites(router.WithNewBatchID(t.Context()), pool, length) })
+		clients.Go(func() {
+			appliedCounts[index] = sendLargeWrites(router.WithNewBatchID(t.Context()), pool, length, timeout)
+		})
 		time.Sleep(time.Millisecond)
 	}
 	clients.Wait()
 	return appliedCounts
 }
 
-func sendLargeWrites(ctx context.Context, pool *Pool, writeCount int) (appliedCount int) {
+func sendLargeWrites(ctx context.Context, pool *Pool, writeCount int, timeout time.Duration) (appliedCount int) {
 	value := make([]byte, largeValueBytes)
 	var calls []<-chan callResult
 	for range writeCount {
-		calls = append(calls, startCall(ctx, pool, linkAddress, newPut(value)))
+		request := newPut(value)
+		request.TimeoutMs = uint32(timeout.Milliseconds())
+		calls = append(calls, startCall(ctx, pool, linkAddress, request))
 	}
 	for _, results := range calls {
 		if result := <-results; result.err == nil && result.response.Code == wire.Code_CODE_OK {
@@ -46,12 +51,30 @@ func sendLargeWrites(ctx context.Context, pool *Pool, writeCount int) (appliedCo
 
 func TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, []int{4, 4, 0, 0, 0, 0, 0, 0}, countAppliedWrites(t, maxFrameWait/6, 4, 4, 4, 4, 4, 4, 4, 4))
+		require.Equal(t, []int{4, 4, 0, 0, 0, 0, 0, 0}, countAppliedWrites(t, maxFrameWait/6, wire.DefaultTimeout, 4, 4, 4, 4, 4, 4, 4, 4))
+	})
+}
+
+func TestBurstOfBatchesCompletesWithinItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batchLengths := slices.Repeat([]int{8}, 6)
+		require.Equal(t, batchLengths, countAppliedWrites(t, maxFrameWait/6, time.Minute, batchLengths...))
+	})
+}
+
+func TestBatchQueuesAgainAfterMaxAdmissionFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var admission batchAdmission
+		for index := range 3 * maxAdmissionFrames {
+			require.Equal(t, 10*time.Second, admission.addFrame(1, time.Minute))
+			require.Equal(t, index%maxAdmissionFrames == 0, admission.arrivedAt.Equal(time.Now()), "frame %d", index)
+			time.Sleep(time.Millisecond)
+		}
 	})
 }
 
 func TestLongBatchYieldsToAnotherClientOfItsTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, []int{32, 1}, countAppliedWrites(t, maxFrameWait/20, 32, 1))
+		require.Equal(t, []int{32, 1}, countAppliedWrites(t, maxFrameWait/20, wire.DefaultTimeout, 32, 1))
 	})
 }

@@ -24,8 +24,8 @@ const (
 	// requestsField is the number of RequestBatch.requests.
 	requestsField protowire.Number = 1
 	// requestPrefixBytes covers the tag and the length of a batch's first request, and its first four fields, from its ID to its tenant's, or those of encodePrefix.
-	requestPrefixBytes          = 48
-	tenantIDField, batchIDField = 4, 33
+	requestPrefixBytes                        = 48
+	tenantIDField, timeoutField, batchIDField = 4, 7, 33
 )
 
 // encodedBatch is a RequestBatch in wire format. Encoding a request when it is queued
@@ -43,7 +43,7 @@ func encodePrefix(ctx context.Context, request *wire.Request) []byte {
 	if batchID == 0 {
 		return nil
 	}
-	return wire.Marshal(&wire.Request{Id: request.Id, TenantId: request.TenantId, BatchId: batchID})
+	return wire.Marshal(&wire.Request{Id: request.Id, TenantId: request.TenantId, TimeoutMs: request.TimeoutMs, BatchId: batchID})
 }
 
 // appendRequestField adds a request whose SizeVT is size to an encoded RequestBatch. The encoded fields in prefix precede its own.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxFrameWait bounds the wait for a large request's memory, which delays the requests behind it too.
+	// maxFrameWait bounds the wait for a large request's memory, which delays the requests behind it too. batchAdmission extends it for a batch.
 	maxFrameWait = wire.DefaultTimeout / 2
 	// keepaliveInterval is how often a stream whose next request is incomplete shows the client's watchdog that the node is alive.
 	keepaliveInterval = pingTicks * tickInterval
@@ -60,7 +60,8 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant
 }
 
 func (s *serverStream) admitFrame(prefix []byte, size int) (grant membudget.Grant, err error) {
-	timeout, finished := s.admission.addFrame(findPrefixField(prefix, batchIDField), size), make(chan struct{})
+	requestTimeout := time.Duration(uint32(findPrefixField(prefix, timeoutField))) * time.Millisecond
+	timeout, finished := s.admission.addFrame(findPrefixField(prefix, batchIDField), requestTimeout), make(chan struct{})
 	go func() {
 		defer close(finished)
 		grant, err = s.budget.AdmitRequestAt(s.writer.Context(), findPrefixField(prefix, tenantIDField), s.admission.arrivedAt, int64(size), timeout)
