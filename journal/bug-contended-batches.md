@@ -9,7 +9,7 @@ With 256 clients on one shard, 64, 91 and 83 writes were acknowledged, and no ba
 
 After a refusal, the client's backpressure also let only one write of its next batch pass.
 
-**Fix.** The large writes of a batch carry a `batch_id` before their value. Consecutive frames with one ID wait for their tenant's share at the position of the first, for up to 16 MiB,
+**Fix.** The large writes of a batch carry a `batch_id` before their value. Consecutive frames with one ID wait for their tenant's share at the position of the first, for up to four frames ([at first 16 MiB](bug-batch-bursts-refused.md)),
 and do not wait after a refusal. The queue among tenants is unchanged. Backpressure passes the rest of a batch that it has started.
 The field needs no cluster version: a node of `457dfda` ignored it, and applied such a batch.
 
@@ -25,6 +25,6 @@ Each entry is one run of 256 clients for 30 s, at load averages of 50 to 90.
 **Tests.** `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestBackpressurePassesTheLargeWritesOfABatchTogether` and, with `-heavy`, `TestLargeBatchesOfManyGoClientsComplete` fail without the fix.
 `TestLongBatchYieldsToAnotherClientOfItsTenant` guards the bound.
 
-**Cost.** A large put waits for up to 16 MiB of each earlier batch of its tenant, instead of one write.
+**Cost.** A large put waits for up to four writes of each earlier batch of its tenant, instead of one.
 
-**Limits.** A batch is still not atomic. It can be applied in part if it exceeds 16 MiB, spans several nodes, or interleaves with another batch of its client.
+**Limits.** A batch is still not atomic. It can be applied in part if it has over four large writes, spans several nodes, or interleaves with another batch of its client.

@@ -27,6 +27,7 @@ Sparing a slow batch from every waiter was rejected, because one tenant could th
 **Tests.** `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption` and `TestUploadsOfOverAMinuteComplete` fail without the fix. `TestSlowBatchesBlockNoOtherTenant` guards it.
 
 **Cost.** A fast batch can wait up to a minute for a slow one, and get `overloaded`, if its tenant also has a slow client. The tenant's other large requests queue behind it.
+Longer deferrals were [another bug](bug-deferral-renews-itself.md).
 
 **Limits.** Batches above 4 MiB that each take over a minute, which HTTP never permits, still abort each other if only one fits. Marked: `TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete`.
 The rate is that of the connection, so other gRPC calls on it make an upload seem faster.

@@ -53,7 +53,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), also [below half of its reserve](bug-reserve-floors.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
 | | A Raft snapshot pins all value files | [Fixed](bug-snapshot-pins-all-value-files.md) | `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
-| | Large batches of Go clients never finish under contention for memory | [Fixed](bug-contended-batches.md) | `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestLargeBatchesOfManyGoClientsComplete`. A batch queues again after each 16 MiB |
+| | Large batches of Go clients never finish under contention for memory | [Fixed](bug-contended-batches.md) | `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestLargeBatchesOfManyGoClientsComplete`. A batch queues again after each four large writes |
+| | That fix refused bursts of batches that had completed before | [Fixed](bug-batch-bursts-refused.md) | `TestBurstOfBatchesCompletesWithinItsTimeout`, `TestBatchQueuesAgainAfterMaxAdmissionFrames` |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
 | | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
@@ -67,6 +68,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | So do Go clients with a revoked token | [Fixed](bug-revoked-fleet-blocks-handshakes.md) | `TestFleetWithARevokedTokenDelaysNoOtherHost`, `TestRefusedCredentialsSlowTheRedials` |
 | | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
 | | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
+| | One stalled upload defers its tenant's fast batches for minutes | [Fixed](bug-deferral-renews-itself.md) | `TestTenantIsDeferredForOneMinuteAfterItsSlowBatch`. They are still deferred for one minute |
 | | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
 | | So do batches of over a minute that each need the whole budget | [Open](bug-slow-uploads-abort-each-other.md) | Marked: `TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete` |
 | | Small gRPC responses take unbounded memory on a slow link | [Fixed](bug-unsent-grpc-responses.md) | `TestUnsentSmallResponsesLimitOnlyTheirConnection` |
