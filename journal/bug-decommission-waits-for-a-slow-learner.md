@@ -11,8 +11,8 @@ A higher cost for degraded targets did not suffice: balancing had added the lear
 
 **Cost.** The copy starts again. The move still waits if the preferred zone has no healthy target.
 
-**Balancing.** Its learner is removed too, if the node that it replaces is healthy. Alone, that made a cycle of about 2 s, with 38 degradations in 2 minutes:
+**Balancing.** Its learner was removed too, until that [stopped slow copies](bug-balancing-copy-restarts.md). Alone, that made a cycle of about 2 s, with 38 degradations in 2 minutes:
 the slow node lost its peers together with its learners, which ended its hold, and filling added them again. Keeping the hold only while no peer is left gave 42.
 The hold now ends early only if more peers are slow than before, which gave 5, at growing intervals.
 
-**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt`, `TestBalancingLearnerThatCannotBePromotedIsRemoved` and `TestHoldContinuesWhenFastPeersLeave`.
+**Test.** `TestUnhealthyLearnerIsReplacedIfTheMajorityWouldNeedIt` and `TestHoldContinuesWhenFastPeersLeave`.

@@ -18,3 +18,5 @@ A refusal after an unresolved attempt is `outcome_unknown`, also for `declare-lo
 
 **Open.** The record is in memory: if all of its nodes restart between two attempts, or the client is of `457dfda`, the result still lacks the earlier shards.
 Marked: `TestRebuildReportsTheShardsOfAnAttemptBeforeARestart`.
+Another independent model showed the same with a first coordinator of `457dfda`, and when the operator runs the command again, which draws a new ID: `TestSecondRebuildCommandReportsTheShardsOfTheFirst`.
+Matching the record by the named nodes was not tried. The result would then have to distinguish earlier replacements from its own.

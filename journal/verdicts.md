@@ -115,7 +115,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A node's report and its inventory exceed 64 MiB | [Fixed](bug-large-directory.md#reports-and-inventories) | `TestReportOfShardsWithLongBoundsFitsAMessage`, `TestInventoryOfShardsWithLongBoundsFitsAMessage` |
 | | So do the plan of a rebuild, and a node's status answer | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestPlanOfShardsWithLongBoundsFitsAMessage`, `TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters` |
 | | `declare-lost` and `rebuild` take a node with long bounds on a slow link for silent | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestNodeWithLongBoundsIsNotSilentOnASlowLink` |
-| | A balancing learner that cannot be promoted stays for 10 minutes, and its slow node's degradation flaps | [Fixed](bug-decommission-waits-for-a-slow-learner.md) | `TestBalancingLearnerThatCannotBePromotedIsRemoved`, `TestHoldContinuesWhenFastPeersLeave` |
+| | A balancing learner on a slow node stays for 10 minutes | [Open](bug-balancing-copy-restarts.md) | Its removal was undone. Marked: `TestBalancingLearnerThatCannotBePromotedIsRemoved` |
+| | A slow node's degradation flaps | [Fixed](bug-decommission-waits-for-a-slow-learner.md) | `TestHoldContinuesWhenFastPeersLeave` |
 | | A snapshot's renewal times out behind full pages that follow small ones | [Fixed](bug-bulk-commands-on-slow-links.md#renewals) | `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
 | | A backup from several nodes fails on a slow link with a buffer | [Fixed](bug-buffered-link-fails-backup.md) for delays below 2 s, open beyond | `TestPagesCompleteAfterAGapFailsTheirFirstAttempts`. Marked: `TestPagesCompleteWithGapsOfSeveralSeconds` |
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |

@@ -73,7 +73,8 @@ func (p *planner) needsHealthyTarget(shard *shardView, learner *wire.Replica) bo
 	source := &nodeLoad{}
 	if learner.ReplacesNodeId != 0 {
 		if source = p.getNode(keyspace.NodeID(learner.ReplacesNodeId)); !source.isLeaving() && !source.isLost() {
-			return source.state == nodeLive && source.isHealthy()
+			// Balancing would start the copy again whenever a node that it degrades has recovered.
+			return node.isClockUnhealthy && source.state == nodeLive && source.isHealthy()
 		}
 	} else if !node.isClockUnhealthy { // An additional copy is worth a slow majority.
 		return false

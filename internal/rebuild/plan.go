@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/store"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -137,7 +138,7 @@ func (s *survey) findSnapshotReceiver(newest *wire.ReplicaProgress, span keyspac
 	}
 	// CommitLog may have applied a split that never committed. Both halves may then lack acknowledged writes.
 	followsLostSpan := len(s.spansWithoutMajority) > 0 && bytes.Equal(s.spansWithoutMajority[len(s.spansWithoutMajority)-1].End, span.Start)
-	if followsLostSpan && !newest.HasHadLeader {
+	if followsLostSpan && !store.HasHadLeader(newest) {
 		return nil
 	}
 	for _, descriptor := range []*wire.Descriptor{newest.Shard, cmp.Or(newest.LoggedShard, newest.Shard)} {

@@ -45,23 +45,22 @@ func TestPlanCountsOnlyAMemberThatCanReceiveASnapshot(t *testing.T) {
 	type replicas = []*wire.ReplicaProgress
 	for _, test := range []struct {
 		name string
-		// held and tombstoneShardID are on node 3. hasHadLeader is that of shard 4.
-		held             replicas
-		tombstoneShardID uint64
-		hasHadLeader     bool
-		expectedShardIDs []uint64
+		// held and tombstoneShardID are on node 3. lastIndex is that of shard 4.
+		held                        replicas
+		tombstoneShardID, lastIndex uint64
+		expectedShardIDs            []uint64
 	}{
-		{name: "skipped split", held: replicas{makeReplica(2, 5, "", "g")}, hasHadLeader: true},
+		{name: "skipped split", held: replicas{makeReplica(2, 5, "", "g")}, lastIndex: 100},
 		{name: "skipped split without an entry", held: replicas{makeReplica(2, 5, "", "g")}},
-		{name: "missed merge", held: replicas{makeReplica(2, 2, "", "c"), makeReplica(3, 2, "c", "")}, hasHadLeader: true},
-		{name: "removed member", held: replicas{makeReplica(2, 5, "", "g")}, tombstoneShardID: 4, hasHadLeader: true, expectedShardIDs: []uint64{4}},
-		{name: "lost left half", tombstoneShardID: 2, hasHadLeader: true, expectedShardIDs: []uint64{2}},
+		{name: "missed merge", held: replicas{makeReplica(2, 2, "", "c"), makeReplica(3, 2, "c", "")}, lastIndex: 100},
+		{name: "removed member", held: replicas{makeReplica(2, 5, "", "g")}, tombstoneShardID: 4, lastIndex: 100, expectedShardIDs: []uint64{4}},
+		{name: "lost left half", tombstoneShardID: 2, lastIndex: 100, expectedShardIDs: []uint64{2}},
 		{name: "split that may not have committed", tombstoneShardID: 2, expectedShardIDs: []uint64{2, 4}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			catalog := &wire.Descriptor{ShardId: 1, Generation: 1, StartKey: keyspace.FullSpan().Start, EndKey: keyspace.MakeKey(1, nil), Replicas: []*wire.Replica{{NodeId: 1}}}
 			right := makeReplica(4, 5, "g", "")
-			right.HasHadLeader = test.hasHadLeader
+			right.LastEntry = &wire.EntryID{Index: test.lastIndex}
 			answers := newSurvey(nil)
 			answers.addInventory(1, &wire.ReplicaInventory{Replicas: replicas{{Shard: catalog}, makeReplica(2, 5, "", "g"), right}})
 			answers.addInventory(3, &wire.ReplicaInventory{Replicas: test.held, Excluded: []*wire.ExcludedReplicas{{ShardId: test.tombstoneShardID, EndReplicaId: 4}}})

@@ -204,3 +204,21 @@ func TestRefusedRepeatOfARebuildHasAnUnknownOutcome(t *testing.T) {
 		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
 	})
 }
+
+func TestSecondRebuildCommandReportsTheShardsOfTheFirst(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second) // The survivor catches up.
+		f.leader.Kill()
+		f.acknowledging.Kill()
+		c.Sleep(4 * time.Second)
+		f.client.InterceptResponse = func(request *wire.Request, _ *wire.Response) bool {
+			return request.Operation != wire.Operation_OPERATION_REBUILD
+		}
+		_, err := f.client.Rebuild(true, f.leader, f.acknowledging)
+		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
+		f.client.InterceptResponse = nil
+		f.waitForWrite("the first command has replaced the shard")
+		require.NotEmpty(knownissue.ExpectFailure(t), f.killAndRebuild(f.leader, f.acknowledging).Shards)
+	})
+}

@@ -54,6 +54,11 @@ func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
 	return inventory, nil
 }
 
+// HasHadLeader reports whether the replica has an entry from a leader of its shard. Nodes of every cluster version report that.
+func HasHadLeader(progress *wire.ReplicaProgress) bool {
+	return consensus.HasAppliedEntry(&wire.ShardState{AppliedIndex: progress.LastEntry.GetIndex()})
+}
+
 // describeProgress reads the log up to its end, or to the replica's own removal.
 func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 	state := slot.replica.State()
@@ -71,7 +76,6 @@ func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
 		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
 		progress.HasLogTail, progress.LoggedShard = true, cmp.Or(changed, progress.LoggedShard)
 	}
-	progress.HasHadLeader = progress.HasLogTail || consensus.HasAppliedEntry(state)
 	return progress
 }
 

@@ -224,9 +224,7 @@ type ReplicaProgress struct {
 	// The result of the last change of members in those entries, if there is one.
 	LoggedShard *Descriptor `protobuf:"bytes,6,opt,name=logged_shard,json=loggedShard,proto3" json:"logged_shard,omitempty"`
 	// The node keeps these keys without a replica. shard is the former replica's descriptor, with their span.
-	IsRemainder bool `protobuf:"varint,7,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
-	// last_entry is from a leader of this shard. Cluster version 2 leaves it unset.
-	HasHadLeader  bool `protobuf:"varint,8,opt,name=has_had_leader,json=hasHadLeader,proto3" json:"has_had_leader,omitempty"`
+	IsRemainder   bool `protobuf:"varint,7,opt,name=is_remainder,json=isRemainder,proto3" json:"is_remainder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,13 +304,6 @@ func (x *ReplicaProgress) GetLoggedShard() *Descriptor {
 func (x *ReplicaProgress) GetIsRemainder() bool {
 	if x != nil {
 		return x.IsRemainder
-	}
-	return false
-}
-
-func (x *ReplicaProgress) GetHasHadLeader() bool {
-	if x != nil {
-		return x.HasHadLeader
 	}
 	return false
 }
@@ -890,7 +881,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
 	"\ftenant_names\x18\x03 \x03(\tR\vtenantNames\x125\n" +
-	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xec\x02\n" +
+	"\x06fences\x18\x04 \x03(\v2\x1d.driftproof.internal.v1.FenceR\x06fences\"\xc6\x02\n" +
 	"\x0fReplicaProgress\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12>\n" +
@@ -900,8 +891,7 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\fhas_log_tail\x18\x05 \x01(\bR\n" +
 	"hasLogTail\x12E\n" +
 	"\flogged_shard\x18\x06 \x01(\v2\".driftproof.internal.v1.DescriptorR\vloggedShard\x12!\n" +
-	"\fis_remainder\x18\a \x01(\bR\visRemainder\x12$\n" +
-	"\x0ehas_had_leader\x18\b \x01(\bR\fhasHadLeader\"K\n" +
+	"\fis_remainder\x18\a \x01(\bR\visRemainder\"K\n" +
 	"\n" +
 	"Remainders\x12=\n" +
 	"\x05spans\x18\x01 \x03(\v2'.driftproof.internal.v1.ReplicaProgressR\x05spans\"\x8b\x03\n" +

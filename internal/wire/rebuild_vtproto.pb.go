@@ -110,7 +110,6 @@ func (m *ReplicaProgress) CloneVT() *ReplicaProgress {
 	r.HasLogTail = m.HasLogTail
 	r.LoggedShard = m.LoggedShard.CloneVT()
 	r.IsRemainder = m.IsRemainder
-	r.HasHadLeader = m.HasHadLeader
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -561,16 +560,6 @@ func (m *ReplicaProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasHadLeader {
-		i--
-		if m.HasHadLeader {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.IsRemainder {
 		i--
@@ -1291,9 +1280,6 @@ func (m *ReplicaProgress) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRemainder {
-		n += 2
-	}
-	if m.HasHadLeader {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2149,26 +2135,6 @@ func (m *ReplicaProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemainder = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasHadLeader", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasHadLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4133,26 +4099,6 @@ func (m *ReplicaProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRemainder = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasHadLeader", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasHadLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
