@@ -2,8 +2,11 @@ package batchconn
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -15,7 +18,7 @@ import (
 const (
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 100 * time.Millisecond
-	// maxRefusedDelay replaces maxReconnectDelay while the node refuses the credentials. Each redial costs it a TLS handshake.
+	// maxRefusedDelay replaces maxReconnectDelay while either side refuses the other's credentials. Each redial costs the node a TLS handshake.
 	maxRefusedDelay = 10 * time.Second
 	// demandTimeout is how long an unreachable address is remembered after the last call to it.
 	demandTimeout = 10 * time.Second
@@ -23,7 +26,7 @@ const (
 
 // run opens one stream after another until ctx is done, or the node is unreachable and no longer called.
 func (c *connection) run(ctx context.Context) {
-	delay, lastDemand := minReconnectDelay, time.Time{}
+	delay, maxDelay, lastDemand := minReconnectDelay, maxReconnectDelay, time.Time{}
 	for {
 		cause := c.runStream(ctx)
 		if ctx.Err() != nil {
@@ -31,13 +34,14 @@ func (c *connection) run(ctx context.Context) {
 		}
 		c.mutex.Lock()
 		if c.failure == nil {
-			delay = minReconnectDelay
+			delay, maxDelay = minReconnectDelay, maxReconnectDelay
 		}
 		c.failCalls(cause)
 		c.timedPingID = 0
 		c.appendPing() // Its response, on the next stream, ends the failure.
 		c.mutex.Unlock()
-		delay = min(delay, selectMaxDelay(cause))
+		maxDelay = selectMaxDelay(cause, maxDelay)
+		delay = min(delay, maxDelay)
 		if !c.awaitRedial(ctx, delay, &lastDemand) {
 			return
 		}
@@ -45,11 +49,18 @@ func (c *connection) run(ctx context.Context) {
 	}
 }
 
-func selectMaxDelay(cause error) time.Duration {
-	if refusal, _ := convertCallError(cause); refusal != nil {
+// selectMaxDelay keeps previous after a timeout or a closed connection, because a full handshake queue causes both.
+// A failed TCP dial costs the node no handshake, and the next process at the address may have other credentials.
+func selectMaxDelay(cause error, previous time.Duration) time.Duration {
+	var verificationError *tls.CertificateVerificationError
+	if refusal, _ := convertCallError(cause); refusal != nil || errors.As(cause, &verificationError) {
 		return maxRefusedDelay
 	}
-	return maxReconnectDelay
+	var networkError *net.OpError
+	if errors.As(cause, &networkError) && networkError.Op == "dial" {
+		return maxReconnectDelay
+	}
+	return previous
 }
 
 // awaitRedial returns false if run must end. Each redial but the first needs a new call,
