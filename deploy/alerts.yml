@@ -18,9 +18,27 @@ groups:
           summary: "Most nodes cannot be scraped: they are down, or reach no other node and refuse tokens."
           runbook: docs/runbook.md#a-lost-majority
       - alert: DriftproofShardsUnavailable
-        expr: driftproof_leaderless_replicas > 0
+        # The aggregation keeps the alert active when the controller moves to another node.
+        expr: max by (job) (driftproof_unavailable_shards) > 0
         for: 1m
         labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no serving leader."
+          runbook: docs/runbook.md#a-lost-majority
+      - alert: DriftproofCatalogUnavailable
+        # A node of an older release may run the controller without exporting the metric. Leaderless replicas then decide.
+        expr: >-
+          (count by (job) (driftproof_controller_active) == count by (job) (driftproof_ready) or sum by (job) (driftproof_leaderless_replicas) > 0)
+          unless on (job) driftproof_controller_active == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No scraped node reports that it runs the controller: the catalog may have no majority."
+          runbook: docs/runbook.md#a-lost-majority
+      - alert: DriftproofReplicasLeaderless
+        expr: driftproof_leaderless_replicas > 0
+        for: 1m
+        labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader: it is cut off, or their shards have no majority."
           runbook: docs/runbook.md#a-lost-majority

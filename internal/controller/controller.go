@@ -151,6 +151,15 @@ func (c *Controller) runTerm(ctx context.Context, term uint64, timeout *catalog.
 	c.config.Logger.Info("the controller stopped", "term", term, "cause", started.run(ctx))
 }
 
+// CountUnavailableShards judges by the last reports. isActive is false unless this controller has taken over the catalog.
+func (c *Controller) CountUnavailableShards() (count uint64, isActive bool) {
+	current := c.session.Load()
+	if current == nil {
+		return 0, false
+	}
+	return current.cluster.getStatus(c.config.Runtime.Now()).UnavailableShardCount, true
+}
+
 // Handle executes an OPERATION_CONTROL request. It may block until ctx is done.
 func (c *Controller) Handle(ctx context.Context, request *wire.Request) *wire.Response {
 	control := &wire.ControlRequest{}

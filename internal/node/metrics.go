@@ -53,6 +53,8 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"ceiling_headroom_seconds", node.CeilingHeadroom.Seconds(), "How far the lowest ceiling of the shards that the node leads is above the timestamps in use."},
 		{"under_replicated_shards", float64(node.UnderReplicatedCount), "Shards that this node leads, with a voter that is down, behind, or cannot sync or grant."},
 		{"leaderless_replicas", float64(node.LeaderlessCount), "Replicas on this node that know no live leader."},
+		{"controller_active", encodeBool(node.IsControllerActive), "1 while this node leads the catalog and runs the controller."},
+		{"unavailable_shards", float64(node.UnavailableShardCount), "Shards of the cluster without a serving leader, or 0 if this node does not run the controller."},
 		{"watermark_timestamp_seconds", float64(node.Watermark.Time().UnixMilli()) / 1000, "The lowest watermark of the shards that this node leads, or 0."},
 		{"raft_entries_proposed_total", float64(node.EntriesProposed), "Raft entries proposed."},
 		{"raft_elections_total", float64(node.Elections), "Campaigns that raised the term."},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/localcluster"
 	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/test/harness"
 )
 
 const alertsPath = "deploy/alerts.yml"
@@ -49,4 +50,17 @@ func TestAlertsFire(t *testing.T) {
 	require.NotEmpty(t, readRepositoryFile(t, alertsPath)) // A change of the file invalidates a cached result.
 	output, err := exec.CommandContext(t.Context(), findProgram(t, "promtool"), "test", "rules", "alerts_test.yml", "alerts_tokens_test.yml").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+func TestShardWithoutASurvivingReplicaIsCountedAsUnavailable(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, localcluster.Config{NodeCount: 2, ShardCount: 4}).Nodes // Each shard has one replica.
+	harness.WaitUntil(t, "one controller is active and counts no unavailable shard", func() bool {
+		return harness.SumMetric(t, "driftproof_controller_active", nodes...) == 1 && harness.SumMetric(t, "driftproof_unavailable_shards", nodes...) == 0
+	})
+	controllerIndex := int(harness.SumMetric(t, "driftproof_controller_active", nodes[1]))
+	nodes[1-controllerIndex].Kill()
+	harness.WaitUntil(t, "the controller counts the killed node's shards", func() bool {
+		return harness.SumMetric(t, "driftproof_unavailable_shards", nodes[controllerIndex]) > 0
+	})
 }

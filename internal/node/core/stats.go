@@ -22,6 +22,9 @@ type Stats struct {
 	LeaderlessCount int
 	// UnderReplicatedCount counts the shards that the node leads, and that have a voter that is not current.
 	UnderReplicatedCount int
+	// UnavailableShardCount covers the whole cluster if IsControllerActive, and is 0 otherwise.
+	UnavailableShardCount uint64
+	IsControllerActive    bool
 	// Watermark is the lowest of the shards that the node leads, or 0 if it leads none.
 	Watermark      hlc.Timestamp
 	ClockOffset    time.Duration
@@ -51,6 +54,7 @@ func (n *Node) encodeDiskSpace() *wire.DiskSpace {
 func (c *incarnation) fillStats(stats *Stats) {
 	stats.IsReady, stats.Stats, stats.LogBytes = true, c.store.Stats(), c.log.Size()
 	stats.ClockOffset, stats.IsClockHealthy = c.store.ClockStatus()
+	stats.UnavailableShardCount, stats.IsControllerActive = c.controller.CountUnavailableShards()
 	for _, replica := range c.store.ListReplicas() {
 		stats.ReplicaCount++
 		if replica.IsLeader {
