@@ -34,6 +34,8 @@ type Connection struct {
 	isAwaitingTurn atomic.Bool
 	// hasHandshakeTurn is set from AwaitHandshake until the first authenticated request.
 	hasHandshakeTurn atomic.Bool
+	// isHandshakePending is set from AwaitHandshake until the caller sends data over TLS, or Abort. Close then records a failure.
+	isHandshakePending atomic.Bool
 	// aborted is closed by Abort.
 	aborted   chan struct{}
 	abortOnce sync.Once
@@ -67,13 +69,21 @@ func (c *Connection) AwaitHandshake() error {
 		err = net.ErrClosed
 	}
 	c.hasHandshakeTurn.Store(err == nil)
+	c.isHandshakePending.Store(err == nil)
 	return err
+}
+
+func (c *Connection) recordHandshakeSuccess() {
+	if c.isHandshakePending.Swap(false) {
+		c.limiter.handshakes.clearFailures(c.getHost())
+	}
 }
 
 // RecordCredentials follows each check of credentials. The host then counts as refused until BeginRequest, whatever
 // refuses the request. It does nothing on a nil connection, or after an authorized request.
 func (c *Connection) RecordCredentials() {
 	if c != nil && c.hasHandshakeTurn.Load() {
+		c.recordHandshakeSuccess()
 		c.limiter.handshakes.recordHost(c.getHost(), Unauthenticated)
 	}
 }
@@ -91,6 +101,7 @@ func (c *Connection) BeginRequest(class Class, owner any) error {
 	}
 	var delay time.Duration
 	if c.hasHandshakeTurn.Swap(false) {
+		c.recordHandshakeSuccess()
 		c.limiter.handshakes.recordHost(c.getHost(), class)
 		delay = c.limiter.attributeHandshake(owner)
 	}
@@ -123,6 +134,7 @@ func (c *Connection) EndHandshake() {
 	if c.getClass() != Unauthenticated {
 		return
 	}
+	c.recordHandshakeSuccess()
 	c.limiter.mutex.Lock()
 	defer c.limiter.mutex.Unlock()
 	if host, isHost := c.owner.(netip.Addr); isHost && c.getClass() == Unauthenticated {
@@ -198,6 +210,9 @@ func (c *Connection) IsClosed() bool {
 // Close also releases the connection's part of the limit.
 func (c *Connection) Close() error {
 	err := c.TCPConn.Close()
+	if c.isHandshakePending.Swap(false) {
+		c.limiter.handshakes.recordFailure(c.getHost())
+	}
 	c.limiter.mutex.Lock()
 	defer c.limiter.mutex.Unlock()
 	c.limiter.removeConnection(c)
@@ -207,6 +222,7 @@ func (c *Connection) Close() error {
 // Abort closes the socket, so that its server fails and calls Close. It does nothing on a nil connection.
 func (c *Connection) Abort() {
 	if c != nil {
+		c.isHandshakePending.Store(false)
 		_ = c.TCPConn.Close() // It fails only if the server has closed it too.
 		c.abortOnce.Do(func() { close(c.aborted) })
 	}

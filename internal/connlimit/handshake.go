@@ -19,13 +19,15 @@ const (
 	hostRecordLifetime = 5 * time.Minute
 	// maxHostRecords bounds the memory of those records.
 	maxHostRecords = 1 << 15
+	// failedHandshakeThreshold consecutive failures make a host count as refused. A single one may be a valid caller's timeout.
+	failedHandshakeThreshold = 2
 )
 
 var errHandshakeRate = errors.New("the node has reached its rate limit for TLS handshakes")
 
 // handshakeLimiter bounds the CPU time that callers without credentials can take. Hosts take turns. The turns of one host
 // alternate between its oldest waiter, so that none starves, and its newest, whose client has not timed out yet.
-// All hosts whose credentials were refused count as one. A fleet with a revoked token redials without end,
+// All hosts whose credentials were refused, or whose handshakes fail, count as one. A fleet with a revoked token or an outdated CA redials without end,
 // and would otherwise make a round of turns longer than every other caller's timeout. The hosts of each Class have their own round,
 // and the classes alternate, so no number of other hosts delays one that has authenticated as a peer.
 type handshakeLimiter struct {
@@ -39,6 +41,7 @@ type handshakeLimiter struct {
 	lastClass Class
 	queues    map[netip.Addr]*hostQueue
 	hosts     map[netip.Addr]hostRecord
+	failures  map[netip.Addr]handshakeFailures
 	// isScheduled is set while a call of admitWaiters is pending.
 	isScheduled bool
 }
@@ -48,6 +51,19 @@ type hostRecord struct {
 	// class is Unauthenticated if they were refused. Peer is permanent.
 	class      Class
 	recordedAt time.Time
+}
+
+// handshakeFailures counts a host's admitted handshakes that have failed since its last successful one.
+type handshakeFailures struct {
+	count        int
+	lastFailedAt time.Time
+}
+
+func (f handshakeFailures) getRecentCount() int {
+	if time.Since(f.lastFailedAt) >= hostRecordLifetime {
+		return 0
+	}
+	return f.count
 }
 
 type hostQueue struct {
@@ -61,6 +77,7 @@ type hostQueue struct {
 func newHandshakeLimiter(coreCount int) *handshakeLimiter {
 	return &handshakeLimiter{
 		interval: time.Second / time.Duration(handshakesPerCore*coreCount), queues: map[netip.Addr]*hostQueue{}, hosts: map[netip.Addr]hostRecord{},
+		failures: map[netip.Addr]handshakeFailures{},
 	}
 }
 
@@ -73,6 +90,9 @@ func (l *handshakeLimiter) awaitTurn(host netip.Addr, aborted <-chan struct{}) e
 		if class = record.class; class == Unauthenticated {
 			host = netip.Addr{}
 		}
+	}
+	if class != Peer && l.failures[host].getRecentCount() >= failedHandshakeThreshold {
+		class, host = Unauthenticated, netip.Addr{}
 	}
 	queue := l.queues[host]
 	if queue == nil {
@@ -105,6 +125,21 @@ func (l *handshakeLimiter) recordHost(host netip.Addr, class Class) {
 	if l.hosts[host].class != Peer {
 		l.hosts[host] = hostRecord{class: class, recordedAt: time.Now()}
 	}
+}
+
+func (l *handshakeLimiter) recordFailure(host netip.Addr) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.failures) >= maxHostRecords {
+		clear(l.failures)
+	}
+	l.failures[host] = handshakeFailures{count: l.failures[host].getRecentCount() + 1, lastFailedAt: time.Now()}
+}
+
+func (l *handshakeLimiter) clearFailures(host netip.Addr) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.failures, host)
 }
 
 // refundTurn exempts an admitted handshake from the rate.

@@ -103,3 +103,37 @@ func TestHandshakeOfAClosedConnectionTakesNoTurn(t *testing.T) {
 	require.NoError(t, closed.Close())
 	require.NoError(t, f.acceptConnection().AwaitHandshake())
 }
+
+func TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns(t *testing.T) {
+	fail, complete, evict := func(*Connection) {}, (*Connection).EndHandshake, (*Connection).Abort
+	authorizeClient := func(c *Connection) { require.NoError(t, c.BeginRequest(Client, nil)) }
+	authorizePeer := func(c *Connection) { require.NoError(t, c.BeginRequest(Peer, nil)) }
+	type handshakes []func(*Connection)
+	for name, test := range map[string]struct {
+		handshakes handshakes
+		isShared   bool
+	}{
+		"one failure":                   {handshakes{fail}, false},
+		"two failures":                  {handshakes{fail, fail}, true},
+		"failures of a former client":   {handshakes{authorizeClient, fail, fail}, true},
+		"failures of a peer":            {handshakes{authorizePeer, fail, fail}, false},
+		"a probe between failures":      {handshakes{fail, fail, complete, fail}, false},
+		"a valid call between failures": {handshakes{fail, fail, authorizeClient, fail}, false},
+		"evictions":                     {handshakes{evict, evict}, false},
+	} {
+		f := startFixture(t, 4)
+		var host netip.Addr
+		for _, finishHandshake := range test.handshakes {
+			connection := f.acceptConnection()
+			host = connection.getHost()
+			require.NoError(t, connection.AwaitHandshake())
+			finishHandshake(connection)
+			_, _ = connection.Close(), connection.Close() // A server may close it twice.
+		}
+		f.handshakes.dueAt, f.handshakes.isScheduled = time.Now().Add(time.Hour), true // The next waiter's queue remains.
+		aborted := make(chan struct{})
+		close(aborted)
+		require.ErrorIs(t, f.handshakes.awaitTurn(host, aborted), errHandshakeRate)
+		require.Equal(t, test.isShared, f.handshakes.queues[netip.Addr{}] != nil, name)
+	}
+}
