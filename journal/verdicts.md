@@ -66,6 +66,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) for up to 64 callers for each core, open beyond | `TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner`. Marked: `TestHandshakesOfALargeFleetAreLimited` |
 | | One tenant's excess handshakes keep peers and other tenants out | [Fixed](bug-tenant-handshakes-block-peers.md) | `TestLargeFleetDelaysNoPeerOrOtherTenant` |
 | | So do Go clients with a revoked token | [Fixed](bug-revoked-fleet-blocks-handshakes.md) | `TestFleetWithARevokedTokenDelaysNoOtherHost`, `TestRefusedCredentialsSlowTheRedials` |
+| | So do Go clients with an outdated CA | [Fixed](bug-outdated-ca-blocks-handshakes.md) | `TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns` |
+| | A timeout resets the backoff of a refused client | [Fixed](bug-timeout-resets-refused-backoff.md) | `TestRedialRateAfterHandshakeFailures` |
 | | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
 | | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
 | | One stalled upload defers its tenant's fast batches for minutes | [Fixed](bug-deferral-renews-itself.md) | `TestTenantIsDeferredForOneMinuteAfterItsSlowBatch`. They are still deferred for one minute |
@@ -79,6 +81,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
 | | A secured cluster without a majority fires no critical alert | [Fixed](bug-no-critical-alert-without-a-majority.md) | `TestAlertsFire` |
+| | Nor does the loss of all replicas of a shard, but one cut link does | [Fixed](bug-no-critical-alert-without-a-replica.md) | `TestAlertsFire`, `TestShardWithoutASurvivingReplicaIsCountedAsUnavailable` |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. With one write at a time, the engine's buffers still exceed it. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
 | | Every node keeps the revoked tokens in memory | [Fixed](bug-revoked-tokens-in-memory.md) | 9 of 332 bytes remain. `TestRevokedTokensLeaveTheLog` |
