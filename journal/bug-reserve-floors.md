@@ -11,7 +11,7 @@ It then refused the snapshot that would have freed 300 MiB, so its shards refuse
 | --- | --- | --- | --- |
 | Backlog with puts | 1/8 | The same, or up to three log segments in a small reserve | `TestBacklogOfDeletesFitsAfterPutsHaveReachedTheirFloor` |
 | Backlog without puts | 1/8, so no less than puts | 1/10, or one segment less | The same |
-| Shrinking differential snapshot | 1/2 | Or a third of the free space, down to 1/12 | `TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace`, `TestShrinkingImportTakesTwoThirdsOfTheRemainingReserve` |
+| Shrinking differential snapshot | 1/2 | Or [four fifths](bug-shrinking-snapshot-exhausts-disk.md) of the free space, down to 1/12 | `TestFollowerBelowHalfOfItsReserveTakesASnapshotThatFreesSpace`, `TestShrinkingImportLeavesMostOfTheRemainingReserve` |
 | Compaction for cleanup | 1/4, with partitions of at least 1/8 | Or half of the free space, with partitions down to 1/32 | `TestCompactionFreesSpaceAtTheFloorOfImports` |
 | Cleaner | Nothing: it copied until `ENOSPC`, which a concurrent write of the log does not survive | The size of its copy, or 1/12 | `TestCleanerStartsNoCopyThatExceedsTheFreeSpace` |
 
@@ -21,9 +21,9 @@ Each test fails without the fix. Only the snapshot's row was seen on real proces
 Half of the free space, which was tried first, refused 27 MiB with 53 MiB free. A floor of 1/16 is less than one log segment on a volume of 1 GiB.
 
 **Measured** on three processes. Before, puts failed until the script ended 90 s after the deletes. With the limit of a half, they resumed after 17 and 18 s, and after 33 s with values of 700 bytes.
-With two thirds they resumed after 17 s, and after 27 s when both peers had restarted in turn.
+With two thirds, which [was unsafe](bug-shrinking-snapshot-exhausts-disk.md), they resumed after 17 s, and after 27 s when both peers had restarted in turn.
 In four runs the follower itself was also killed twice while the peer was down, which resets its account of backlogs. It kept running with as little as 12 MiB free, and then stayed full with 53 MiB or less:
-the shard had 27 MiB of live data that the follower lacked. One of those runs had the final limit.
+the shard had 27 MiB of live data that the follower lacked. One of those runs had the limit of two thirds.
 
 **Cost.** A snapshot that turns out too large holds more of the reserve until it is aborted. Below half of the reserve, tables are up to four times smaller.
 Near the floor, the cleaner skips files that are mostly live.

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/internal/catalog"
 	"github.com/driftproof/driftproof/internal/keyspace"
@@ -19,15 +21,22 @@ func TestSnapshotListsAreLimitedAndBlockNoOtherCaller(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		const readDuration, tenantCount = 100 * time.Millisecond, 6
 		var readCount, failureCount atomic.Int64
-		f.cluster.Intercept(func(_ context.Context, _ string, _ *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+		f.cluster.Intercept(func(_ context.Context, _ string, request *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			if request.Operation != wire.Operation_OPERATION_SCAN {
+				return execute(), nil
+			}
 			readCount.Add(1)
 			time.Sleep(readDuration)
-			return execute(), nil
+			// A result would be cached, and later lists would take no time.
+			return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "the scan has run"), nil
 		})
 		listSnapshots := func(origin catalog.Origin, tenant keyspace.TenantID) error {
 			ctx, cancel := context.WithTimeout(f.ctx, wire.DefaultTimeout)
 			defer cancel()
 			_, _, err := f.catalog.ListSnapshots(ctx, origin, tenant)
+			if err != nil && strings.Contains(err.Error(), "the scan has run") {
+				return nil
+			}
 			return err
 		}
 		var lists sync.WaitGroup
@@ -50,5 +59,24 @@ func TestSnapshotListsAreLimitedAndBlockNoOtherCaller(t *testing.T) {
 		for tenant := range keyspace.TenantID(tenantCount) {
 			require.NoError(f, listSnapshots(catalog.Origin{IsTenantToken: true}, tenant+1), "a list after those that timed out")
 		}
+	})
+}
+
+func TestSnapshotListsDoNotWaitForEachOthersRoundTrips(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.cluster.Intercept(func(_ context.Context, _ string, _ *wire.Request, execute func() *wire.Response) (*wire.Response, error) {
+			time.Sleep(100 * time.Millisecond)
+			return execute(), nil
+		})
+		ctx, cancel := context.WithTimeout(f.ctx, wire.DefaultTimeout)
+		defer cancel()
+		var lists errgroup.Group
+		for range 100 {
+			lists.Go(func() error {
+				_, _, err := f.catalog.ListSnapshots(ctx, catalog.Origin{}, 0)
+				return err
+			})
+		}
+		require.NoError(f, lists.Wait())
 	})
 }

@@ -178,15 +178,15 @@ func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keysp
 	if err := c.raiseHighWater(ctx, origin.After); err != nil {
 		return nil, 0, err
 	}
+	t, err := c.beginTransaction(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
 	release, err := c.listLimiter.admitList(ctx, c.config.Runtime, getListOwner(origin, tenant))
 	if err != nil {
 		return nil, 0, err
 	}
 	defer release()
-	t, err := c.beginTransaction(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
 	var snapshots []*wire.Snapshot
 	for _, stored := range t.listSnapshots() {
 		if isInScope(stored, origin, uint64(tenant)) && !t.hasExpired(stored) {
@@ -196,7 +196,8 @@ func (c *Catalog) ListSnapshots(ctx context.Context, origin Origin, tenant keysp
 		}
 	}
 	slices.SortFunc(snapshots, func(a, b *wire.Snapshot) int { return cmp.Compare(a.Id, b.Id) })
-	return snapshots, t.readAt, t.err
+	// A list that has waited may be from the cache of a later commit.
+	return snapshots, max(t.readAt, hlc.Timestamp(t.getSnapshots().rootVersion)), t.err
 }
 
 // isInScope reports whether a request for tenant reaches stored. One for the whole cluster reaches every snapshot, because a deleted tenant has no name.

@@ -53,13 +53,16 @@ func (e *Engine) HasHeadroom(byteCount uint64) bool {
 
 // FitsInReserve reports whether an import that may use the reserve can continue. It may take half of that, or a quarter
 // if it enlarges its shard. Such imports keep their space, and could otherwise leave none for those that free some.
-// If less of the reserve is left, a differential import that shrinks its shard may take two thirds of the remainder.
+// If less of the reserve is left, a differential import that shrinks its shard may take a fifth of the remainder.
 func (i *Import) FitsInReserve() bool {
+	// The compactions after the installation copy the staged data before they free any.
+	const freeBytesPerStagedByte = 4
 	e := i.engine
 	if i.receivedBytes > i.storedBytes {
 		return e.hasSpaceFor(e.options.GetReserveBytes()/4, 2)
 	}
-	return e.hasSpaceFor(0, 2) || (i.IsDifferential() && i.GetStagedBytes()/2 <= e.readAvailableBytes() && e.hasSpaceFor(0, shrinkingImportDivisor))
+	isSmall := freeBytesPerStagedByte*i.GetStagedBytes() <= e.readAvailableBytes()
+	return e.hasSpaceFor(0, 2) || (i.IsDifferential() && isSmall && e.hasSpaceFor(0, shrinkingImportDivisor))
 }
 
 // FitsWhileBlockingCommits replaces FitsInReserve for an import without which its shard has no majority.

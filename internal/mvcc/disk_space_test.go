@@ -175,7 +175,7 @@ func TestGrowingImportLeavesSpaceForShrinkingOnes(t *testing.T) {
 	growing, shrinking := small.stageDifference(large.exportShard(testShard)), large.stageDifference(small.exportShard(testShard))
 	defer growing.Abort()
 	defer shrinking.Abort()
-	for percent, expected := range map[uint64][2]bool{80: {true, true}, 70: {false, true}, 45: {false, true}, 10: {false, true}, 8: {false, false}} {
+	for percent, expected := range map[uint64][2]bool{80: {true, true}, 70: {false, true}, 45: {false, true}, 9: {false, true}, 8: {false, false}} {
 		availableBytes.Store(reserveBytes * percent / 100)
 		require.Equal(t, expected, [2]bool{growing.FitsInReserve(), shrinking.FitsInReserve()}, "%d%% of the reserve is free", percent)
 	}
@@ -205,7 +205,7 @@ func TestImportOfFewerCompressibleValuesCountsAsShrinking(t *testing.T) {
 	}
 }
 
-func TestShrinkingImportTakesTwoThirdsOfTheRemainingReserve(t *testing.T) {
+func TestShrinkingImportLeavesMostOfTheRemainingReserve(t *testing.T) {
 	t.Parallel()
 	source, target := newFixture(t, eagerOptions), newFixture(t, eagerOptions)
 	source.write(func(batch *Batch) { batch.PutState(makeState(testShard, keyspace.FullSpan(), 1)) })
@@ -216,10 +216,10 @@ func TestShrinkingImportTakesTwoThirdsOfTheRemainingReserve(t *testing.T) {
 	defer staged.Abort()
 	stagedBytes := staged.GetStagedBytes()
 	var availableBytes atomic.Uint64
-	target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return 4 * stagedBytes }
-	availableBytes.Store(stagedBytes / 2)
+	target.options.FS, target.options.GetReserveBytes = limitedFS{target.fs, &availableBytes}, func() uint64 { return 32 * stagedBytes }
+	availableBytes.Store(4 * stagedBytes)
 	require.True(t, staged.FitsInReserve())
-	availableBytes.Store(stagedBytes/2 - 1)
+	availableBytes.Store(4*stagedBytes - 1)
 	require.False(t, staged.FitsInReserve())
 }
 
