@@ -16,3 +16,4 @@ In one run of `TestLargeBatchesOfManyGoClientsComplete`, 70 batches of four comp
 A waiting frame delays the large requests behind it on its stream for up to 10 s instead of 2.5 s. Between nodes, those can belong to other tenants. Small requests have another stream.
 
 **Limits.** A single put, or a batch with the default timeout, still waits only 2.5 s, behind up to four writes of each batch.
+Marked: `TestSinglePutCompletesBehindABurstOfBatches`, `TestBurstOfBatchesCompletesWithinTheDefaultTimeout`. Both hold if a batch precedes others for only one frame, so they are a cost of the fix for contended batches.

@@ -17,3 +17,4 @@ Two clients that repeat uploads of 8 s for 45 s completed 5 batches in one tenan
 **Cost.** A slow tenant that pauses for over 2 s between retries can abort another's slow batch once a minute.
 
 **Limits.** Fast batches can still be refused in the minute after the stall.
+Marked: `TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant`, which holds without the stall.

@@ -14,3 +14,4 @@ In one run of each size, at most 1 MiB remained after 10 and 15 s.
 **Cost.** A flush, and a rewrite of the tables that overlap those ranges.
 
 **Limits.** A smaller tenant's remainder still waits for idleness, a full disk or Pebble's own compactions. So does one whose compaction lacks space, or whose node restarts between the purge and the compaction.
+Marked: `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites`, `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites`. Both hold on an idle engine, the first also with a larger share of the data, and the second without the restart.

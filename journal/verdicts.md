@@ -55,6 +55,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
 | | Large batches of Go clients never finish under contention for memory | [Fixed](bug-contended-batches.md) | `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestLargeBatchesOfManyGoClientsComplete`. A batch queues again after each four large writes |
 | | That fix refused bursts of batches that had completed before | [Fixed](bug-batch-bursts-refused.md) | `TestBurstOfBatchesCompletesWithinItsTimeout`, `TestBatchQueuesAgainAfterMaxAdmissionFrames` |
+| | Single large puts, and batches with the default timeout, are still refused behind such a burst | [Open](bug-batch-bursts-refused.md) | No attempt is recorded. Marked: `TestSinglePutCompletesBehindABurstOfBatches`, `TestBurstOfBatchesCompletesWithinTheDefaultTimeout` |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
 | | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
@@ -71,6 +72,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
 | | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
 | | One stalled upload defers its tenant's fast batches for minutes | [Fixed](bug-deferral-renews-itself.md) | `TestTenantIsDeferredForOneMinuteAfterItsSlowBatch`. They are still deferred for one minute |
+| | They can be refused in that minute | [Open](bug-deferral-renews-itself.md) | No attempt is recorded. Marked: `TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant` |
 | | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
 | | So do batches of over a minute that each need the whole budget | [Open](bug-slow-uploads-abort-each-other.md) | Marked: `TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete` |
 | | Small gRPC responses take unbounded memory on a slow link | [Fixed](bug-unsent-grpc-responses.md) | `TestUnsentSmallResponsesLimitOnlyTheirConnection` |
@@ -96,7 +98,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
 | 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
+| | A nearly full follower exits while it catches up on small values | [Open](bug-catch-up-compactions-exhaust-disk.md) | No fix was tried. Marked: `TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace` |
 | | Part of a large deleted tenant remains beside light writes | [Fixed](bug-deleted-tenant-beside-light-writes.md) | `TestPurgedTenantReturnsItsSpaceBesideLightWrites` |
+| | The same for a small tenant, or after a restart | [Open](bug-deleted-tenant-beside-light-writes.md) | No attempt is recorded. Marked: `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites`, `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites` |
 | | A full node returns, needs Raft snapshots, and has little garbage, all at once | Not reproduced | In two runs of real processes, a full node with 2 GiB missed the deletion of 9% of its data. It installed 7 snapshots, kept over 310 MiB free, and accepted a put after 23 and 34 s. In one run it was full again at once, and was not watched further; in the other, 30 of 30 later puts succeeded. No test combines the three |
 | 35 | A minority of clocks steps backwards for over 64 s | [Fixed](bug-minority-of-wrong-clocks-verified.md) | `TestClockSeeds` draws steps of a minority by minus an hour or 10 s, for 80 s and longer |
 | | A clock that steps back gives a snapshot an `expires_at` in the past | [Fixed](bug-snapshot-expiry-from-unverified-clock.md) | `TestUnverifiedClockSetsNoSnapshotExpiry`, `TestUnverifiedClockDoesNotDelayTheSafePoint` |

@@ -8,18 +8,26 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/framing"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
-// countAppliedWrites sends a batch of each length from a client of its own, to a node that applies one large write in each writeDuration.
-func countAppliedWrites(t *testing.T, writeDuration, timeout time.Duration, batchLengths ...int) []int {
-	handler := NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
+// newDelayingHandler applies one large write in each writeDuration.
+func newDelayingHandler(writeDuration time.Duration) framing.Handler {
+	return NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		time.AfterFunc(writeDuration, func() { respond(&wire.Response{Id: requests[0].Id}) })
 	}, membudget.New(membudget.MinCapacity))
+}
+
+// countAppliedWrites sends a batch of each length from a client of its own, to a node that applies one large write in each writeDuration.
+func countAppliedWrites(t *testing.T, writeDuration, timeout time.Duration, batchLengths ...int) []int {
+	handler := newDelayingHandler(writeDuration)
 	appliedCounts := make([]int, len(batchLengths))
 	var clients sync.WaitGroup
 	for index, length := range batchLengths {
@@ -76,5 +84,29 @@ func TestBatchQueuesAgainAfterMaxAdmissionFrames(t *testing.T) {
 func TestLongBatchYieldsToAnotherClientOfItsTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.Equal(t, []int{32, 1}, countAppliedWrites(t, maxFrameWait/20, wire.DefaultTimeout, 32, 1))
+	})
+}
+
+// One write of each earlier batch takes half of maxFrameWait in all.
+func TestSinglePutCompletesBehindABurstOfBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newDelayingHandler(maxFrameWait / 6)
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for range 3 {
+			pool := (&simulatedLink{}).startPool(t, handler)
+			clients.Go(func() { assert.Equal(t, 4, sendLargeWrites(router.WithNewBatchID(t.Context()), pool, 4, time.Minute)) })
+			time.Sleep(time.Millisecond)
+		}
+		pool := (&simulatedLink{}).startPool(t, handler)
+		require.Equal(knownissue.ExpectFailure(t), 1, sendLargeWrites(t.Context(), pool, 1, time.Minute))
+	})
+}
+
+// All 16 writes take 4 s.
+func TestBurstOfBatchesCompletesWithinTheDefaultTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batchLengths := []int{4, 4, 4, 4}
+		require.Equal(knownissue.ExpectFailure(t), batchLengths, countAppliedWrites(t, maxFrameWait/10, wire.DefaultTimeout, batchLengths...))
 	})
 }

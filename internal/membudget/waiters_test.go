@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func TestTenantIsDeferredForOneMinuteAfterItsSlowBatch(t *testing.T) {
@@ -30,5 +32,23 @@ func TestTenantIsDeferredForOneMinuteAfterItsSlowBatch(t *testing.T) {
 			return true
 		})
 		require.Equal(t, []bool{false, true, true}, fastResults)
+	})
+}
+
+func TestFastBatchIsAdmittedAfterAStalledUploadOfItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchBytes, stallDuration = testCapacity / 2, 6 * time.Second
+		var isAdmitted bool
+		countCompletedTransfers(t, 2, func(ctx context.Context, budget *Budget, tenant int) bool {
+			if tenant == 0 {
+				time.Sleep(time.Second)
+				return tryUpload(ctx, budget, tenant, batchBytes, 55*time.Second)
+			}
+			tryUpload(ctx, budget, tenant, batchBytes, stallDuration)
+			time.Sleep(20 * time.Second)
+			isAdmitted = tryUpload(ctx, budget, tenant, batchBytes, time.Millisecond)
+			return true
+		})
+		require.True(knownissue.ExpectFailure(t), isAdmitted)
 	})
 }

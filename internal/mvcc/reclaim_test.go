@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/hlc"
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 // measureFileBytes returns the size of the engine's files.
@@ -140,4 +141,53 @@ func TestEstimateSizeCountsSeparatedValuesInSpan(t *testing.T) {
 	size, err := load.EstimateSize(keyspace.Span{Start: keyspace.MakeKey(1, nil)})
 	require.NoError(t, err)
 	require.InEpsilon(t, keyCount*valueBytes/2, size, 0.25)
+}
+
+func TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites(t *testing.T) {
+	t.Parallel()
+	f, blobBytes := newFixtureWithPurgedTenant(t, 6*purgedKeyCount)
+	require.Less(knownissue.ExpectFailure(t), f.reclaimBesideLightWrites(), blobBytes-purgedKeyCount*purgedValueBytes/2)
+}
+
+func TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites(t *testing.T) {
+	t.Parallel()
+	f, blobBytes := newFixtureWithPurgedTenant(t, purgedKeyCount)
+	f.restart()
+	require.Less(knownissue.ExpectFailure(t), f.reclaimBesideLightWrites(), blobBytes-purgedKeyCount*purgedValueBytes/2)
+}
+
+const purgedKeyCount, purgedValueBytes = 2000, 1000
+
+// newFixtureWithPurgedTenant purges a tenant that shares a table with otherKeyCount keys. blobBytes is the size of the blob files before that.
+func newFixtureWithPurgedTenant(t *testing.T, otherKeyCount int) (f *fixture, blobBytes uint64) {
+	load := newOverwriteLoad(newFixture(t, Options{}), otherKeyCount, purgedValueBytes)
+	load.write(func(batch *Batch) {
+		for index := range purgedKeyCount {
+			load.putVersion(batch, 64*index+1, false)
+		}
+	})
+	require.NoError(t, load.Flush())
+	require.NoError(t, load.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0}, false))
+	blobBytes = load.Metrics().BlobFiles.LiveSize
+	tenant, _ := load.makeKey(1)
+	load.write(func(batch *Batch) { batch.PurgeTenant(keyspace.FullSpan(), tenant) })
+	require.NoError(t, load.Flush())
+	return load.fixture, blobBytes
+}
+
+// reclaimBesideLightWrites returns the size of the blob files after 100 calls of ReclaimSpace, which take a node five minutes.
+func (f *fixture) reclaimBesideLightWrites() uint64 {
+	for range 100 {
+		f.space.writtenBytes.Add(idleWriteBytes + 1)
+		require.NoError(f.t, f.ReclaimSpace(context.Background()))
+		f.waitForCompactions()
+	}
+	return f.Metrics().BlobFiles.LiveSize
+}
+
+func (f *fixture) waitForCompactions() {
+	require.Eventually(f.t, func() bool {
+		metrics := f.Metrics()
+		return metrics.Table.InitialStatsCollectionComplete && metrics.Flush.NumInProgress == 0 && metrics.Compact.NumInProgress == 0
+	}, 5*time.Minute, time.Millisecond)
 }
