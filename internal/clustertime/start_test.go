@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func TestContestReachesAStartedNodeThatHearsNoRunningOne(t *testing.T) {
@@ -62,4 +63,21 @@ func TestNodeThatHasWaitedAloneLetsItsQuorumHearTheRunningNodes(t *testing.T) {
 	c.runChecked(t, startTimeout-time.Second)
 	late.isBridge = true
 	c.runChecked(t, holdoverDuration/2)
+}
+
+func TestNodeStartsBesideOneWhoseMonotonicClockHasDriftedAlone(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	alone, started := c.nodes[0], c.nodes[1]
+	alone.partition = 1
+	for range 30 {
+		alone.monotonicOffset += 30 * time.Millisecond
+		c.run(time.Second)
+	}
+	started.partition = 1
+	started.restart()
+	c.run(holdoverDuration / 2)
+	unverifiedBeforeHoldover := c.listUnverified()
+	c.run(holdoverDuration)
+	require.Empty(t, c.listUnverified())
+	require.Empty(knownissue.ExpectFailure(t), unverifiedBeforeHoldover)
 }
