@@ -8,6 +8,9 @@
 
 **Fix.** A majority whose clocks disagree is never permitted, and that refusal lasts 10 s. One with a slow disk is permitted after the present majority has had one for 10 s.
 
+Another independent model then showed two gaps. Two stalls 11 s apart counted as one, because the disks were judged only while the learner had caught up; they are now judged throughout the move.
+A new leader knew of no refusal; it now waits 10 s before its majority depends on a learner that it did not add.
+
 **Tests.** `TestBriefFaultDoesNotCompleteAWaitingMove` and `TestOnlyALastingSlowMajorityAcceptsAMoveToASlowDisk` fail without the fix.
 
 **Cost.** While most disks of a shard need over 300 ms for a sync, each move takes 10 s longer. A fault that lasts over 10 s can still complete a move.

@@ -8,6 +8,9 @@
 | `a7b9e50` | From 600,000: 3,000 mixed, 150 of clocks, 400 of lost nodes, 400 of exact snapshots, and 400 of rebuilds | Another [refused declaration](bug-missed-merge-blocks-declaration.md), and a [wrong deadline](restored-tests.md#the-simulators-deadline-and-the-holdover) |
 | `2ceb228` | From 700,000: 6,000 mixed | None |
 | `80b489a` | From 800,000: 250 of clocks, 400 of lost nodes, and 500 of rebuilds | A [ceiling an hour ahead](bug-contested-clock-changes.md), and the same deadline |
+| `1173dc8` | From 900,000: 1,200 of clocks, 600 mixed, and 200 each of six other kinds | A third [refused declaration](bug-excluded-voter-blocks-declaration.md) |
+| `808cecb` | From 1,000,000: 2,000 mixed, 700 of clocks, 600 of exact snapshots, 500 of lost nodes, and 500 of splits and merges | None |
+| `29aff98` | From 1,100,000: 4,000 mixed, and 1,000 each of lost nodes, exact snapshots, rebuilds and copied disks | Three waits of 64 s: after [a partition](bug-drifted-times-dispute-right-clocks.md), [a drift](bug-drift-without-a-quorum-counts-as-a-step.md) and [a contest](bug-contest-is-not-relayed.md) |
 
 ## After `11d02b0`
 

@@ -81,3 +81,16 @@ func TestNodeStartsBesideOneWhoseMonotonicClockHasDriftedAlone(t *testing.T) {
 	require.Empty(t, c.listUnverified())
 	require.Empty(knownissue.ExpectFailure(t), unverifiedBeforeHoldover)
 }
+
+func TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier(t *testing.T) {
+	c := newZonedCluster(1, 1, 1)
+	c.nodes[1].slew(-1400 * time.Millisecond)
+	c.nodes[2].slew(-700 * time.Millisecond)
+	c.run(2 * checkInterval)
+	c.nodes[0].restart()
+	c.run(checkInterval)
+	require.Zero(t, c.nodes[0].getError())
+	c.nodes[1].partition = 1
+	c.run(2 * checkInterval)
+	require.Empty(t, c.listUnverified())
+}

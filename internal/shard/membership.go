@@ -52,6 +52,7 @@ func (r *reshaper) planMembershipChange(request *wire.Request) (next *wire.Descr
 			NodeId: request.AddNodeId, ReplicaId: next.NextReplicaId, Role: wire.Role_ROLE_LEARNER, ReplacesNodeId: request.RemoveNodeId,
 		})
 		next.NextReplicaId++
+		r.quorumHistory.knowsLearner = true
 	}
 	return next, ""
 }
@@ -85,6 +86,7 @@ func (r *reshaper) continueMembershipChange() {
 			replaced.Role = wire.Role_ROLE_OUTGOING
 		}
 		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_INCOMING, 0
+		r.observeDisks() // A slow learner may catch up only while the others stall.
 		if !r.leader.HasCaughtUp(learner) || !r.keepsQuorum(next) {
 			return
 		}

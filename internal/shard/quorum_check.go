@@ -15,6 +15,8 @@ const transientFaultTimeout = 10 * time.Second
 // quorumHistory holds the monotonic times of a leader's recent refusals.
 type quorumHistory struct {
 	clockRefusedUntil time.Duration
+	// knowsLearner is false while the learner is one that an earlier leader may have refused.
+	knowsLearner bool
 	// slowSince is the first of the consecutive checks at which the present majority needed a slow disk, or 0.
 	slowSince time.Duration
 }
@@ -26,14 +28,21 @@ func (r *reshaper) keepsQuorum(next *wire.Descriptor) bool {
 		return false
 	}
 	history, now := &r.quorumHistory, r.now()
-	if !r.hasGrantingMajority(next, r.member.IsAlive) {
+	isKnown := func(member *wire.Replica) bool { return history.knowsLearner || member.Role != wire.Role_ROLE_INCOMING }
+	if !r.hasGrantingMajority(next, isKnown) {
 		history.clockRefusedUntil = now + transientFaultTimeout
 	}
-	if history.slowSince = cmp.Or(history.slowSince, now); r.hasGrantingMajority(r.state.Shard, r.member.CanSync) {
-		history.slowSince = 0
-	}
+	history.knowsLearner = true
+	r.observeDisks()
 	acceptsSlowDisk := next.FindByRole(wire.Role_ROLE_OUTGOING) == nil || (history.slowSince != 0 && now-history.slowSince >= transientFaultTimeout)
 	return now >= history.clockRefusedUntil && (acceptsSlowDisk || r.hasGrantingMajority(next, r.member.CanSync))
+}
+
+func (r *reshaper) observeDisks() {
+	history := &r.quorumHistory
+	if history.slowSince = cmp.Or(history.slowSince, r.now()); r.hasGrantingMajority(r.state.Shard, r.member.CanSync) {
+		history.slowSince = 0
+	}
 }
 
 // hasGrantingMajority reports whether most lasting voters of descriptor satisfy counts, and would grant a ceiling to the same one.

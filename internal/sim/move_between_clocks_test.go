@@ -68,6 +68,18 @@ func TestBriefFaultDoesNotCompleteAWaitingMove(t *testing.T) {
 			m.cluster.Sleep(time.Second)
 			link.Delay -= 80 * time.Millisecond
 		},
+		"a restart of the leader during a slow link": func(m *blockedMove) {
+			links := []*Link{m.cluster.GetLink(m.remaining, m.added), m.cluster.GetLink(m.replaced, m.added)}
+			for _, link := range links {
+				link.Delay += 80 * time.Millisecond
+			}
+			m.remaining.Kill()
+			m.remaining.Start()
+			m.cluster.Sleep(4 * time.Second)
+			for _, link := range links {
+				link.Delay -= 80 * time.Millisecond
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithBlockedMove(t, false, (*blockedMove).setDisagreeingClocks, func(m *blockedMove) {
@@ -90,10 +102,16 @@ func TestOnlyALastingSlowMajorityAcceptsAMoveToASlowDisk(t *testing.T) {
 		isPromoted := func() bool { return f.findDescriptor(f.leader, "right").FindByNode(added.id).IsVoter() }
 		c.WaitUntil("the learner has its copy", func() bool { return f.findDescriptor(added, "right") != nil })
 		require.False(c, isTrueWithin(c, 10*time.Second, isPromoted))
-		f.acknowledging.SyncDelay = time.Second
-		c.Sleep(3 * time.Second)
-		f.acknowledging.SyncDelay = 0
-		require.False(c, isTrueWithin(c, 15*time.Second, isPromoted), "every write waits for a slow disk")
+		for range 2 {
+			f.acknowledging.SyncDelay = time.Second
+			c.Sleep(3 * time.Second)
+			f.acknowledging.SyncDelay = 0
+			// The writes keep the learner behind between the stalls.
+			require.False(c, isTrueWithin(c, 15*time.Second, func() bool {
+				f.client.Write(f.tenant, "right", Write{})
+				return isPromoted()
+			}), "every write waits for a slow disk")
+		}
 		f.acknowledging.SyncDelay = time.Second
 		c.WaitUntil("the move completes", isPromoted)
 		f.lagging.SyncDelay, f.acknowledging.SyncDelay, added.SyncDelay = 0, 0, 0
