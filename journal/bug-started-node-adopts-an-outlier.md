@@ -6,8 +6,9 @@
 
 **Cause.** The middle node agrees with both times, and completed a quorum for the outlier's, as in a holdover.
 
-**Fix.** A node joins another time only if a node holds it against a step, or more nodes use it than the local wall clock.
+**Fix.** A node joins another time only if a node holds it against a step, or as many nodes use it as the local wall clock.
 
 **Test.** `TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier` fails without the fix.
 
-**Cost.** In a tie, as here, the restarted node waits up to 64 s while the other two serve.
+**Open for three nodes.** The first fix also refused a tie, so the restarted node had no time for 64 s. Another independent model then corrected the middle clock, and all puts failed for up to 63 s.
+That part was undone, and `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` is expected to fail. Deciding the tie for the local clock was not tried: that removes the safeguard `time-contradiction-tie`.

@@ -110,3 +110,16 @@ func TestBurstOfBatchesCompletesWithinTheDefaultTimeout(t *testing.T) {
 		require.Equal(knownissue.ExpectFailure(t), batchLengths, countAppliedWrites(t, maxFrameWait/10, wire.DefaultTimeout, batchLengths...))
 	})
 }
+
+func TestForwardedBatchAsksForNoLongerWaitThanTheDefault(t *testing.T) {
+	request := &wire.Request{Id: 1, TenantId: 1, TimeoutMs: 60_000, Value: make([]byte, 1<<20)}
+	submitLocally := func([]*wire.Request, func(*wire.Response)) {}
+	for expectedMS, config := range map[int64]Config{60_000: {}, wire.DefaultTimeout.Milliseconds(): {Local: submitLocally}} {
+		c := &connection{config: config}
+		c.appendRequest(router.WithNewBatchID(t.Context()), request)
+		require.EqualValues(t, expectedMS, findPrefixField(c.queue[0].data[:requestPrefixBytes], timeoutField))
+		var decoded wire.RequestBatch
+		require.NoError(t, decoded.UnmarshalVT(c.queue[0].data))
+		require.Equal(t, request.TimeoutMs, decoded.Requests[0].TimeoutMs)
+	}
+}

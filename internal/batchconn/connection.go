@@ -185,7 +185,7 @@ func (c *connection) appendRequest(ctx context.Context, request *wire.Request) i
 		c.queue = append(c.queue, batchPool.Get().(*encodedBatch))
 	}
 	batch := c.queue[len(c.queue)-1]
-	batch.data, batch.lastID = appendRequestField(batch.data, encodePrefix(ctx, request), request, size), c.lastID
+	batch.data, batch.lastID = appendRequestField(batch.data, c.encodePrefix(ctx, request), request, size), c.lastID
 	return size
 }
 

@@ -38,12 +38,16 @@ type encodedBatch struct {
 var batchPool = sync.Pool{New: func() any { return &encodedBatch{} }}
 
 // encodePrefix returns the fields that a node admits a large write of a batch by, or nil for any other request.
-func encodePrefix(ctx context.Context, request *wire.Request) []byte {
+func (c *connection) encodePrefix(ctx context.Context, request *wire.Request) []byte {
 	batchID := router.GetBatchID(ctx, request)
 	if batchID == 0 {
 		return nil
 	}
-	return wire.Marshal(&wire.Request{Id: request.Id, TenantId: request.TenantId, TimeoutMs: request.TimeoutMs, BatchId: batchID})
+	timeoutMS := request.TimeoutMs
+	if c.config.Local != nil { // A node's stream carries other tenants' requests, which would wait behind this one.
+		timeoutMS = min(timeoutMS, uint32(wire.DefaultTimeout.Milliseconds()))
+	}
+	return wire.Marshal(&wire.Request{Id: request.Id, TenantId: request.TenantId, TimeoutMs: timeoutMS, BatchId: batchID})
 }
 
 // appendRequestField adds a request whose SizeVT is size to an encoded RequestBatch. The encoded fields in prefix precede its own.

@@ -26,7 +26,7 @@ const (
 
 // run opens one stream after another until ctx is done, or the node is unreachable and no longer called.
 func (c *connection) run(ctx context.Context) {
-	delay, maxDelay, lastDemand := minReconnectDelay, maxReconnectDelay, time.Time{}
+	delay, maxDelay, lastDemand := minReconnectDelay, maxReconnectDelay, time.Now() // The first dial may fail before its call is added.
 	for {
 		cause := c.runStream(ctx)
 		if ctx.Err() != nil {

@@ -200,7 +200,7 @@ func (p *poll) findHeldOffset(own time.Duration) time.Duration {
 	}
 	// A node between this one and an outlier agrees with both, so it makes no holdover of the outlier's time.
 	isHolding := func(a answer) bool { return p.contradictsWall(a) && p.hasStepped(a) }
-	if !slices.ContainsFunc(p.answers, isHolding) && p.sumAnswers(p.contradictsWall).count <= p.sumAnswers(p.followsWall).count {
+	if !slices.ContainsFunc(p.answers, isHolding) && p.sumAnswers(p.contradictsWall).count < p.sumAnswers(p.followsWall).count {
 		return 0
 	}
 	if median := p.findMedianOffset(p.contradictsWall); median != 0 && p.isQuorum(p.compareTimes(median)) {
