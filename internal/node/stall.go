@@ -5,17 +5,22 @@ import (
 	"time"
 )
 
-const stallCheckInterval = time.Second
+const stallCheckInterval = 500 * time.Millisecond
 
 // waitForNewStall reports whether a worker has stalled since the call and before the end of ctx.
 // Such a worker holds the requests that it had accepted. One that was stalled already accepts none.
+// Two successive checks must agree, because a cycle that a pause of the process has interrupted looks stalled until it resumes.
 func waitForNewStall(ctx context.Context, getLatestStall func() time.Duration) bool {
-	for initial, ticks := getLatestStall(), time.Tick(stallCheckInterval); getLatestStall() <= initial; {
+	for initial, wasStalled := getLatestStall(), false; ; {
 		select {
-		case <-ticks:
+		case <-time.After(stallCheckInterval): // After a pause, two ticks of a ticker can be adjacent.
 		case <-ctx.Done():
 			return false
 		}
+		isStalled := getLatestStall() > initial
+		if isStalled && wasStalled {
+			return true
+		}
+		wasStalled = isStalled
 	}
-	return true
 }
