@@ -10,5 +10,7 @@
 
 **Test.** `TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier` fails without the fix.
 
-**Open for three nodes.** The first fix also refused a tie, so the restarted node had no time for 64 s. Another independent model then corrected the middle clock, and all puts failed for up to 63 s.
-That part was undone, and `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` is expected to fail. Deciding the tie for the local clock was not tried: that removes the safeguard `time-contradiction-tie`.
+**Three nodes.** The first fix also refused a tie, so the restarted node had no time for 64 s. Another independent model then corrected the middle clock, and all puts failed for up to 63 s.
+That part was undone. A started node now decides a tie for its own clock, if the middle nodes kept running, confirm that clock, and agree with the outlier too.
+A tie against a holdover, or against a time that the middle nodes refuse, is decided as before. `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` fails without this,
+and `TestTieIsDecidedOnlyByARunningNodeThatAgreesWithBothTimes` has each condition.
