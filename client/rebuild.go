@@ -8,10 +8,13 @@ import (
 
 // Rebuild lists the shards that replace those without a majority.
 type Rebuild struct {
-	// Shards is in key order.
+	// Shards is in key order. Except in a plan, it includes those that earlier calls for the same nodes have created.
 	Shards []RebuiltShard
 	// ReadableFrom is the lowest timestamp that they answer reads at, or 0 if none was created.
 	ReadableFrom Timestamp
+	// EarlierShardIDs are the shards with keys that any earlier rebuild has replaced, and whose loss Shards and ReadableFrom
+	// may omit: that rebuild named other nodes, or nodes have restarted, or the shard has changed since. It is empty in a plan.
+	EarlierShardIDs []uint64
 }
 
 // RebuiltShard is a new shard with the data of one surviving replica.
@@ -42,10 +45,11 @@ func (c *Client) RebuildShards(ctx context.Context, lostNodeIDs ...uint64) (Rebu
 
 func (c *Client) requestRebuild(ctx context.Context, request *wire.RebuildRequest) (Rebuild, error) {
 	result, err := c.session.RebuildShards(ctx, request)
-	return Rebuild{ReadableFrom: Timestamp(result.GetFloor()), Shards: convertSlice(result.GetShards(), func(shard *wire.RebuiltShard) RebuiltShard {
+	shards := convertSlice(result.GetShards(), func(shard *wire.RebuiltShard) RebuiltShard {
 		return RebuiltShard{
 			ID: shard.Shard.ShardId, FormerID: shard.Survivor.GetShard().GetShardId(), NodeID: shard.Shard.Replicas[0].NodeId,
 			CompleteUntil: Timestamp(shard.Survivor.GetStamp()), Tenants: shard.TenantNames,
 		}
-	})}, wrapError(ctx, err)
+	})
+	return Rebuild{Shards: shards, ReadableFrom: Timestamp(result.GetFloor()), EarlierShardIDs: result.GetEarlierShardIds()}, wrapError(ctx, err)
 }

@@ -9,15 +9,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/apijson"
 )
 
 // rebuildTimeout covers a status without the catalog, and two attempts.
 const rebuildTimeout = 2 * time.Minute
 
 type rebuildDocument struct {
-	IsPlan       bool                   `json:"is_plan"`
-	ReadableFrom client.Timestamp       `json:"readable_from"`
-	Shards       []rebuiltShardDocument `json:"shards"`
+	IsPlan          bool                   `json:"is_plan"`
+	ReadableFrom    client.Timestamp       `json:"readable_from"`
+	Shards          []rebuiltShardDocument `json:"shards"`
+	EarlierShardIDs []string               `json:"earlier_shard_ids,omitempty"`
 }
 
 type rebuiltShardDocument struct {
@@ -55,10 +57,21 @@ func newClusterRebuildCommand() *cobra.Command {
 			for _, shard := range result.Shards {
 				document.Shards = append(document.Shards, rebuiltShardDocument(shard))
 			}
-			return cluster.printResult(document, formatRebuild(document, ids))
+			document.EarlierShardIDs = apijson.FormatIDs(result.EarlierShardIDs)
+			return cluster.printResult(document, append(formatRebuild(document, ids), formatEarlierShards(result.EarlierShardIDs)...))
 		})
 	}
 	return command
+}
+
+func formatEarlierShards(shardIDs []uint64) table {
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	return table{
+		{fmt.Sprintf("An earlier rebuild or attempt has replaced keys of %s, and may have lost writes that this result does not list.", formatIDs("shard", shardIDs))},
+		{"Its plan and its node's log have the tenants and times. Take a full backup now."},
+	}
 }
 
 func formatRebuild(document rebuildDocument, nodeIDs []uint64) table {

@@ -38,6 +38,7 @@ func TestRebuildRestoresServiceAndBackupsAfterALostMajority(t *testing.T) {
 	f.checkAndWrite(f.Nodes[0])
 	f.waitForStatus("(0 unavailable, 0 under-replicated)")
 	require.Contains(t, run(command...), "Every shard has a majority without nodes")
+	require.Contains(t, run("cluster", "rebuild", fmt.Sprint(lostIDs[0]), "--accept-data-loss"), "An earlier rebuild or attempt has replaced keys of shard")
 	f.requireRefusal("--full", slices.Concat([]string{"backup", directory}, f.listClientFlags())...)
 	run("backup", directory, "--full")
 

@@ -146,7 +146,7 @@ func (r *Rebuild) Execute(ctx context.Context) (*wire.RebuildResult, error) {
 	if len(plan.Shards) == 0 {
 		result := r.addEarlierShards(&wire.RebuildResult{})
 		// Other shards do not wait for that snapshot, because one of their replicas may be what blocks it.
-		if len(result.Shards) == 0 && r.survey.awaitingSnapshot != nil {
+		if (len(result.Shards) == 0 || !r.isCommandRecorded()) && r.survey.awaitingSnapshot != nil {
 			return nil, newCatchUpError(r.survey.awaitingSnapshot)
 		}
 		return result, nil

@@ -1,14 +1,21 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
+
+func listRebuiltIDs(result *wire.RebuildResult) (ids []uint64) {
+	for _, shard := range result.Shards {
+		ids = append(ids, shard.Shard.ShardId)
+	}
+	return ids
+}
 
 func TestRebuildDoesNotCountAMemberThatWasRemoved(t *testing.T) {
 	runScenario(t, rebuildConfig, func(c *Cluster) {
@@ -69,10 +76,15 @@ func TestRepeatedRebuildReplacesAnOnlyVoterThatHasRebooted(t *testing.T) {
 		for _, node := range c.Nodes {
 			node.DropsSnapshot = func(*wire.Descriptor) bool { return true }
 		}
-		f.killAndRebuild(f.leader, f.acknowledging)
+		first := f.killAndRebuild(f.leader, f.acknowledging)
 		f.lagging.CutPower(1)
 		f.lagging.Start()
-		require.NotEmpty(c, listRebuilt(f.killAndRebuild(f.leader, f.acknowledging), f.original.Span()))
+		second := f.killAndRebuild(f.leader, f.acknowledging)
+		require.Subset(c, listRebuiltIDs(second), listRebuiltIDs(first))
+		second.Shards = slices.DeleteFunc(second.Shards, func(shard *wire.RebuiltShard) bool {
+			return slices.Contains(listRebuiltIDs(first), shard.Shard.ShardId)
+		})
+		require.NotEmpty(c, listRebuilt(second, f.original.Span()))
 		require.True(c, f.client.Get(f.tenant, "right", Read{}).IsServed())
 	})
 }
@@ -160,7 +172,7 @@ func TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost(t *testing.T) {
 		result := f.killAndRebuild(f.leader, f.acknowledging)
 		require.NotEmpty(c, result.Shards)
 		require.Equal(c, expected.String(), result.String())
-		require.Empty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards, "the result of another command")
+		require.Equal(c, expected.String(), f.killAndRebuild(f.leader, f.acknowledging).String(), "the result of another command")
 	})
 }
 
@@ -182,7 +194,23 @@ func TestRebuildReportsTheShardsOfAnAttemptBeforeARestart(t *testing.T) {
 		}
 		result := f.killAndRebuild(f.leader, f.acknowledging)
 		require.NotEmpty(c, expected.Shards)
-		require.Len(knownissue.ExpectFailure(t), result.Shards, len(expected.Shards))
+		require.ElementsMatch(c, listRebuiltIDs(expected), append(listRebuiltIDs(result), result.EarlierShardIds...))
+	})
+}
+
+func TestRebuildReportsBothHalvesOfAnEarlierShardThatHasSplit(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		c.Sleep(time.Second) // The survivor catches up.
+		require.Empty(c, f.killAndRebuild(f.leader, f.acknowledging).EarlierShardIds)
+		f.waitForWrite("the new shard takes a write")
+		f.client.MustSplit(f.tenant.ID, "middle")
+		result := f.killAndRebuild(f.leader)
+		require.Empty(c, result.Shards, "the record is for other node IDs")
+		for _, key := range []string{"left", "right"} {
+			descriptor, _ := c.Locate(f.tenant.ID, key)
+			require.Contains(c, result.EarlierShardIds, descriptor.ShardId)
+		}
 	})
 }
 
@@ -219,6 +247,6 @@ func TestSecondRebuildCommandReportsTheShardsOfTheFirst(t *testing.T) {
 		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err))
 		f.client.InterceptResponse = nil
 		f.waitForWrite("the first command has replaced the shard")
-		require.NotEmpty(knownissue.ExpectFailure(t), f.killAndRebuild(f.leader, f.acknowledging).Shards)
+		require.NotEmpty(c, f.killAndRebuild(f.leader, f.acknowledging).Shards)
 	})
 }

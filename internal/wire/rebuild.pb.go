@@ -28,7 +28,7 @@ type RebuildRequest struct {
 	LostNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// Unless it is set, nothing changes.
 	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	// The same in all attempts of one command. If it is 0, the result lacks the shards of earlier attempts.
+	// The same in all attempts of one command. A client of cluster version 2 sends 0.
 	CommandId     uint64 `protobuf:"fixed64,3,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -91,9 +91,11 @@ type RebuildResult struct {
 	// In key order.
 	Shards []*RebuiltShard `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The stamp and watermark of the new shards, or 0 if none was created.
-	Floor         uint64 `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Floor uint64 `protobuf:"fixed64,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The shards with keys that any earlier rebuild has replaced, and whose loss may be missing from shards. In ascending order.
+	EarlierShardIds []uint64 `protobuf:"varint,3,rep,packed,name=earlier_shard_ids,json=earlierShardIds,proto3" json:"earlier_shard_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RebuildResult) Reset() {
@@ -138,6 +140,13 @@ func (x *RebuildResult) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *RebuildResult) GetEarlierShardIds() []uint64 {
+	if x != nil {
+		return x.EarlierShardIds
+	}
+	return nil
 }
 
 type RebuiltShard struct {
@@ -441,11 +450,14 @@ func (x *ReplicaInventory) GetAttemptedPlan() *AttemptedPlan {
 	return nil
 }
 
-// AttemptedPlan holds the shards that the attempts of one command were about to create. Cluster version 2 ignores it.
+// AttemptedPlan holds the shards that the attempts for the same nodes were about to create. Cluster version 2 ignores it.
 type AttemptedPlan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommandId     uint64                 `protobuf:"fixed64,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	Summary       *RebuildResult         `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command of the last of those attempts.
+	CommandId uint64         `protobuf:"fixed64,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	Summary   *RebuildResult `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The nodes that the commands named, in ascending order.
+	NamedNodeIds  []uint64 `protobuf:"varint,3,rep,packed,name=named_node_ids,json=namedNodeIds,proto3" json:"named_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +502,13 @@ func (x *AttemptedPlan) GetCommandId() uint64 {
 func (x *AttemptedPlan) GetSummary() *RebuildResult {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *AttemptedPlan) GetNamedNodeIds() []uint64 {
+	if x != nil {
+		return x.NamedNodeIds
 	}
 	return nil
 }
@@ -873,10 +892,11 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x01 \x03(\x04R\vlostNodeIds\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\x12\x1d\n" +
 	"\n" +
-	"command_id\x18\x03 \x01(\x06R\tcommandId\"c\n" +
+	"command_id\x18\x03 \x01(\x06R\tcommandId\"\x8f\x01\n" +
 	"\rRebuildResult\x12<\n" +
 	"\x06shards\x18\x01 \x03(\v2$.driftproof.internal.v1.RebuiltShardR\x06shards\x12\x14\n" +
-	"\x05floor\x18\x02 \x01(\x06R\x05floor\"\xe7\x01\n" +
+	"\x05floor\x18\x02 \x01(\x06R\x05floor\x12*\n" +
+	"\x11earlier_shard_ids\x18\x03 \x03(\x04R\x0fearlierShardIds\"\xe7\x01\n" +
 	"\fRebuiltShard\x128\n" +
 	"\x05shard\x18\x01 \x01(\v2\".driftproof.internal.v1.DescriptorR\x05shard\x12C\n" +
 	"\bsurvivor\x18\x02 \x01(\v2'.driftproof.internal.v1.ReplicaProgressR\bsurvivor\x12!\n" +
@@ -903,11 +923,12 @@ const file_internal_wire_rebuild_proto_rawDesc = "" +
 	"shown_plan\x18\x04 \x01(\v2!.driftproof.internal.v1.ShownPlanR\tshownPlan\x12F\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2%.driftproof.internal.v1.ReplicaCursorR\n" +
 	"nextCursor\x12L\n" +
-	"\x0eattempted_plan\x18\x06 \x01(\v2%.driftproof.internal.v1.AttemptedPlanR\rattemptedPlan\"o\n" +
+	"\x0eattempted_plan\x18\x06 \x01(\v2%.driftproof.internal.v1.AttemptedPlanR\rattemptedPlan\"\x95\x01\n" +
 	"\rAttemptedPlan\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x06R\tcommandId\x12?\n" +
-	"\asummary\x18\x02 \x01(\v2%.driftproof.internal.v1.RebuildResultR\asummary\"(\n" +
+	"\asummary\x18\x02 \x01(\v2%.driftproof.internal.v1.RebuildResultR\asummary\x12$\n" +
+	"\x0enamed_node_ids\x18\x03 \x03(\x04R\fnamedNodeIds\"(\n" +
 	"\rReplicaCursor\x12\x17\n" +
 	"\apage_id\x18\x01 \x01(\x06R\x06pageId\"j\n" +
 	"\tShownPlan\x12$\n" +
