@@ -23,7 +23,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A rebuild lists or replaces a healthy shard whose replicas move | [Fixed](bug-rebuild-of-moving-shards.md) | `TestRebuildDoesNotCommitTheLogOfAShardThatMovesBetweenAnswers`, `TestRebuildDoesNotReplaceAShardThatMovesToJoiningNodes` |
 | | A rebuild replaces a shard whose second live member awaits a snapshot | [Fixed](bug-rebuild-omits-catching-up-member.md) | `TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit`, `TestPlanCountsOnlyAMemberThatCanReceiveASnapshot` |
 | | A rebuild replaces shards, but reports none, or a refusal. It never finishes on a slow link | [Fixed](bug-unreported-rebuild.md) | `TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost`, `TestRefusedRepeatOfARebuildHasAnUnknownOutcome`, `TestStepWaitsForASlowNode` |
-| | It omits the shards of an earlier attempt if the nodes with that record restart | [Open](bug-unreported-rebuild.md) | Not attempted. Marked: `TestRebuildReportsTheShardsOfAnAttemptBeforeARestart` |
+| | It omits the shards of an earlier command, or of an earlier attempt if the nodes with that record restart | [Fixed](bug-unreported-rebuild.md#a-second-command-and-restarts) | After the restarts it names only their IDs. `TestSecondRebuildCommandReportsTheShardsOfTheFirst`, `TestRebuildReportsTheShardsOfAnAttemptBeforeARestart` |
 | | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
 | | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](bug-live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
 | 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](bug-export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |
