@@ -10,7 +10,8 @@
 
 **Test.** `TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier` fails without the fix.
 
-**Three nodes.** The first fix also refused a tie, so the restarted node had no time for 64 s. Another independent model then corrected the middle clock, and all puts failed for up to 63 s.
-That part was undone. A started node now decides a tie for its own clock, if the middle nodes kept running, confirm that clock, and agree with the outlier too.
-A tie against a holdover, or against a time that the middle nodes refuse, is decided as before. `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` fails without this,
-and `TestTieIsDecidedOnlyByARunningNodeThatAgreesWithBothTimes` has each condition.
+**Open for three nodes.** The first fix also refused a tie, so the restarted node had no time for 64 s. Another independent model then corrected the middle clock, and all puts failed for up to 63 s.
+That part was undone, and `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` is expected to fail.
+
+The second fix, `e076297`, decided the tie for the local clock, and both cases passed. A third model then started the outlier itself, 900 ms ahead, and corrected it while the middle node was down.
+All puts failed for 67 s instead of 4, so that was undone too. The tie is symmetric: the started node cannot tell which outer clock is right. A wrong clock at boot is the more common case.

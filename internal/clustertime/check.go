@@ -126,8 +126,6 @@ func (c *Clock) chooseOffset(t *timeline, p *poll, now hlc.Reading) time.Duratio
 	}
 	held := cmp.Or(p.findHeldOffset(t.acceptedOffset), p.findRemainderOffset())
 	switch {
-	case t.acceptedOffset == 0 && p.isContestedOnlyByOutliers():
-		return c.approachWall(t, p, now)
 	case held != 0 && (held-p.offset).Abs() > p.maxSkew:
 		return held
 	case held != 0 || p.isWallUncontested() || p.isWallInUse():

@@ -75,8 +75,6 @@ func (p *poll) confirmsWall(a answer) bool {
 
 func (p *poll) contradictsWall(a answer) bool { return a.hasTime && !p.followsWall(a) }
 
-func (p *poll) isHolding(a answer) bool { return p.contradictsWall(a) && p.hasStepped(a) }
-
 // removeAmbiguousAnswers counts a node as silent if its round trip leaves open whether it agrees
 // with the local wall clock or only with one that disputes it. It would otherwise count for both sides.
 func (p *poll) removeAmbiguousAnswers() {
@@ -159,17 +157,6 @@ func (p *poll) isWallUncontested() bool {
 	return p.isFinal() && following > contradicting
 }
 
-// isContestedOnlyByOutliers reports whether the other time is no holdover, and as many nodes as use it
-// have kept running with a clock that agrees both with that time and with the local wall clock.
-func (p *poll) isContestedOnlyByOutliers() bool {
-	outlier := p.findMedianOffset(p.contradictsWall)
-	agreesWithBoth := func(a answer) bool {
-		return !a.isStarted && !p.hasStepped(a) && p.confirmsWall(a) && a.accepted.Admits(outlier, p.maxSkew)
-	}
-	return outlier != 0 && p.isFinal() && !slices.ContainsFunc(p.answers, p.isHolding) &&
-		p.sumAnswers(agreesWithBoth).count >= p.sumAnswers(p.contradictsWall).count
-}
-
 // hasQuorumWaited reports whether each node of a quorum has had startTimeout in which to hear a contest.
 func (p *poll) hasQuorumWaited() bool {
 	_, disagreeing := p.compareWalls()
@@ -212,7 +199,8 @@ func (p *poll) findHeldOffset(own time.Duration) time.Duration {
 		return own
 	}
 	// A node between this one and an outlier agrees with both, so it makes no holdover of the outlier's time.
-	if !slices.ContainsFunc(p.answers, p.isHolding) && p.sumAnswers(p.contradictsWall).count < p.sumAnswers(p.followsWall).count {
+	isHolding := func(a answer) bool { return p.contradictsWall(a) && p.hasStepped(a) }
+	if !slices.ContainsFunc(p.answers, isHolding) && p.sumAnswers(p.contradictsWall).count < p.sumAnswers(p.followsWall).count {
 		return 0
 	}
 	if median := p.findMedianOffset(p.contradictsWall); median != 0 && p.isQuorum(p.compareTimes(median)) {
