@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -59,6 +60,35 @@ func TestSnapshotListsAreLimitedAndBlockNoOtherCaller(t *testing.T) {
 		for tenant := range keyspace.TenantID(tenantCount) {
 			require.NoError(f, listSnapshots(catalog.Origin{IsTenantToken: true}, tenant+1), "a list after those that timed out")
 		}
+	})
+}
+
+func TestListFromAWarmCacheCopiesSnapshotsOnlyWhileAdmitted(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		created, err := f.createSnapshot(0, time.Minute, 0)
+		require.NoError(f, err)
+		expectedID, results := created.Id, make(chan []*wire.Snapshot, 1)
+		listSnapshots := func() {
+			snapshots, _, err := f.catalog.ListSnapshots(f.ctx, catalog.Origin{}, 0)
+			assert.NoError(f, err)
+			results <- snapshots
+		}
+		listSnapshots()
+		require.Len(f, <-results, 1)
+		cached := f.catalog.GetFirstCachedSnapshot()
+
+		releasePrevious := f.catalog.EnqueueList(func() {})
+		go listSnapshots()
+		time.Sleep(time.Second) // The read of the root ends.
+		synctest.Wait()
+		require.Empty(f, results, "the list has bypassed the limiter")
+		releaseNext := f.catalog.EnqueueList(func() { cached.Id++ })
+		defer releaseNext()
+		releasePrevious()
+		snapshots := <-results
+		require.Len(f, snapshots, 1)
+		require.Equal(f, expectedID+1, cached.Id, "the next list is not admitted")
+		require.Equal(f, expectedID, snapshots[0].Id, "the list has copied the snapshot after the admission of the next list")
 	})
 }
 

@@ -24,19 +24,36 @@ func TestContestReachesAStartedNodeThatHearsNoRunningOne(t *testing.T) {
 	}
 }
 
+// restartNodesInAHoldover steps the clocks of three nodes that reach none of the other four, and restarts restartCount of them.
+func restartNodesInAHoldover(t *testing.T, restartCount int) *testCluster {
+	c := newZonedCluster(1, 2, 4)
+	for _, node := range c.nodes[:3] {
+		node.wallOffset, node.partition = time.Hour, 1
+	}
+	c.runChecked(t, holdoverDuration+checkInterval)
+	for _, node := range c.nodes[:restartCount] {
+		node.restart()
+	}
+	return c
+}
+
 func TestOneRestartedNodeRejoinsAHoldoverWhileMostNodesAreDown(t *testing.T) {
 	for restartCount, expectedUnverified := range map[int][]int{1: nil, 2: {0, 1}} {
-		c := newZonedCluster(1, 2, 4)
-		for _, node := range c.nodes[:3] {
-			node.wallOffset, node.partition = time.Hour, 1
-		}
-		c.runChecked(t, holdoverDuration+checkInterval)
-		for _, node := range c.nodes[:restartCount] {
-			node.restart()
-		}
+		c := restartNodesInAHoldover(t, restartCount)
 		c.runChecked(t, holdoverDuration+checkInterval)
 		require.Equal(t, expectedUnverified, c.listUnverified())
 	}
+}
+
+func TestTwoRestartedNodesRejoinAHoldoverWhileMostNodesAreDown(t *testing.T) {
+	c := restartNodesInAHoldover(t, 2)
+	c.runChecked(t, 10*holdoverDuration)
+	require.Empty(knownissue.ExpectFailure(t), c.listUnverified())
+	for _, node := range c.nodes {
+		node.wallOffset, node.partition = 0, 0
+	}
+	c.runChecked(t, holdoverDuration+checkInterval)
+	require.Empty(t, c.listUnverified(), "after the clocks are corrected and all nodes are reachable")
 }
 
 func TestSlowAnswersConfirmAClockAfterTheHoldoverWhileMostNodesAreDown(t *testing.T) {
@@ -82,8 +99,8 @@ func TestNodeStartsBesideOneWhoseMonotonicClockHasDriftedAlone(t *testing.T) {
 	require.Empty(knownissue.ExpectFailure(t), unverifiedBeforeHoldover)
 }
 
-// measureErrorBesideAnOutlier restarts a node with a right clock. middleCount clocks agree both with it and with an outlier, and as many less one are down.
-func measureErrorBesideAnOutlier(middleCount int) time.Duration {
+// restartNodeBesideAnOutlier restarts a node with a right clock. middleCount clocks agree both with it and with an outlier, and as many less one are down.
+func restartNodeBesideAnOutlier(middleCount int) *testCluster {
 	c := newZonedCluster(2*middleCount + 1)
 	c.nodes[1].slew(-1400 * time.Millisecond)
 	for index, node := range c.nodes[2:] {
@@ -93,13 +110,17 @@ func measureErrorBesideAnOutlier(middleCount int) time.Duration {
 	c.run(4 * checkInterval)
 	c.nodes[0].restart()
 	c.run(checkInterval)
-	return c.nodes[0].getError()
+	return c
 }
 
 func TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier(t *testing.T) {
-	require.Zero(t, measureErrorBesideAnOutlier(2))
+	require.Zero(t, restartNodeBesideAnOutlier(2).nodes[0].getError())
 }
 
 func TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier(t *testing.T) {
-	require.Zero(knownissue.ExpectFailure(t), measureErrorBesideAnOutlier(1))
+	c := restartNodeBesideAnOutlier(1)
+	require.Zero(knownissue.ExpectFailure(t), c.nodes[0].getError())
+	c.nodes[1].partition = 1
+	c.run(2 * checkInterval)
+	require.Empty(t, c.listUnverified(), "after the outlier has become unreachable")
 }

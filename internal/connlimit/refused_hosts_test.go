@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func TestFleetWithARevokedTokenDelaysNoOtherHost(t *testing.T) {
@@ -51,6 +53,33 @@ func TestFleetWithARevokedTokenDelaysNoOtherHost(t *testing.T) {
 		hasValidToken.Store(true)
 		time.Sleep(time.Minute)
 		require.EqualValues(t, hostCount, connectedCount.Load())
+	})
+}
+
+func TestFleetWithAnOutdatedCADelaysNoNewHostAfterARestart(t *testing.T) {
+	const hostCount, dialTimeout = 500, 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newHandshakeLimiter(1)
+		var clients sync.WaitGroup
+		t.Cleanup(clients.Wait)
+		for index := range hostCount {
+			host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
+			clients.Go(func() {
+				for ; t.Context().Err() == nil; time.Sleep(time.Second) {
+					if limiter.awaitTurn(host, t.Context().Done()) == nil {
+						limiter.recordFailure(host)
+					}
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		isNewHostAdmitted := func() bool {
+			startedAt := time.Now()
+			return limiter.awaitTurn(otherHost, nil) == nil && time.Since(startedAt) < dialTimeout
+		}
+		require.True(knownissue.ExpectFailure(t), isNewHostAdmitted(), "before the limiter has recorded the failures of each host")
+		time.Sleep(2 * time.Minute)
+		require.True(t, isNewHostAdmitted(), "after the limiter has recorded the failures of each host")
 	})
 }
 

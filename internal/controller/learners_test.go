@@ -134,17 +134,21 @@ func TestBalancingLearnerThatCannotBePromotedIsRemoved(t *testing.T) {
 }
 
 func TestAdditionalLearnerWithAWrongClockYieldsToAHealthyTarget(t *testing.T) {
-	m := newModel(t, 1, 1, 1, 1)
-	m.shards = m.shards[1:]
-	m.shards[0].leader = 1
-	descriptor := m.shards[0].descriptor
-	descriptor.Replicas = []*wire.Replica{{NodeId: 1, ReplicaId: 1}, {NodeId: 2, ReplicaId: 2, Role: wire.Role_ROLE_LEARNER}}
-	m.nodes[1].isDegraded = true
-	require.Empty(t, m.plan(), "the learner is only slow")
-	m.nodes[1].isDegraded, m.nodes[1].isClockUnhealthy, m.nodes[2].isClockUnhealthy = false, true, true
-	require.Empty(t, m.plan(), "no other node is healthy")
-	m.nodes[2].isClockUnhealthy = false
-	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 2}}, m.plan())
-	descriptor.Replicas = descriptor.Replicas[:1]
-	require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, add: 3}}, m.plan())
+	for name, zoneSizes := range map[string][]int{"three zones": {1, 1, 1}, "one zone": {3}} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 1, zoneSizes...)
+			m.shards = m.shards[1:]
+			m.shards[0].leader = 1
+			descriptor := m.shards[0].descriptor
+			descriptor.Replicas = []*wire.Replica{{NodeId: 1, ReplicaId: 1}, {NodeId: 2, ReplicaId: 2, Role: wire.Role_ROLE_LEARNER}}
+			m.nodes[1].isDegraded = true
+			require.Empty(t, m.plan(), "the learner is only slow")
+			m.nodes[1].isDegraded, m.nodes[1].isClockUnhealthy, m.nodes[2].isClockUnhealthy = false, true, true
+			require.Empty(t, m.plan(), "no other node is healthy")
+			m.nodes[2].isClockUnhealthy = false
+			require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, remove: 2}}, m.plan())
+			descriptor.Replicas = descriptor.Replicas[:1]
+			require.Equal(t, []action{{operation: wire.Operation_OPERATION_CHANGE_REPLICAS, descriptor: descriptor, add: 3}}, m.plan())
+		})
+	}
 }

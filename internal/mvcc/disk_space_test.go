@@ -180,6 +180,16 @@ func TestGrowingImportLeavesSpaceForShrinkingOnes(t *testing.T) {
 		availableBytes.Store(reserveBytes * percent / 100)
 		require.Equal(t, expected, [2]bool{growing.FitsInReserve(), shrinking.FitsInReserve()}, "%d%% of the reserve is free", percent)
 	}
+	shrinking.Abort()
+	nonDifferential := large.stageShard(small.exportShard(testShard))
+	defer nonDifferential.Abort()
+	require.False(t, nonDifferential.IsDifferential())
+	for staged, floorBytes := range map[*Import]uint64{growing: reserveBytes * 3 / 4, nonDifferential: reserveBytes / 2} {
+		availableBytes.Store(floorBytes)
+		require.True(t, staged.FitsInReserve(), "at the floor of %d bytes", floorBytes)
+		availableBytes.Store(floorBytes - 1)
+		require.False(t, staged.FitsInReserve(), "below the floor of %d bytes", floorBytes)
+	}
 }
 
 func TestImportOfFewerCompressibleValuesCountsAsShrinking(t *testing.T) {

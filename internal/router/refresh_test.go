@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -58,6 +59,41 @@ func TestLargeDirectoryArrivesInPagesOverASlowLink(t *testing.T) {
 		require.NoError(t, router.Refresh(withTimeout(t, time.Minute)))
 		require.Equal(t, 3, caller.pageCount)
 		require.Equal(t, wire.Marshal(node.Directory()), wire.Marshal(router.Directory()))
+	})
+}
+
+// removedNodeCaller refuses and counts the calls to removedAddress.
+type removedNodeCaller struct {
+	pagingCaller
+	removedAddress string
+	refusedCount   int
+}
+
+func (c *removedNodeCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if address == c.removedAddress {
+		c.refusedCount++
+		return nil, errRefused
+	}
+	return c.pagingCaller.Call(ctx, address, request)
+}
+
+func TestClientStopsDialingARemovedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, _ := newTestRouter(nil)
+		caller := &removedNodeCaller{pagingCaller: pagingCaller{node: node}, removedAddress: "n4"}
+		client := New(Config{Caller: caller, Runtime: task.System{}, Seeds: []string{"n1"}})
+		countRefusedCalls := func(duration time.Duration) int {
+			caller.refusedCount = 0
+			client.RefreshPeriodically(withTimeout(t, duration))
+			synctest.Wait() // The last refresh ends.
+			return caller.refusedCount
+		}
+		require.NoError(t, client.Refresh(withTimeout(t, time.Minute)))
+		require.Equal(t, 4, client.CountNodes())
+		node.Learn(&wire.Directory{RemovedNodeIds: []uint64{4}})
+		require.Equal(t, 3, node.CountNodes())
+		countRefusedCalls(time.Hour)
+		require.Zero(knownissue.ExpectFailure(t), countRefusedCalls(time.Minute), "calls to the node, an hour after its removal")
 	})
 }
 

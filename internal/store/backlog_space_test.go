@@ -27,6 +27,19 @@ func TestBacklogsLeaveTheirPartOfTheReserve(t *testing.T) {
 	}
 }
 
+func TestBacklogsStopAtTheirFloorAcrossRestarts(t *testing.T) {
+	const reserveBytes = 1200
+	for class, expectedBytes := range map[backlogClass]int64{
+		backlogWithPuts: reserveBytes / 8, backlogBlockingCommits: reserveBytes / 8, backlogWithoutPuts: reserveBytes / 10,
+	} {
+		request := backlogAppend{class: class, byteCount: 1, requiredBytes: 1, availableBytes: reserveBytes, reserveBytes: reserveBytes}
+		for ; new(backlogSpace).admitAppend(request, 0) == backlogFits; request.availableBytes-- {
+			require.Positive(t, request.availableBytes, "class %d", class)
+		}
+		require.Equal(t, expectedBytes, request.availableBytes, "class %d", class)
+	}
+}
+
 func TestBacklogOfDeletesFitsAfterPutsHaveReachedTheirFloor(t *testing.T) {
 	const appendBytes = 1 << 20
 	for _, reserveBytes := range []int64{240 << 20, 1 << 30, 16 << 30} {
