@@ -14,3 +14,7 @@ A sparse table of deletions could still overlap a whole level, so new tables end
 **Cost.** Once the tables exceed a quarter of the free space, flushes write more and smaller files. The effect on throughput was not measured.
 
 **Limit.** A table that was written with much more free space keeps its width until it is compacted.
+
+**A rare failure of the test.** `TestCleanupNeedsNoMoreSpaceThanTheReserve` once measured a peak of 146% on a loaded machine, against its limit of 133%. It also counted replaced tables that Pebble had yet to delete,
+and its volume reports no capacity, so no compaction waited for those. In 449 further runs the peak was 106 to 116%, and with 20 ms for each deletion over 210%.
+It now waits for pending deletions before it measures: 106% in all 320 runs, and with the delay. It still fails with one partition.

@@ -24,6 +24,8 @@ func TestCleanupNeedsNoMoreSpaceThanTheReserve(t *testing.T) {
 	var peakBytes atomic.Int64
 	f.interceptFiles(func(operation errorfs.Op) error {
 		if isRecording.Load() && operation.Kind == errorfs.OpCreate {
+			// Pebble deletes replaced tables asynchronously. This volume reports no capacity, so no check of the free space waits for that.
+			f.db.TestOnlyWaitForCleaning()
 			peakBytes.Store(max(peakBytes.Load(), f.measureFileBytes()))
 		}
 		return nil
@@ -40,6 +42,7 @@ func TestCleanupNeedsNoMoreSpaceThanTheReserve(t *testing.T) {
 	})
 	f.sweepAll(testShard, keyspace.FullSpan(), hlc.Max)
 	require.NoError(t, f.Flush())
+	f.db.TestOnlyWaitForCleaning()
 	initialBytes := f.measureFileBytes()
 	isRecording.Store(true)
 	f.reclaimUntil(initialBytes * 9 / 10)
