@@ -11,3 +11,5 @@
 **Rejected.** Joining the time of a single node, or of one that has stopped since. That node's monotonic clock may have frozen. After two restarts among three nodes in a holdover, they therefore still wait.
 
 **Tests.** `TestOneRestartedNodeRejoinsAHoldoverWhileMostNodesAreDown` and `TestSlowAnswersConfirmAClockAfterTheHoldoverWhileMostNodesAreDown` fail without the fix.
+
+**Open.** `TestTwoRestartedNodesRejoinAHoldoverWhileMostNodesAreDown` is expected to fail: both nodes are unverified after 640 s. No node stamps with a wrong time meanwhile.

@@ -9,3 +9,4 @@
 **Fix.** That read precedes the turn.
 
 **Test.** `TestSnapshotListsDoNotWaitForEachOthersRoundTrips` fails without the fix. `TestSnapshotListsAreLimitedAndBlockNoOtherCaller` now delays the scan instead of that read.
+It thereby lost the case of a warm cache, which `TestListFromAWarmCacheCopiesSnapshotsOnlyWhileAdmitted` covers.

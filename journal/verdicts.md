@@ -67,7 +67,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) for up to 64 callers for each core, open beyond | `TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner`. Marked: `TestHandshakesOfALargeFleetAreLimited` |
 | | One tenant's excess handshakes keep peers and other tenants out | [Fixed](bug-tenant-handshakes-block-peers.md) | `TestLargeFleetDelaysNoPeerOrOtherTenant` |
 | | So do Go clients with a revoked token | [Fixed](bug-revoked-fleet-blocks-handshakes.md) | `TestFleetWithARevokedTokenDelaysNoOtherHost`, `TestRefusedCredentialsSlowTheRedials` |
-| | So do Go clients with an outdated CA | [Fixed](bug-outdated-ca-blocks-handshakes.md) | `TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns` |
+| | So do Go clients with an outdated CA | [Fixed](bug-outdated-ca-blocks-handshakes.md), except just after a restart | `TestOnlyConsecutiveFailedHandshakesMakeAHostShareItsTurns`. Marked: `TestFleetWithAnOutdatedCADelaysNoNewHostAfterARestart` |
 | | A timeout resets the backoff of a refused client | [Fixed](bug-timeout-resets-refused-backoff.md) | `TestRedialRateAfterHandshakeFailures` |
 | | Slow downloads above the memory budget abort each other | [Fixed](bug-slow-downloads-abort-each-other.md) | `TestSlowDownloadsAboveTheBudgetComplete` |
 | | The same if one connection's responses exceed what can be exempt | [Open](bug-slow-downloads-abort-each-other.md) | Marked: `TestSlowDownloadsThatEachNeedTheWholeBudgetComplete` |
@@ -129,6 +129,6 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | The nodes of `demo` inherit `DRIFTPROOF_NODE_*` | Fixed | Flags override the addresses, and the certificates are no longer inherited: `TestNodesInheritNoCertificatesOfAnotherCluster` |
 | | `DRIFTPROOF_NODE_INSECURE` stops `local --secure` | [Fixed](bug-local-nodes-inherit-insecure.md) | `TestNodesDoNotInheritInsecure` |
 | | A command with `--cert-dir` does not follow a replacement of the CA | [Fixed](bug-cert-directory-not-reloaded.md) | `TestCommandWithCertDirectoryFollowsCAReplacement` |
-| | `filterDirectory` drops `RemovedNodeIds`, so a tenant's client never forgets a removed node | Cause refuted, symptom open | No directory page has that field, so every Go client keeps a removed node's address for its refreshes. With a tenant's token and with a node certificate alike: 4 dials in 20 s, no failed put, and none above 14 ms. A page may be incomplete, so a client cannot drop the nodes that it omits. Addresses that drop packets were not measured |
+| | `filterDirectory` drops `RemovedNodeIds`, so a tenant's client never forgets a removed node | Cause refuted, [symptom open](bug-client-dials-a-removed-node.md) | No directory page has that field, so every Go client keeps a removed node's address for its refreshes. With a tenant's token and with a node certificate alike: 4 dials in 20 s, no failed put, and none above 14 ms. A page may be incomplete, so a client cannot drop the nodes that it omits. Addresses that drop packets were not measured. Marked: `TestClientStopsDialingARemovedNode` |
 | | After a failed future `--at`, `export-all --since` without `--at` reuses that timestamp | Refuted | Intended: a repeat resumes at the manifest's timestamp. The error names it, and an explicit `--at` replaces it: `TestExportThatFailsAtItsStartHoldsSince` |
 | | A timed-out `decommission` advises `undrain` for a retired node | [Fixed](bug-undrain-advised-for-retired-node.md) | `TestUndrainIsNotAdvisedForARetiredNode` |
