@@ -1,7 +1,7 @@
 # Verdicts on the problems known at commit `457dfda`
 
 Entries 1 to 32 are from the journal, the manual's limits and the Git history. Entries 33 to 43 are leads, which independent models had seen once or only read.
-An entry with several problems has a row for each. A model compiled the table from the journal and the code, and ran none of the tests.
+An entry with several problems has a row for each, as have related bugs that were found later. A model compiled the table from the journal and the code, and ran none of the tests.
 
 A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not examined" means that no run is recorded and that reading did not settle it.
 
@@ -13,6 +13,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A rolled-back node of two serves beside a peer that has seen its later state | [Fixed](bug-rolled-back-node-of-two-serves.md) | `TestEitherNodeOfTwoRefusesADirectoryWithoutAWitnessedSync`, `TestNodeOfTwoIsRolledBackOnlyTogetherWithItsPeer`, `TestRefusedSoleVoterExitsAndKeepsItsData` |
 | | So does a copy from after their last exchange | [Impossible](bug-rolled-back-node-of-two-serves.md) without replication | Only clients have seen the later state. Marked: `TestNodeOfTwoRefusesADirectoryWithoutASyncAfterTheLastExchange` |
 | | After an older copy has run, a node of two is refused on its newest directory | [Open](bug-older-copy-replaces-boot-memory.md) | One fix was rejected on paper. Marked: `TestNodeOfTwoOpensItsNewestDirectoryAfterAnOlderCopyHasRun` |
+| | A rebooted node of two waits for a `--join` address that is out of use | [Open](bug-pair-waits-for-a-former-address.md) | Skipping it was rejected: a third node may have the address, and alone know that the cluster has grown. Marked: `TestRebootedNodeOfTwoServesWithAFormerAddressAmongItsSeeds` |
 | 2 | An idle shard answers a read that it has refused as below the watermark | [Fixed](bug-refused-read-is-answered-later.md) | `TestRefusedReadIsNeverAnsweredLater` |
 | 3 | One simulated write was stamped an hour ahead | [Fixed](bug-brief-clock-error-reaches-timestamps.md) | `TestRequestFarAheadOfTheClusterTimeIsRefused`, `TestClockSeeds`. They cover every known cause. The seed is lost, so that run cannot be repeated |
 | | Timestamps lead by 2.2 and 5.7 s after slow links | [Fixed](cluster-time.md#the-lead-of-57-s) | `TestSlowLinkMovesNoTimestampBeyondTheBound`, `TestSuccessiveFloorsDoNotAddUpRoundTrips`. Neither uses real processes |
@@ -35,12 +36,14 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A repeat by name writes to a re-created tenant | [Open](bug-repeat-after-deletion.md) | No fix is possible: without `tenant_id`, it has the bytes of the new tenant's first write. With it, the repeat is fixed. Marked: `TestRepeatByNameDoesNotWriteToARecreatedTenant` |
 | | gRPC stores an unset value as empty | [Fixed](bug-grpc-unset-value.md) | `TestGRPC`, case `bad_input` |
 | 9 | A current read is stale if the monotonic clock freezes | [Fixed](bug-stale-read-after-frozen-clock.md) | `TestLeaderWithAFrozenClockServesNoStaleReadByDefault`. A caller can still ask for `consistency=lease` |
+| | A multi-get shows a write, and omits an earlier one of an unrelated session | [Open](bug-multi-key-linearizability.md) | Four options were rejected by reasoning. Marked: `TestMultiGetKeepsTheRealTimeOrderOfUnrelatedWrites` |
 | 10 | A deposed controller gives an outdated status and shard list | [Fixed](bug-deposed-controller-status.md) | `TestDeposedControllerGivesNoStatusOrShardList` |
 | | Under load on 252 and 600 machines, the status briefly counted shards as unavailable | Open, not reproduced | The status now [asks the nodes](bug-status-after-emptied-node.md). With 60 nodes on one machine, none of 282 statuses counted an unavailable shard during 108,548 puts and 459 elections. No larger run has followed |
 | 11 | A stale cached name fails a request to the successor | [Fixed](bug-stale-name.md) | `TestStaleNameReachesTheSuccessorWithoutTheCatalog`, `TestUnavailablePredecessorsDoNotBlockManyNames` |
 | 12 | Two wrong clocks give `overloaded` | [Fixed](bug-wrong-clocks-reported-as-overload.md) | `TestTwoWrongClocksAreNotReportedAsOverload` |
 | 13 | Shards wait with one node missing and another rebooted | [Impossible](restart-recovery.md) | If the rebooted disk is an old copy, only the missing node has an acknowledged write, and neither running node can tell. `TestDiskLossDuringARebootIsDeclaredAndRepaired` has the operator's step |
 | | Shards wait with one disk hung and another node rebooted | Open | The hung node must store the rebooted one's run before it answers. An answer from memory removes the safeguard `R5-durable-witness`, so it was not built. Marked: `TestRebootedNodeServesBesideAPeerWhoseDiskHangs` |
+| | A restart under another user counts as a reboot | [Open](bug-new-owner-counts-as-reboot.md) | A record that a later user can invalidate could be forged by any local user, so it was not built. Marked: `TestRecordSurvivesAChangeOfUser` |
 | 14 | A shard does not split while a member is down | [Fixed](bug-split-waits-for-a-member-that-is-down.md) | `TestShardSplitsWhileItsFormerLeaderIsDown`, `TestRightHalvesSplitWhileAMemberIsDown` |
 | | A hot shard does not move while a member is down | [Fixed](bug-hot-shard-waits-for-a-dead-member.md) from `--repair-delay` on | `TestHotRangeIsRelievedWhileAZoneIsDown`, `TestLiveReplicasMoveWhileAZoneIsDown` |
 | 15 | A range of new keys gains load faster than its shards spread | Open | The [attempts](placement-hot-ranges.md) precede `457dfda`. No marked test |
@@ -50,7 +53,11 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 18 | A split once waited 61 s beside an isolated node | [Open](bug-split-waits-for-a-member-that-is-down.md) | Not reproduced, so no marked test. It fits the fixed cause of entry 14. `TestShardSplitsBesideAnIsolatedLearner` refutes the earlier guess |
 | 19 | 4,000 shards restart slowly on starved cores | [Open](bug-starved-restart.md) | A longer backoff of campaigns did not help. Marked: `TestStarvedNodesWith4000ShardsServeAfterARollingRestart` |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
-| | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), also [below half of its reserve](bug-reserve-floors.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
+| | One full disk refuses puts on all of its shards, and nothing slows writers before | Open | No attempt is recorded. Marked: `TestShardAcceptsPutsBesideOneFullFollower`. A full node now [frees its space](bug-full-node-refuses-snapshots.md), by a small snapshot also [below half of its reserve](bug-reserve-floors.md), and [limits its log backlog](bug-log-backlog-exhausts-reserve.md) |
+| | Delayed puts are written whatever the follower's free space is | [Open](bug-log-backlog-exhausts-reserve.md) | Dropping all appends was rejected on paper: the deletes that free the disk would never arrive. Marked: `TestDelayedAppendsDoNotExceedTheFreeSpace` |
+| | No delete commits if a full follower needs a snapshot, and the other two nodes cannot reach each other | [Open](bug-log-backlog-exhausts-reserve.md) | It is fixed for a log backlog. No attempt for a snapshot is recorded. Marked: `TestFullFollowerTakesTheSnapshotOfALeaderThatReachesNoOtherVoter` |
+| | Deletes do not free a full follower whose missed puts exceed a fifth of its free space | [Open](bug-reserve-floors.md) | A limit of two thirds [exhausted a disk](bug-shrinking-snapshot-exhausts-disk.md), and was undone. Marked: `TestFullFollowerFreesDeletesBesidePutsThatDoNotFit` |
+| | Nor do those in the right half of a split that it has missed | [Open](bug-reserve-floors.md) | One fix was rejected on paper, and another risks lost data. Marked: `TestFullFollowerFreesTheRightHalfOfAMissedSplit` |
 | | A Raft snapshot pins all value files | [Fixed](bug-snapshot-pins-all-value-files.md) | `TestExportPinsOnlyTheValueFilesOfItsShard` |
 | 21 | One tenant holds the memory that others wait for | [Fixed](bug-tenant-holds-large-memory.md) | `TestOneTenantCannotHoldAllMemoryForLargeRequests`, `TestLargeRequestsOfOneTenantLeaveMemoryToOthers` |
 | | Large batches of Go clients never finish under contention for memory | [Fixed](bug-contended-batches.md) | `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestLargeBatchesOfManyGoClientsComplete`. A batch queues again after each four large writes |
@@ -64,6 +71,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A delayed registration retires a rejoined node | [Fixed](bug-delayed-registration.md) | `TestDelayedRegistrationDoesNotDisplaceTheRejoinedNode` |
 | 25 | A node that restarts beside outdated token logs refuses every token | [Fixed](bug-outdated-token-log-refuses-all.md) | `TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens` |
 | 26 | TLS handshakes without a token starve a node | [Fixed](bug-handshake-flood.md) | `TestHandshakeFloodIsLimitedAndAdmitsOtherCallers`, `TestHandshakesWithoutATokenLeaveHalfTheThroughput` |
+| | A flood closes valid new connections from its own address | [Open](bug-handshake-flood.md#evicted-handshakes) | Protecting the waiters for longer [kept all new connections out](bug-handshake-waiters-block-accept.md). Marked: `TestHandshakesCompleteBesideAFloodFromTheirAddress` |
 | | So do handshakes with a valid token | [Fixed](bug-handshakes-of-one-token.md) for up to 64 callers for each core, open beyond | `TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner`. Marked: `TestHandshakesOfALargeFleetAreLimited` |
 | | One tenant's excess handshakes keep peers and other tenants out | [Fixed](bug-tenant-handshakes-block-peers.md) | `TestLargeFleetDelaysNoPeerOrOtherTenant` |
 | | So do Go clients with a revoked token | [Fixed](bug-revoked-fleet-blocks-handshakes.md) | `TestFleetWithARevokedTokenDelaysNoOtherHost`, `TestRefusedCredentialsSlowTheRedials` |
@@ -76,7 +84,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Slow batches abort each other, and the slowest upload keeps the exemption | [Fixed](bug-slow-uploads-abort-each-other.md) | `TestSlowBatchesThatEachNeedTheWholeBudgetComplete`, `TestSlowestUploadYieldsItsExemption`. A batch must arrive within a minute |
 | | So do batches of over a minute that each need the whole budget | [Open](bug-slow-uploads-abort-each-other.md) | Marked: `TestBatchesOfOverAMinuteThatEachNeedTheWholeBudgetComplete` |
 | | Small gRPC responses take unbounded memory on a slow link | [Fixed](bug-unsent-grpc-responses.md) | `TestUnsentSmallResponsesLimitOnlyTheirConnection` |
-| | One tenant's slow gRPC connections get another's small calls refused | [Fixed](bug-grpc-backlog-refuses-other-tenants.md) | Open among the connections of one tenant, token or address. `TestSlowConnectionsOfOneTenantLeaveBacklogToAnother` |
+| | One tenant's slow gRPC connections get another's small calls refused | [Fixed](bug-grpc-backlog-refuses-other-tenants.md) | `TestSlowConnectionsOfOneTenantLeaveBacklogToAnother` |
+| | The same among the connections of one tenant, token or address | [Open](bug-grpc-backlog-refuses-other-tenants.md) | Exempting a new backlog was rejected: a slow connection also queues its responses in one burst. Marked: `TestSlowConnectionsLeaveBacklogToAFastOneOfTheirOwner` |
 | | A gRPC connection that reads steadily is closed as stalled | [Fixed](bug-steady-grpc-reader-closed.md) | `TestConnectionWithABacklogStaysOpenWhileItReads` |
 | | Concurrent lists exceed `--memory` | [Fixed](bug-concurrent-lists-exceed-memory.md) | `TestLargeListsNeedMemoryAndTheStatusDoesNot`, `TestSnapshotListsAreLimitedAndBlockNoOtherCaller`, `TestOneListOfAStreamExceedsTheBudget` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
@@ -86,9 +95,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Nor does the loss of all replicas of a shard, but one cut link does | [Fixed](bug-no-critical-alert-without-a-replica.md) | `TestAlertsFire`, `TestShardWithoutASurvivingReplicaIsCountedAsUnavailable` |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. With one write at a time, the engine's buffers still exceed it. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
-| | Every node keeps the revoked tokens in memory | [Fixed](bug-revoked-tokens-in-memory.md) | 9 of 332 bytes remain. `TestRevokedTokensLeaveTheLog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
 | | So do the results of a token's loop of snapshots | [Fixed](bug-snapshot-result-growth.md) | `TestTokenLoopOfSnapshotsStoresBoundedResults` |
+| | Every node keeps the revoked tokens in memory | [Fixed](bug-revoked-tokens-in-memory.md) | 9 of 332 bytes remain. `TestRevokedTokensLeaveTheLog` |
 | 30 | A token detects an earlier tenant of its name | [Fixed](bug-token-detects-predecessor.md) | `TestTokenCannotDetectAnotherTenantOfItsName` |
 | 31 | A failed write of the manifest panics | [Fixed](bug-disk-error-panics.md) | `TestAbortPrecedesPebblesPanic` |
 | 32 | Nodes together exceed a rate limit when load starts | [Open](bug-rate-limit-overshoot.md) | Smaller shares for idle nodes refused a tenant at a sixth of its limit. Leased shares were not built. Marked: `TestRateLimitHoldsWhenLoadStartsOnSeveralNodes` |
@@ -106,9 +115,14 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A clock that steps back gives a snapshot an `expires_at` in the past | [Fixed](bug-snapshot-expiry-from-unverified-clock.md) | `TestUnverifiedClockSetsNoSnapshotExpiry`, `TestUnverifiedClockDoesNotDelayTheSafePoint` |
 | | A node starts with a wrong wall clock | [Fixed](bug-contested-boot-clock-is-followed.md) | `TestStartedNodesRememberThatTheirClockWasContested`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
 | | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](bug-missed-decommission-blocks-clock.md) |
+| | After a common step while most nodes are down, restarted nodes never verify their clocks | [Fixed](bug-restart-in-a-minority-waits.md) for one node, open for several | Joining a single node's time was rejected: its monotonic clock may have frozen. `TestOneRestartedNodeRejoinsAHoldoverWhileMostNodesAreDown`. Marked: `TestTwoRestartedNodesRejoinAHoldoverWhileMostNodesAreDown` |
+| | A restarted node adopts an outlier's time | [Fixed](bug-started-node-adopts-an-outlier.md), except in a tie among three nodes | Two fixes of the tie each caused an outage of about a minute, and were undone. `TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier`. Marked: `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` |
+| | A lone node's drift makes a peer that starts wait 64 s | [Open](bug-drift-without-a-quorum-counts-as-a-step.md) | Not tried: a node that follows a drift without a quorum would accept any time. Marked: `TestNodeStartsBesideOneWhoseMonotonicClockHasDriftedAlone` |
 | 36 | A follower answers a read that an idle leader refuses | Refuted | By reading: a follower needs the catalog's confirmation from the last 2 s, and a leader refuses by a safe point that is 3 s old. `TestIsolatedFollowerAnswersNoReadBelowTheWatermark` |
+| | Without a leader, a follower of an idle shard answers no read at a snapshot after its last write | Open | A follower answers only up to an entry that it has applied. No attempt is recorded. Marked: `TestFollowerOfAnIdleShardAnswersAtASnapshot` |
 | 37 | A reboot just after a repair adds its learner stops the shard | [Fixed](bug-reboot-during-repair-waits.md) | The script `internal/consensus/testdata/checkpoint_before_learner` |
 | 38 | A node lost 900 leaderships at once while another caught up with 4,000 shards | [Fixed](bug-leaderships-lost-in-catch-up.md) | `TestNodeWith4000ShardsKeepsItsLeadershipsDuringACatchUp`, `TestNodeGetsNoLeadershipWhileItCatchesUp`. In one of ten earlier runs another node lost them, which was not traced |
+| | That catch-up takes over two minutes | [Open](bug-leaderships-lost-in-catch-up.md) | A cheaper installation of each Raft snapshot did not suffice. Marked: `TestNodeWith4000ShardsCatchesUpWithinTwoMinutes` |
 | 39 | A multi-get above the rate limit never succeeds | [Fixed](bug-multi-get-above-rate-limit.md) | `TestMultiGetAboveTheRateLimitContinuesWhileItProgresses` |
 | | A gRPC request above 64 MiB gets no code | [Fixed](bug-transient-failure-codes.md) | `TestOversizedGRPCRequestIsTooLarge` |
 | 40 | `Idempotency-Key` is ignored when a tenant or a snapshot is created | [Fixed](bug-ignored-input.md) | `TestIdempotencyKeyIsRefusedWhereItHasNoEffect` |
@@ -123,6 +137,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | So do the plan of a rebuild, and a node's status answer | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestPlanOfShardsWithLongBoundsFitsAMessage`, `TestAnswerWithLongBoundsFitsAMessageAndCountsItsVoters` |
 | | `declare-lost` and `rebuild` take a node with long bounds on a slow link for silent | [Fixed](bug-large-directory.md#plans-status-answers-and-slow-links) | `TestNodeWithLongBoundsIsNotSilentOnASlowLink` |
 | | A balancing learner on a slow node stays for 10 minutes | [Open](bug-balancing-copy-restarts.md) | Its removal was undone. Marked: `TestBalancingLearnerThatCannotBePromotedIsRemoved` |
+| | So does a learner whose clock disagrees only with a voter's | [Open](bug-move-between-disagreeing-clocks.md) | No fix was tried. Marked: `TestLearnerWhoseClockDisagreesWithAVotersIsRemoved` |
 | | A slow node's degradation flaps | [Fixed](bug-decommission-waits-for-a-slow-learner.md) | `TestHoldContinuesWhenFastPeersLeave` |
 | | A snapshot's renewal times out behind full pages that follow small ones | [Fixed](bug-bulk-commands-on-slow-links.md#renewals) | `TestRenewalPassesFullPagesThatFollowEmptyOnes` |
 | | A backup from several nodes fails on a slow link with a buffer | [Fixed](bug-buffered-link-fails-backup.md) for delays below 2 s, open beyond | `TestPagesCompleteAfterAGapFailsTheirFirstAttempts`. Marked: `TestPagesCompleteWithGapsOfSeveralSeconds` |
