@@ -119,7 +119,7 @@ func (l *Leader) HasAppliedCommitIndex() bool {
 	return l.member.commitIndex <= l.member.state.AppliedIndex
 }
 
-// Tick runs the leader's timers, and may end the leadership. It returns false while the leader should hand over or step down.
+// Tick runs the leader's timers, and may end the leadership. It returns false while the leader hands over, steps down or drains.
 func (l *Leader) Tick() bool {
 	conditions, now := l.member.host.Conditions(), l.member.now()
 	if l.hasQuorum() {
@@ -140,7 +140,8 @@ func (l *Leader) Tick() bool {
 	case l.quorumLostAt != 0 && now-l.quorumLostAt > quorumTimeout+3*conditions.Peers.RoundTrip:
 		l.handOverOrStepDown("it has no majority of live voters whose clocks agree with its own")
 	case conditions.IsDiskStalled:
-		l.HandOverIfPossible("its disk is stalled")
+		// Without a successor the followers still commit, so merges, repairs and cleanup must continue.
+		return !l.HandOverIfPossible("its disk is stalled")
 	case conditions.IsDraining:
 		l.HandOverIfPossible("its node is stopping")
 	case conditions.IsDegraded && l.tryHandoff(l.chooseSuccessor(false), "its node is slower than its peers"):
