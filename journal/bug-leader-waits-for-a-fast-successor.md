@@ -6,8 +6,11 @@
 their watermarks stopped, and one that a merge had frozen served nothing until the node was killed.
 
 **Cause.** A peer with a slow disk was never a successor. A leader with a stalled disk also skipped its timers while it waited for one.
+The controller repeated the refused transfer, and planned nothing else for that shard.
 
 **Fix.** That leader runs its timers if it cannot hand over, because its followers still commit. A leader that is being replaced accepts, as a last choice,
-a slow voter that has synced all applied entries. A stall of all disks still moves no other leadership.
+a slow voter that has synced all applied entries. The repeats of a transfer yield to repairs. A stall of all disks still moves no other leadership.
 
-**Test.** `TestMergeEndsWhenItsLeaderHangsBesideSlowDisks` and `TestLeaderIsReplacedBesideSlowDisks` fail without the fix.
+**Test.** `TestMergeEndsWhenItsLeaderHangsBesideSlowDisks`, `TestLeaderIsReplacedBesideSlowDisks` and `TestLeaderIsDecommissionedBesideSlowDisks` fail without the fix.
+
+**Limit.** `cluster drain` still waits for a successor whose disk is not slow.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // setSyncDelays applies delay to the disks of all nodes.
@@ -49,4 +51,21 @@ func TestLeaderIsReplacedBesideSlowDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaderIsDecommissionedBesideSlowDisks(t *testing.T) {
+	runScenario(t, Config{NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		setSyncDelays(c, 350*time.Millisecond)
+		f.leader.isDecommissioned = true
+		_, err := f.client.session.SetNodeMode(t.Context(), f.leader.id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
+		require.NoError(c, err)
+		require.True(c, isTrueWithin(c, time.Minute, func() bool {
+			f.client.Write(f.tenant, "right", Write{}) // An idle disk does not count as slow.
+			return f.findDescriptor(f.acknowledging, "right").FindByNode(f.leader.id) == nil
+		}), "the replacement waits for a transfer of the leadership")
+		c.WaitUntil("the decommissioned node exits", func() bool { return !f.leader.IsOpen() })
+		setSyncDelays(c, 0)
+		f.leader.WipeDisk()
+	})
 }
