@@ -37,7 +37,7 @@ var (
 	// ErrLimitExceeded means that the call would exceed a limit on the number of snapshots or tokens, or puts a key
 	// in a group above [MaxGroupBytes]. A retry fails until some are removed.
 	ErrLimitExceeded = newSentinel(wire.Code_CODE_LIMIT_EXCEEDED, "count limit exceeded")
-	// ErrOverloaded means that the node shed the request. The client does not retry it: back off first.
+	// ErrOverloaded means that the node shed the request. Back off before you repeat the call.
 	ErrOverloaded = newSentinel(wire.Code_CODE_OVERLOADED, "node is overloaded")
 	// ErrDiskFull means that the disk of one of the shard's replicas has no room for puts.
 	ErrDiskFull = newSentinel(wire.Code_CODE_DISK_FULL, "disk is full")

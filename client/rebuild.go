@@ -38,7 +38,7 @@ func (c *Client) PlanRebuild(ctx context.Context, lostNodeIDs ...uint64) (Rebuil
 // RebuildShards declares nodes lost, and replaces each shard that has no majority without them. It can lose acknowledged writes.
 // It needs the admin role, and a deadline of about a minute. It fails with ErrConditionFailed if one of the nodes answers,
 // if another node does not, or if the catalog has no majority without them. After any other error, a repeat completes the work.
-// If an earlier attempt got no response, such a refusal is ErrOutcomeUnknown.
+// If an earlier attempt got no response, or failed after it had declared the nodes lost, such a refusal is ErrOutcomeUnknown.
 func (c *Client) RebuildShards(ctx context.Context, lostNodeIDs ...uint64) (Rebuild, error) {
 	return c.requestRebuild(ctx, &wire.RebuildRequest{LostNodeIds: lostNodeIDs, AcceptDataLoss: true})
 }

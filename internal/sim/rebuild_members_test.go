@@ -233,6 +233,21 @@ func TestRefusedRepeatOfARebuildHasAnUnknownOutcome(t *testing.T) {
 	})
 }
 
+func TestRebuildThatFailsAfterItsDeclarationHasAnUnknownOutcome(t *testing.T) {
+	runScenario(t, rebuildConfig, func(c *Cluster) {
+		f := newSettledFixture(c)
+		f.lagging.Kill()
+		c.Sleep(3 * time.Second)
+		spare := f.findSpare(f.lagging)
+		c.Go(func() {
+			c.WaitUntil("the node is declared lost", func() bool { return spare.instance.core.Member().IsLost(f.lagging.id) })
+			spare.Kill()
+		})
+		_, err := f.client.Rebuild(true, f.lagging)
+		require.Equal(c, wire.Code_CODE_OUTCOME_UNKNOWN, wire.CodeOf(err), "%v", err)
+	})
+}
+
 func TestSecondRebuildCommandReportsTheShardsOfTheFirst(t *testing.T) {
 	runScenario(t, rebuildConfig, func(c *Cluster) {
 		f := newSettledFixture(c)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -67,14 +68,26 @@ func (c *incarnation) handleRebuild(encoded *wire.Request) (*wire.RebuildResult,
 	}); err != nil {
 		return nil, err
 	}
+	result, err := n.declareAndRebuild(ctx, d, attempt)
+	if err == nil {
+		return rebuild.SummarizePlan(result), nil
+	}
+	// The declaration stands, so the refusal of a repeat must not pass for the outcome of the command.
+	failure := wire.ErrorResponse(err)
+	if failure.Code != wire.Code_CODE_CONDITION_FAILED {
+		failure.Code = wire.Code_CODE_OUTCOME_UNKNOWN
+	}
+	return nil, wire.Errorf(failure.Code, "the named nodes are now declared lost, but the rebuild has not completed: %s", failure.Message)
+}
+
+func (n *Node) declareAndRebuild(ctx context.Context, d *declaration, attempt *rebuild.Rebuild) (*wire.RebuildResult, error) {
 	if unconfirmed := d.announceLost(ctx, attempt.LostIDs, "an operator's rebuild"); len(unconfirmed) > 0 {
 		return nil, wire.Errorf(wire.Code_CODE_UNAVAILABLE, "node %d has not confirmed that it refuses the lost nodes", unconfirmed[0].Id)
 	}
 	if err := n.config.Runtime.Sleep(ctx, lease.ComputeMaxCeilingLead(n.config.MaxClockSkew)); err != nil {
 		return nil, n.describeUnavailable()
 	}
-	result, err := attempt.Execute(ctx)
-	return rebuild.SummarizePlan(result), err
+	return attempt.Execute(ctx)
 }
 
 // newRebuild requires that exactly the lost nodes are silent. Any other one could hold a newer replica, or complete a majority.
