@@ -84,6 +84,7 @@ func (r *Replica) tickLeader() {
 		r.decideMerge()
 		r.measureGroups()
 		l.reshaper.handOverIfNeighbourIsMissing()
+		r.handOverIfOutcomeIsLate()
 	default:
 		r.proposeFloor()
 	}
@@ -95,6 +96,12 @@ func (r *Replica) tickLeader() {
 // expireCalls answers calls whose deadline has passed, naming what they waited for.
 func (r *Replica) expireCalls() {
 	l, now := r.leader, r.now()
+	if r.isAbsorptionLate() { // The callers then ask the other nodes.
+		l.removeWaitingCalls(func(call *Call) bool {
+			call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE, "shard %d waits for its left neighbour to complete a merge", r.state.Shard.ShardId))
+			return true
+		})
+	}
 	if !r.state.Shard.HasQuorum(r.Member.IsAlive) { // The others may have elected a leader that the callers can reach.
 		now = math.MaxInt64
 	}

@@ -142,6 +142,34 @@ func (r *Replica) decideMerge() {
 	}
 }
 
+// mergeWait is when a leadership first waited for the other shard of the merge at generation.
+type mergeWait struct {
+	generation uint64
+	startedAt  time.Duration
+}
+
+// measureMergeWait returns the time since this leadership first called it for the present merge.
+func (r *Replica) measureMergeWait() time.Duration {
+	wait := &r.leader.reshaper.mergeWait
+	if wait.startedAt == 0 || wait.generation != r.state.Shard.Generation {
+		*wait = mergeWait{generation: r.state.Shard.Generation, startedAt: r.now()}
+	}
+	return r.now() - wait.startedAt
+}
+
+// handOverIfOutcomeIsLate runs on a leader. If its shard is locked, its node may be cut off from the right shard's leader, and miss the seal.
+func (r *Replica) handOverIfOutcomeIsLate() {
+	isLocked := r.state.Merge != nil && !r.state.Merge.IsFrozen()
+	if isLocked && r.mayProposeReshape() && r.measureMergeWait() >= r.getFreezeTimeout()+minFreezeTimeout {
+		r.leader.HandOverIfPossible("its node has not learned the outcome of a merge")
+	}
+}
+
+// isAbsorptionLate runs on a leader. If its shard is sealed, the other nodes may have merged it without this one.
+func (r *Replica) isAbsorptionLate() bool {
+	return r.state.Merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED && r.measureMergeWait() >= minFreezeTimeout
+}
+
 func (r *Replica) getFreezeTimeout() time.Duration {
 	switch {
 	case slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool { return !r.Member.IsAlive(member) }):

@@ -16,6 +16,7 @@ type reshaper struct {
 	member        *consensus.Member
 	leader        *leadership
 	quorumHistory quorumHistory
+	mergeWait     mergeWait
 }
 
 // findChangeProblem says why the descriptor cannot be changed from generation now, or returns "".

@@ -1,0 +1,15 @@
+# One cut link during a merge stopped the right shard
+
+**Found by** an independent model that tested merges under partitions. It also shows on `457dfda`.
+
+**Symptom.** The link between the two leaders failed just as the right shard sealed. Its keys were unavailable until the link returned, although all nodes ran.
+
+**Cause.** The left leader learns the outcome from its own node's replica of the right shard, which no longer heard its leader. Both leaders kept a majority through the third node.
+The test showed a second cause: if the seal did arrive, the right leader missed the end of the merge, and held each request until its deadline.
+
+**Fix.** A left leader hands over after 4 s without an outcome, or after 12 s if it hears all members. The third node knows the seal.
+A right leader refuses requests from 2 s after the seal, so that their clients ask the other nodes.
+
+**Test.** `TestMergeCompletesWhenItsLeadersAreCutFromEachOther` fails without the fix.
+
+**Cost.** While the right shard cannot decide, the left one changes its leader at that interval.
