@@ -25,6 +25,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A rebuild replaces a shard whose second live member awaits a snapshot | [Fixed](bug-rebuild-omits-catching-up-member.md) | `TestRebuildCountsAMemberThatAwaitsTheSnapshotOfASplit`, `TestPlanCountsOnlyAMemberThatCanReceiveASnapshot` |
 | | A rebuild replaces shards, but reports none, or a refusal. It never finishes on a slow link | [Fixed](bug-unreported-rebuild.md) | `TestRebuildReportsTheShardsOfAnAttemptWhoseResponseIsLost`, `TestRefusedRepeatOfARebuildHasAnUnknownOutcome`, `TestStepWaitsForASlowNode` |
 | | It omits the shards of an earlier command, or of an earlier attempt if the nodes with that record restart | [Fixed](bug-unreported-rebuild.md#a-second-command-and-restarts) | After the restarts it names only their IDs. `TestSecondRebuildCommandReportsTheShardsOfTheFirst`, `TestRebuildReportsTheShardsOfAnAttemptBeforeARestart` |
+| | It declares its nodes lost, and then reports a plain refusal | [Fixed](bug-refused-rebuild-has-declared.md) | `TestRebuildThatFailsAfterItsDeclarationHasAnUnknownOutcome` |
 | | After a rebuild, refused writes appear and acknowledged ones have other timestamps | Impossible | Only the lost majority knew which of the survivor's last entries had committed. Dropping them all would lose acknowledged writes that it has. The plan states the time from which this applies |
 | | Nodes that are only cut off keep serving after a rebuild | Impossible | No message reaches them, and a majority must serve while the catalog is down. If any node hears them, the rebuild [is refused](bug-live-node-declared-lost.md): `TestNodeThatSendsHeartbeatsIsNotDeclaredLost` |
 | 6 | `export --since` is silently wrong after a restore or a rollback | [Fixed](bug-export-since-after-rollback.md) | `TestExportSinceDetectsARollback`, `TestResumedExportOfAllTenantsDetectsARollback` |
@@ -50,6 +51,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A degraded node hands its leaderships to saturated peers | Refuted | `457dfda` keeps them while the peers refuse requests, unless the node adds over half a second: `TestSlowNodeKeepsItsLeadershipsBesideAPeerThatRefusesRequests` |
 | 16 | A shard has no leader after a lost release | [Fixed](bug-lost-release-of-a-destroyed-leader.md) | The script `internal/consensus/testdata/lost_release` |
 | 17 | Merges abort without end on slow disks | [Fixed](bug-merges-abort-with-slow-flushes.md) | `TestMergeCompletesWhenEveryFlushIsSlow` |
+| | A cut link between the two leaders of a merge stops its right shard | [Fixed](bug-cut-link-blocks-a-merge.md) | `TestMergeCompletesWhenItsLeadersAreCutFromEachOther` |
+| | Beside slow disks a leader is never replaced, and a hung one ends no merge | [Fixed](bug-leader-waits-for-a-fast-successor.md) | `TestLeaderIsReplacedBesideSlowDisks`, `TestLeaderIsDecommissionedBesideSlowDisks`, `TestMergeEndsWhenItsLeaderHangsBesideSlowDisks` |
 | 18 | A split once waited 61 s beside an isolated node | [Open](bug-split-waits-for-a-member-that-is-down.md) | Not reproduced, so no marked test. It fits the fixed cause of entry 14. `TestShardSplitsBesideAnIsolatedLearner` refutes the earlier guess |
 | 19 | 4,000 shards restart slowly on starved cores | [Open](bug-starved-restart.md) | A longer backoff of campaigns did not help. Marked: `TestStarvedNodesWith4000ShardsServeAfterARollingRestart` |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |
@@ -116,6 +119,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A node starts with a wrong wall clock | [Fixed](bug-contested-boot-clock-is-followed.md) | `TestStartedNodesRememberThatTheirClockWasContested`, `TestClockSeeds`. Entry 4 has the case that no node can detect |
 | | A restarted node never verifies its clock while half of the nodes are down | Refuted | If they are one zone of three: `TestRestartServesWhileTheZoneWithHalfOfTheNodesIsDown`. Without a quorum it [waits by design](../docs/guarantees.md#distance-from-real-time). Counting a retired node [is fixed](bug-missed-decommission-blocks-clock.md) |
 | | After a common step while most nodes are down, restarted nodes never verify their clocks | [Fixed](bug-restart-in-a-minority-waits.md) for one node, open for several | Joining a single node's time was rejected: its monotonic clock may have frozen. `TestOneRestartedNodeRejoinsAHoldoverWhileMostNodesAreDown`. Marked: `TestTwoRestartedNodesRejoinAHoldoverWhileMostNodesAreDown` |
+| | A pause of the process closes its client streams | [Fixed](bug-pause-closes-client-streams.md) | `TestResumedCycleDoesNotEndAClientStream` |
 | | A restarted node adopts an outlier's time | [Fixed](bug-started-node-adopts-an-outlier.md), except in a tie among three nodes | Two fixes of the tie each caused an outage of about a minute, and were undone. `TestStartedNodeDoesNotAdoptTheTimeOfAnOutlier`. Marked: `TestStartedNodeOfThreeDoesNotAdoptTheTimeOfAnOutlier` |
 | | A lone node's drift makes a peer that starts wait 64 s | [Open](bug-drift-without-a-quorum-counts-as-a-step.md) | Not tried: a node that follows a drift without a quorum would accept any time. Marked: `TestNodeStartsBesideOneWhoseMonotonicClockHasDriftedAlone` |
 | 36 | A follower answers a read that an idle leader refuses | Refuted | By reading: a follower needs the catalog's confirmation from the last 2 s, and a leader refuses by a safe point that is 3 s old. `TestIsolatedFollowerAnswersNoReadBelowTheWatermark` |
