@@ -25,8 +25,8 @@ const linkAddress = "node:1"
 type simulatedLink struct {
 	// roundTrip delays the dial and each write.
 	roundTrip time.Duration
-	// uplinkBytesPerSecond is 0 for no limit.
-	uplinkBytesPerSecond int
+	// uplinkBytesPerSecond and downlinkBytesPerSecond apply to each connection, and are 0 for no limit.
+	uplinkBytesPerSecond, downlinkBytesPerSecond int
 	// isCut discards what the client writes.
 	isCut atomic.Bool
 }
@@ -42,6 +42,14 @@ type linkConnection struct {
 func (c linkConnection) Close() error {
 	c.cancel()
 	return c.Conn.Close()
+}
+
+func (c linkConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if rate := c.link.downlinkBytesPerSecond; rate > 0 && err == nil {
+		err = task.System{}.Sleep(c.ctx, time.Duration(byteCount)*time.Second/time.Duration(rate))
+	}
+	return byteCount, err
 }
 
 func (c linkConnection) Write(data []byte) (int, error) {

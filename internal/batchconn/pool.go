@@ -39,7 +39,7 @@ type SubmitFunction = func(requests []*wire.Request, respond func(*wire.Response
 type connectionKey struct {
 	address string
 	isLarge bool
-	// isSeparate is set by WithSeparateConnection.
+	// isSeparate is the result of needsSeparateConnection.
 	isSeparate bool
 }
 
@@ -82,7 +82,7 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		return wire.Refusef(wire.Code_CODE_TOO_LARGE,
 			"the request has %d bytes and %d steps; the limits are %d and %d", size, len(request.Steps), maxSentBytes, maxSentSteps), nil
 	}
-	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2, isSeparate: ctx.Value(separateConnectionKey{}) != nil}
+	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2, isSeparate: p.needsSeparateConnection(ctx, request)}
 	target := (*p.connections.Load())[key]
 	if target == nil {
 		if target = p.addConnection(key); target == nil {
@@ -94,6 +94,13 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		return convertCallError(err)
 	}
 	return response, nil
+}
+
+// needsSeparateConnection is true under WithSeparateConnection, and for a node's own calls, which must not wait behind the tenants' data
+// that the node forwards. A ping stays on the tenants' connection, because it probes that connection after a failed relay.
+func (p *Pool) needsSeparateConnection(ctx context.Context, request *wire.Request) bool {
+	isNodeCall := p.config.Local != nil && !request.IsRateLimited() && request.Operation != wire.Operation_OPERATION_PING
+	return isNodeCall || ctx.Value(separateConnectionKey{}) != nil
 }
 
 func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {

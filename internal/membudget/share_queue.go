@@ -33,6 +33,12 @@ func (q *shareQueue) tryAcquire(byteCount int64) bool {
 	return true
 }
 
+func (q *shareQueue) hasWaiters() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.waiters) > 0
+}
+
 // acquireBytes returns false if ctx is done first.
 func (q *shareQueue) acquireBytes(ctx context.Context, byteCount int64, arrivedAt time.Time) bool {
 	added := &shareWaiter{byteCount: byteCount, arrivedAt: arrivedAt, admitted: make(chan struct{})}

@@ -12,6 +12,9 @@ import (
 // A write to an unavailable shard holds its memory until its timeout.
 const maxReservedBytes = 2 * requestWeight * keyspace.MaxValueBytes
 
+// Requests that wait for their tenant's share leave the small bytes divided by smallReserveDivisor to other requests.
+const smallReserveDivisor = 8
+
 // tenantShare queues a tenant's large requests before they queue for the budget, where they would delay those of other tenants.
 type tenantShare struct {
 	bytes *shareQueue
@@ -47,6 +50,18 @@ func (g Grant) Release() {
 	if g.release != nil {
 		g.release()
 	}
+}
+
+// IsTenantQueueFull reports whether a large request of tenant that holds small bytes must be refused instead of calling AdmitRequest:
+// it would wait behind others of its tenant, and only the reserve of the small bytes is free.
+func (b *Budget) IsTenantQueueFull(tenant any) bool {
+	if b.smallBytes.Load() <= b.capacity-b.capacity/smallReserveDivisor {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	share := b.shares[tenant]
+	return share != nil && share.bytes.hasWaiters()
 }
 
 // AdmitRequest is Acquire and AwaitHeap for a large request of byteCount bytes. tenant is a comparable name or ID.

@@ -103,3 +103,32 @@ func TestHeaderLinesAreLimitedForEachRequest(t *testing.T) {
 	}
 	require.False(t, isAccepted(2000))
 }
+
+func TestWaitingLargePutsOfOneTenantLeaveSmallBytesToOthers(t *testing.T) {
+	const capacity = membudget.MinCapacity
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := newLargeValueConfig()
+	config.Budget = membudget.New(capacity)
+	api := pb.NewDriftproofClient(serveGRPC(t, config))
+	putValue := func(tenant string, byteCount int) error {
+		_, err := api.Put(ctx, &pb.PutRequest{Tenant: tenant, Key: []byte("k"), Value: make([]byte, byteCount)})
+		return err
+	}
+	grant, err := config.Budget.AdmitRequest(ctx, "a", capacity/5, time.Minute) // It takes the tenant's whole share.
+	require.NoError(t, err)
+	require.True(t, config.Budget.TryAcquireSmall(capacity*7/8))
+	firstResult := make(chan error, 1)
+	go func() { firstResult <- putValue("a", 100_000) }()
+	require.Eventually(t, func() bool { return config.Budget.IsTenantQueueFull("a") }, time.Minute, time.Millisecond)
+
+	require.Equal(t, codes.ResourceExhausted, status.Code(putValue("a", 100_000)))
+	require.Zero(t, config.Budget.GetWaitCount(), "the second put must be refused without a wait")
+	require.NoError(t, putValue("t", 100))
+	require.NoError(t, putValue("t", 100_000))
+
+	config.Budget.ReleaseSmall(capacity / 8)
+	require.False(t, config.Budget.IsTenantQueueFull("a"))
+	grant.Release()
+	require.NoError(t, <-firstResult)
+}

@@ -171,6 +171,9 @@ func receiveMessage(ctx context.Context, memory *reservation, reader messageRead
 		return nil, err
 	}
 	memory.tenant = findTenantName(prefix)
+	if memory.budget.IsTenantQueueFull(memory.tenant) { // A waiting call keeps the small bytes of its flow-control window.
+		return nil, memory.budget.DescribeShortage(length)
+	}
 	aborted := make(chan struct{})
 	return memory.receiveLargeRequest(ctx, length, membudget.LimitWait(getCallTimeout(ctx)), func() { close(aborted) }, func() ([]byte, error) {
 		return readUntilAborted(reader, prefix, int(length), aborted)
