@@ -134,6 +134,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | 42 | An `admin` token can put to a tenant ID that a later tenant gets | [Fixed](bug-unissued-tenant-id.md) | `TestAdminCannotWriteToAnUnissuedTenantID` |
 | | It can put to an issued ID with another key group rule, which no tenant gets | [Fixed](bug-unissued-tenant-id.md) | Except during a cluster's restore, and for an ID that a node learns without the catalog's leader. `TestAdminCannotWriteToATenantIDWithAnotherGroupRule` |
 | | An `admin` token can shrink a shard below three voters | [Fixed](bug-admin-shard-operations.md) | `TestEveryEndpointWithEveryCredential`, `TestWireProtocolIsClassified` |
+| | One tenant's forwarded gets make healthy nodes refuse all tokens | [Fixed](bug-forwarded-gets-delay-node-calls.md), but other tenants' forwarded requests still wait | `TestNodeCallsDoNotWaitBehindForwardedGets`. Marked: `TestForwardedPutDoesNotWaitBehindLargeGetsOfAnotherTenant` |
+| | One tenant's forwarded large writes block another's | [Open](bug-forwarded-batch-blocks-other-tenants.md) | Marked: `TestForwardedLargePutDoesNotWaitForTheShareOfAnotherTenant` |
+| | One tenant's waiting gRPC puts use up the small share | [Fixed](bug-waiting-puts-use-up-the-small-share.md) | `TestWaitingLargePutsOfOneTenantLeaveSmallBytesToOthers` |
 | | A relayed frame of 64 MiB closes the stream between two nodes | [Fixed](bug-oversized-relay.md) | `TestOversizedRequestClosesNoStream` |
 | 43 | SIGTERM with a stalled disk takes 30 s and exits with 1 | Refuted | Intended: `closeTimeout` ends the wait for the storage, and the status reports that it did not close. The manual now says so |
 | | `cluster shards` names a dead node as a leader | [Fixed](bug-dead-leader-in-shard-list.md) | `TestListOfShardsNamesNoDeadLeader` |
