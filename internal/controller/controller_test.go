@@ -90,6 +90,8 @@ func (n *testNode) SampleKeys(keyspace.ShardID) []keyspace.Key { return nil }
 
 func (n *testNode) EstimateSize(keyspace.Span) (uint64, error) { return 0, nil }
 
+func (n *testNode) MeasureSize(keyspace.Span, int) (uint64, bool, error) { return 0, false, nil }
+
 func (n *testNode) FindSplitKey(keyspace.Span) (keyspace.Key, error) { return nil, nil }
 
 func (n *testNode) ClockStatus() (time.Duration, bool) {

@@ -27,6 +27,10 @@ const (
 	activeEstimateRate = 32
 	idleEstimateRate   = 4
 	maxRoundEstimates  = 128
+	// maxMeasuredEntries bounds the check of an estimate. An estimate's error is a few hundred entries, which matters little beyond that.
+	maxMeasuredEntries = 4096
+	// An estimate that is too high by at most estimateToleranceBytes may split a shard.
+	estimateToleranceBytes = 256 << 10
 	// steadySplitKeyDelay is how long a key must divide the requests of a shard that has no busy node. A moving load does not reach it.
 	steadySplitKeyDelay = 20 * time.Second
 )
@@ -34,6 +38,7 @@ const (
 // Engine is the part of mvcc.Engine that an Agent uses.
 type Engine interface {
 	EstimateSize(keyspace.Span) (uint64, error)
+	MeasureSize(span keyspace.Span, maxStepCount int) (sizeBytes uint64, isComplete bool, err error)
 	FindSplitKey(keyspace.Span) (keyspace.Key, error)
 }
 
@@ -195,9 +200,18 @@ func (m *meter) updateSize(shard *shardMeter, span keyspace.Span, splitBytes uin
 	shard.current.sizeBytes, shard.current.hasSize, shard.sizedAt, shard.hasRequestsSinceEstimate = sizeBytes, true, now, false
 	if splitBytes == 0 || sizeBytes <= splitBytes {
 		shard.current.sizeSplitKey = nil
-	} else if shard.current.sizeSplitKey == nil { // The search reads all of the span's keys.
-		shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span)
+	} else if shard.current.sizeSplitKey == nil && !m.isOverestimated(span, sizeBytes, splitBytes) {
+		shard.current.sizeSplitKey, _ = m.config.Engine.FindSplitKey(span) // The search reads all of the span's keys.
 	}
+}
+
+// isOverestimated reports whether span is known to fit splitBytes although estimatedBytes does not. An estimate counts
+// whole blocks, each of which can refer to about 100 large values, so the halves of a split would exceed splitBytes again.
+//
+// The measured size is not reported: it could cause a merge whose result has too many entries to measure, and splits again.
+func (m *meter) isOverestimated(span keyspace.Span, estimatedBytes, splitBytes uint64) bool {
+	sizeBytes, isComplete, _ := m.config.Engine.MeasureSize(span, maxMeasuredEntries)
+	return isComplete && sizeBytes <= splitBytes && sizeBytes+estimateToleranceBytes < estimatedBytes
 }
 
 // updateReport replaces s.load if the measurement has really changed, and reports whether it did.

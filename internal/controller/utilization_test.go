@@ -131,6 +131,8 @@ func (e *scriptedEngine) EstimateSize(keyspace.Span) (size uint64, err error) {
 	return size, nil
 }
 
+func (*scriptedEngine) MeasureSize(keyspace.Span, int) (uint64, bool, error) { return 0, false, nil }
+
 func (*scriptedEngine) FindSplitKey(keyspace.Span) (keyspace.Key, error) {
 	return keyspace.MakeKey(1, nil), nil
 }

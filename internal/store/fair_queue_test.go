@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/shard"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -109,6 +110,28 @@ func TestFairQueueServesUnequalBacklogsEqually(t *testing.T) {
 		f.started[index].Finish(&wire.Response{})
 	}
 	require.Equal(t, map[uint64]int{1: 10 * minWindowCallCount, 2: 10 * minWindowCallCount}, counts)
+}
+
+func TestTwoFloodsAloneGetEqualThroughput(t *testing.T) {
+	const largeCallCount, smallCallCount, intervalCount = 800, 200, 20
+	f := &fairQueueFixture{}
+	f.enqueuePuts(floodingPut, largeCallCount, time.Minute)
+	f.enqueuePuts(otherPut, smallCallCount, time.Minute)
+	counts := map[uint64]int{}
+	for range intervalCount {
+		clear(counts)
+		// The node completes the started calls in order, and each caller sends its next put at once.
+		for range largeCallCount + smallCallCount {
+			call := f.started[0]
+			f.started = f.started[1:]
+			counts[call.Request.TenantId]++
+			f.recordSuccess(call.Request, &wire.Response{}, false, time.Millisecond)
+			call.Finish(&wire.Response{})
+			f.enqueuePuts(call.Request, 1, time.Minute)
+		}
+		f.startCalls(f.adjustWindow(largeCallCount*measureRequest(floodingPut), 0))
+	}
+	require.InEpsilon(knownissue.ExpectFailure(t), counts[floodingPut.TenantId], counts[otherPut.TenantId], 0.5)
 }
 
 func TestFairQueueHoldsTheExcessUntilItsCauseEnds(t *testing.T) {
