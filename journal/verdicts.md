@@ -154,3 +154,6 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | `filterDirectory` drops `RemovedNodeIds`, so a tenant's client never forgets a removed node | Cause refuted, [symptom open](bug-client-dials-a-removed-node.md) | No directory page has that field, so every Go client keeps a removed node's address for its refreshes. With a tenant's token and with a node certificate alike: 4 dials in 20 s, no failed put, and none above 14 ms. A page may be incomplete, so a client cannot drop the nodes that it omits. Addresses that drop packets were not measured. Marked: `TestClientStopsDialingARemovedNode` |
 | | After a failed future `--at`, `export-all --since` without `--at` reuses that timestamp | Refuted | Intended: a repeat resumes at the manifest's timestamp. The error names it, and an explicit `--at` replaces it: `TestExportThatFailsAtItsStartHoldsSince` |
 | | A timed-out `decommission` advises `undrain` for a retired node | [Fixed](bug-undrain-advised-for-retired-node.md) | `TestUndrainIsNotAdvisedForARetiredNode` |
+| | Large values make a shard split down to one key each | [Fixed](bug-large-values-split-shards.md) | `TestShardSplitsOnlyIfItsEntriesExceedTheSplitSize` |
+| | Small shards beside large values do not merge | [Open](bug-large-values-split-shards.md) | One fix was rejected on paper. Marked: `TestSmallShardBesideLargeValuesIsSmallEnoughToMerge` |
+| | Two floods do not get equal throughput | [Open](bug-unequal-floods.md) | No fix was tried. Marked: `TestTwoFloodsAloneGetEqualThroughput` |
