@@ -157,7 +157,7 @@ func (c *Controller) CountUnavailableShards() (count uint64, isActive bool) {
 	if current == nil {
 		return 0, false
 	}
-	return current.cluster.getStatus(c.config.Runtime.Now()).UnavailableShardCount, true
+	return current.cluster.countUnavailableShards(c.config.Runtime.Now()), true
 }
 
 // Handle executes an OPERATION_CONTROL request. It may block until ctx is done.

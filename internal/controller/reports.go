@@ -20,6 +20,8 @@ const (
 	// At 1,000 a second, a catalog leader with one core missed its heartbeats: see journal/fleet.md.
 	reportSpacing     = 4 * time.Millisecond
 	maxReportInterval = 2500 * time.Millisecond
+	// handoverReportCount is the number of steady report intervals within which a shard's next leader is expected to report.
+	handoverReportCount = 5
 )
 
 // applyReport records the report of a registered node, and returns its response.
@@ -104,10 +106,13 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 	entry.report.VacatedVersion, entry.report.DirectoryVersion = report.VacatedVersion, report.DirectoryVersion
 	c.claims[entry.node.Address] = addressClaim{diskToken: entry.node.DiskToken, activeAt: now}
 	if report.BaseSequence == 0 {
+		for id := range entry.servedTerms {
+			c.removeServedShard(entry, id, now)
+		}
 		entry.servedTerms = make(map[keyspace.ShardID]uint64, len(report.Serving))
 	}
 	for _, id := range report.StoppedShardIds {
-		delete(entry.servedTerms, keyspace.ShardID(id))
+		c.removeServedShard(entry, keyspace.ShardID(id), now)
 	}
 	for _, served := range report.Serving {
 		route := served.GetRoute()
@@ -123,6 +128,15 @@ func (c *cluster) recordReport(entry *nodeEntry, report *wire.NodeReport, now ti
 			}
 		}
 	}
+}
+
+// removeServedShard also sets handoverUntil, if entry has served shard id in the shard's newest term.
+func (c *cluster) removeServedShard(entry *nodeEntry, id keyspace.ShardID, now time.Time) {
+	term, wasServed := entry.servedTerms[id]
+	if shard := c.shardsByID[id]; wasServed && shard != nil && shard.route.Term == term {
+		shard.handoverUntil = now.Add(handoverReportCount * c.getSteadyReportInterval())
+	}
+	delete(entry.servedTerms, id)
 }
 
 func (s *shardEntry) recordLoad(load *wire.ShardLoad, now time.Time, burstDuration time.Duration) {

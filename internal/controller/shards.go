@@ -26,6 +26,8 @@ type shardEntry struct {
 	isPresplit bool
 	splitAt    time.Time
 	learners   learnerProgress
+	// handoverUntil is the deadline for a successor's report after the leader has stopped reporting the shard.
+	handoverUntil time.Time
 }
 
 func (s *shardEntry) getSpan() keyspace.Span { return s.route.Shard.Span() }

@@ -31,6 +31,20 @@ func (c *cluster) isAwaitingReports(now time.Time) bool {
 // getStatus is buildStatus from the last reports alone.
 func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus { return c.buildStatus(nil, now) }
 
+// countUnavailableShards is the count of getStatus without the shards whose handoverUntil is after now.
+// Two leaders report independently, so the reports show a handover as a period without a leader.
+func (c *cluster) countUnavailableShards(now time.Time) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := uint64(c.shards.countGaps())
+	for _, shard := range c.shards {
+		if !c.isServing(shard, now) && !now.Before(shard.handoverUntil) {
+			count++
+		}
+	}
+	return count
+}
+
 // buildStatus counts a shard as unavailable, and a replica as missing, unless found shows otherwise.
 // A gap in the directory is at least one unavailable shard.
 func (c *cluster) buildStatus(found *evidence, now time.Time) *wire.ClusterStatus {
