@@ -76,7 +76,7 @@ func (c *incarnation) fillStats(stats *Stats) {
 			}
 		}
 	}
-	engine := c.engine.Metrics()
+	engine := c.engineSampler.readMetrics(c.node.config.Runtime, c.tasks, c.engine.Metrics)
 	stats.EngineBytes, stats.CompactionDebtBytes = engine.DiskSpaceUsage()+uint64(c.engine.GetValueFiles().Size()), engine.Compact.EstimatedDebt
 	stats.ReadAmplification = engine.ReadAmp()
 	stats.CacheHits, stats.CacheMisses = engine.BlockCache.Hits, engine.BlockCache.Misses
