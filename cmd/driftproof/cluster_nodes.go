@@ -104,7 +104,8 @@ func findNodeID(name string, getStatus func() (client.Status, error)) (id uint64
 		}
 	}
 	if id == 0 {
-		return 0, fmt.Errorf("no node has the ID or gRPC address %.300q; 'driftproof cluster status' lists them", name)
+		return 0, fmt.Errorf("no node has the ID or gRPC address %.300q; 'driftproof cluster status' lists them.\n"+
+			"A node that was declared lost may no longer be listed: name it by its ID", name)
 	}
 	return id, nil
 }

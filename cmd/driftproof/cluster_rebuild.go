@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,6 +52,10 @@ func newClusterRebuildCommand() *cobra.Command {
 			}
 			result, err := request(ctx, ids...)
 			if err != nil {
+				// The status omits a lost node once its shards are replaced, so its address no longer resolves.
+				if idArguments := apijson.FormatIDs(ids); *isAccepted && !slices.Equal(idArguments, arguments) {
+					return fmt.Errorf("%w\nIf you repeat the command, name the nodes by their IDs: %s", err, strings.Join(idArguments, " "))
+				}
 				return err
 			}
 			document := rebuildDocument{IsPlan: !*isAccepted, ReadableFrom: result.ReadableFrom, Shards: []rebuiltShardDocument{}}

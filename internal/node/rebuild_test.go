@@ -51,3 +51,10 @@ func TestRebuildRestoresServiceAndBackupsAfterALostMajority(t *testing.T) {
 	}
 	run("cluster", "check")
 }
+
+func TestFailedRebuildByAddressNamesTheNodeIDs(t *testing.T) {
+	f := startConfiguredFixture(t, localcluster.Config{NodeCount: 1, ShardCount: 1})
+	command := slices.Concat([]string{"cluster", "rebuild", "--accept-data-loss"}, f.listClientFlags())
+	f.requireRefusal("name the nodes by their IDs: 1", append(command, f.Nodes[0].Address)...) // The node is running.
+	f.requireRefusal("name it by its ID", append(command, "unlisted")...)
+}
