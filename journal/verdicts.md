@@ -96,6 +96,9 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
 | | A secured cluster without a majority fires no critical alert | [Fixed](bug-no-critical-alert-without-a-majority.md) | `TestAlertsFire` |
 | | Nor does the loss of all replicas of a shard, but one cut link does | [Fixed](bug-no-critical-alert-without-a-replica.md) | `TestAlertsFire`, `TestShardWithoutASurvivingReplicaIsCountedAsUnavailable` |
+| | Adding nodes fires `DriftproofShardsUnavailable` | [Fixed](bug-growth-fires-a-critical-alert.md) | `TestUnavailableCountOmitsAHandoverUntilItsDeadline` |
+| | A stalled disk blocks `/metrics` | [Fixed](bug-disk-stall-blocks-metrics.md) | `TestBlockedEngineMetricsReturnTheLastSample` |
+| | A rebuild by address cannot be repeated | [Mitigated](bug-rebuild-by-address-not-repeatable.md) | The repeat needs the IDs, which the first error now names: `TestFailedRebuildByAddressNamesTheNodeIDs` |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. With one write at a time, the engine's buffers still exceed it. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |
