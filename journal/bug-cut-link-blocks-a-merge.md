@@ -13,3 +13,8 @@ A right leader refuses requests from 2 s after the seal, so that their clients a
 **Test.** `TestMergeCompletesWhenItsLeadersAreCutFromEachOther` fails without the fix.
 
 **Cost.** While the right shard cannot decide, the left one changes its leader at that interval.
+
+**Limit.** A node whose disk is slow is no successor, so with that second fault the merge still waits for the link.
+
+**Changed test.** `TestSnapshotOfAFrozenReplicaKeepsLaterWrites` used this bug to delay its merge. It now slows the third disk meanwhile, and keeps its assertions.
+The new timeout also ends the wait that `S2-handoff-for-merge` causes, so that safeguard now removes both handoffs.

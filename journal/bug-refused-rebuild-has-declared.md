@@ -9,3 +9,4 @@
 **Fix.** After the declaration, a failure is `outcome_unknown`. One that needs the operator's action stays `condition_failed`. Both messages say that the nodes are declared lost.
 
 **Test.** `TestRebuildThatFailsAfterItsDeclarationHasAnUnknownOutcome` fails without the fix.
+On real processes the command now ends with `outcome_unknown`. The tester's script still reports a bug, because that message quotes the repeat's `condition_failed`.

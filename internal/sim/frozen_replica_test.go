@@ -46,11 +46,18 @@ func TestSnapshotOfAFrozenReplicaKeepsLaterWrites(t *testing.T) {
 		c.WaitUntil("the lagging node freezes the right shard", func() bool { return f.findState(f.lagging, f.right.ID()).Merge.IsFrozen() })
 		c.Sleep(500 * time.Millisecond)
 		c.GetLink(f.lagging, f.leader).IsCut, c.GetLink(f.leader, f.lagging).IsCut = true, true
+		f.acknowledging.SyncDelay = 350 * time.Millisecond // Otherwise the left leader hands over to it, which completes the merge.
 		c.Sleep(truncationDelay)
 		require.True(c, f.hasSealed(f.leader))
-		f.lagging.BlocksEngineCalls = func() bool { return true }
+		f.lagging.DropsSnapshot = func(descriptor *wire.Descriptor) bool {
+			if descriptor.ID() == f.right.ID() {
+				f.lagging.BlocksEngineCalls = func() bool { return true }
+			}
+			return descriptor.ID() != f.right.ID()
+		}
 		c.HealNetwork()
 		c.WaitUntil("the installation starts", f.lagging.IsInEngineCall)
+		f.acknowledging.SyncDelay, f.lagging.DropsSnapshot = 0, nil
 		f.client.MustLead(f.tenant.ID, "left", f.leader)
 		c.WaitUntil("the lagging node absorbs the right shard", func() bool { return f.hasAbsorbed(f.lagging) })
 		f.client.MustPut(f.tenant, "right")
