@@ -113,6 +113,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
 | 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
+| | After a Raft snapshot, blob file rewrites exhaust the disk, and the node cannot start | [Fixed](bug-pinned-rewrites-exhaust-disk.md) | `TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs`. With a peer down, the node kept running but stayed full |
 | | A nearly full follower exits while it catches up on small values | [Open](bug-catch-up-compactions-exhaust-disk.md) | No fix was tried. Marked: `TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace` |
 | | Part of a large deleted tenant remains beside light writes | [Fixed](bug-deleted-tenant-beside-light-writes.md) | `TestPurgedTenantReturnsItsSpaceBesideLightWrites` |
 | | The same for a small tenant, or after a restart | [Open](bug-deleted-tenant-beside-light-writes.md) | No attempt is recorded. Marked: `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites`, `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites` |

@@ -95,8 +95,11 @@ func (m monitoredFS) reportCorruption(path string, err error) error {
 // finishRewrite receives the errors of a rewrite, which reach no other callback.
 func (e *Engine) finishRewrite(info pebble.BlobFileRewriteInfo) {
 	e.rewriteCount.Add(-1)
+	path := e.options.FS.PathJoin(e.directory, info.Input.DiskFileNum.String()+blobFileSuffix)
+	if info.Err == nil && e.options.IsDiskFull() {
+		e.rewriteTracker.addRewrite(finishedRewrite{path, info.Output.Size})
+	}
 	if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
-		path := e.options.FS.PathJoin(e.directory, info.Input.DiskFileNum.String()+blobFileSuffix)
 		_ = e.fail(fmt.Errorf("rewrite %s: %w", path, info.Err))
 	}
 }

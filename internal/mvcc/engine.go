@@ -69,7 +69,8 @@ type Engine struct {
 	failure error
 	failed  chan struct{}
 	// rewriteCount counts the blob file rewrites in progress.
-	rewriteCount atomic.Int32
+	rewriteCount   atomic.Int32
+	rewriteTracker rewriteTracker
 	// isOpening is set during Pebble's Open, if that can start background work.
 	isOpening atomic.Bool
 	// suspended is closed after failed, by suspendBackgroundWork.

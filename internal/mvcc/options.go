@@ -156,6 +156,11 @@ func (e *Engine) getValueSeparationPolicy() pebble.ValueSeparationPolicy {
 	if e.isThorough() {
 		policy.TargetGarbageRatio = e.getThoroughGarbageRatio()
 	}
+	if !e.hasSpaceToRewrite() {
+		// A ratio of 1 disables rewrites. Pebble reads the policy again after a flush, but not after it has deleted a file.
+		policy.TargetGarbageRatio = 1
+		e.space.needsFlush.Store(true)
+	}
 	return policy
 }
 

@@ -36,7 +36,7 @@ type spaceTracker struct {
 	totalWrittenBytes atomic.Int64
 	// unflushedBytes counts the garbage deleted since the last flush began.
 	unflushedBytes atomic.Uint64
-	// needsFlush is set by a range deletion that speeds up reads only once it is flushed.
+	// needsFlush is set by a range deletion that speeds up reads only once it is flushed, and while blob file rewrites wait for space.
 	needsFlush atomic.Bool
 	// hasRecovered is set once the garbage from before Open has been counted. It is counted again when the disk becomes full.
 	hasRecovered, wasDiskFull atomic.Bool
