@@ -17,4 +17,4 @@ A right leader refuses requests from 2 s after the seal, so that their clients a
 **Limit.** A node whose disk is slow is no successor, so with that second fault the merge still waits for the link.
 
 **Changed test.** `TestSnapshotOfAFrozenReplicaKeepsLaterWrites` used this bug to delay its merge. It now slows the third disk meanwhile, and keeps its assertions.
-The new timeout also ends the wait that `S2-handoff-for-merge` causes, so that safeguard now removes both handoffs.
+The new timeout also ends the wait that `S2-handoff-for-merge` causes, so its test now requires the earlier handoff. An independent model checked both tests, and wrote that assertion.

@@ -101,11 +101,8 @@ var ruleSafeguards = []safeguard{
 		edits: []edit{{"internal/shard/apply_reshape.go", "= d.state.Stamp, d.state.Watermark", "= d.state.Stamp, 0"}},
 	},
 	{
-		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `the cluster settles: .* is merging`,
-		edits: []edit{
-			{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"},
-			{"internal/shard/leader.go", "r.handOverIfOutcomeIsLate()", ""},
-		},
+		name: "S2-handoff-for-merge", guard: inSimulation("TestLeaderThatNeverHadTheRightHalfUnlocksItsShard"), expected: `still leads the left shard`,
+		edits: []edit{{"internal/shard/skipped_split.go", "(awaitsSplit || awaitsMerge)", "(awaitsSplit || awaitsMerge && false)"}},
 	},
 	{
 		name: "S2-merge-carries-high-water", guard: inSimulation("TestMergeKeepsTheReadPromiseOfTheFasterLeader"), expected: wrongRead,
