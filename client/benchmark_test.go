@@ -48,7 +48,7 @@ func startInstantNode(b *testing.B) string {
 			}
 			respond(response)
 		}
-	}, membudget.New(membudget.MinCapacity)))
+	}, membudget.New(membudget.MinCapacity), nil))
 	return address
 }
 

@@ -66,6 +66,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Large batches of Go clients never finish under contention for memory | [Fixed](bug-contended-batches.md) | `TestOverloadedNodeCompletesSomeBatchesAndRefusesTheOthers`, `TestLargeBatchesOfManyGoClientsComplete`. A batch queues again after each four large writes |
 | | That fix refused bursts of batches that had completed before | [Fixed](bug-batch-bursts-refused.md) | `TestBurstOfBatchesCompletesWithinItsTimeout`, `TestBatchQueuesAgainAfterMaxAdmissionFrames` |
 | | Single large puts, and batches with the default timeout, are still refused behind such a burst | [Open](bug-batch-bursts-refused.md) | No attempt is recorded. Marked: `TestSinglePutCompletesBehindABurstOfBatches`, `TestBurstOfBatchesCompletesWithinTheDefaultTimeout` |
+| | A token's denied puts take the memory of the tenant that they name | [Fixed](bug-foreign-token-holds-a-share.md) | `TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant` |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
 | | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |

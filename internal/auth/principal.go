@@ -74,6 +74,15 @@ func (p *Principal) GetTenant() kv.TenantInfo {
 	return kv.TenantInfo{ID: keyspace.TenantID(tenant.GetId()), Name: tenant.GetName(), CreatedAt: hlc.Timestamp(tenant.GetCreatedAt())}
 }
 
+// GetMemoryOwner returns the tenant ID that the principal's large requests count toward, whichever tenant they name, because they
+// are authorized only once they have arrived. It is 0 for a reader without a tenant, and nil if p is nil or may write to every tenant.
+func (p *Principal) GetMemoryOwner() *uint64 {
+	if p == nil || p.permits(AccessWrite, false) {
+		return nil
+	}
+	return new(p.token.GetTenant().GetId())
+}
+
 func (p *Principal) isReadAll() bool { return p.token.GetRole() == wire.TokenRole_TOKEN_ROLE_READ_ALL }
 
 // NewSession returns a session of db with the principal's limits. p may be nil.

@@ -22,7 +22,8 @@ import (
 func newDelayingHandler(writeDuration time.Duration) framing.Handler {
 	return NewHandler(func(requests []*wire.Request, respond func(*wire.Response)) {
 		time.AfterFunc(writeDuration, func() { respond(&wire.Response{Id: requests[0].Id}) })
-	}, membudget.New(membudget.MinCapacity))
+	}, membudget.New(membudget.MinCapacity), nil)
+
 }
 
 // countAppliedWrites sends a batch of each length from a client of its own, to a node that applies one large write in each writeDuration.
@@ -122,4 +123,21 @@ func TestForwardedBatchAsksForNoLongerWaitThanTheDefault(t *testing.T) {
 		require.NoError(t, decoded.UnmarshalVT(c.queue[0].data))
 		require.Equal(t, request.TimeoutMs, decoded.Requests[0].TimeoutMs)
 	}
+}
+
+func TestLargeFrameCountsTowardItsOwnerInsteadOfTheNamedTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, ownerID := membudget.New(membudget.MinCapacity), uint64(1)
+		grant, err := budget.AdmitRequest(t.Context(), ownerID, 1<<20, time.Second)
+		for ; err == nil; grant, err = budget.AdmitRequest(t.Context(), ownerID, 1<<20, time.Second) {
+			t.Cleanup(grant.Release)
+		}
+		for owner, expected := range map[*uint64]wire.Code{nil: wire.Code_CODE_OK, &ownerID: wire.Code_CODE_OVERLOADED} {
+			put := newPut(make([]byte, 1<<20))
+			put.TenantId = ownerID + 1
+			response, err := (&simulatedLink{}).startPool(t, NewHandler(echoValues, budget, owner)).Call(t.Context(), linkAddress, put)
+			require.NoError(t, err)
+			require.Equal(t, expected, response.Code)
+		}
+	})
 }

@@ -35,7 +35,7 @@ func echoValues(requests []*wire.Request, respond func(*wire.Response)) {
 func newLargeBudget() *membudget.Budget { return membudget.New(1 << 30) }
 
 func newDefaultHandler(submit SubmitFunction) framing.Handler {
-	return NewHandler(submit, newLargeBudget())
+	return NewHandler(submit, newLargeBudget(), nil)
 }
 
 func startServer(t testing.TB, address string, service framing.Handler) (actualAddress string, stop func()) {

@@ -157,7 +157,8 @@ func startExhaustedPool(t *testing.T, holders ...uint64) *Pool {
 				respond(&wire.Response{Id: request.Id})
 			}
 		}
-	}, membudget.New(membudget.MinCapacity))
+	}, membudget.New(membudget.MinCapacity), nil)
+
 	holder := (&simulatedLink{}).startPool(t, handler)
 	t.Cleanup(func() {
 		for len(held) > 0 {

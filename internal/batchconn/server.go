@@ -24,6 +24,8 @@ type streamLimits struct {
 	dropBytes int
 	// A stream is closed if no batch has arrived and no backlog of responses has advanced between two checks, idleCheckInterval apart. 0 means never.
 	idleCheckInterval time.Duration
+	// ownerID, unless it is nil, is the tenant that all large requests count toward.
+	ownerID *uint64
 }
 
 var defaultLimits = streamLimits{
@@ -38,8 +40,11 @@ const maxQueuedResponses = 512
 
 // NewHandler serves streams of ServiceName. It answers OPERATION_PING itself and passes the rest to submit.
 // A node's streams share budget, whose capacity is at least membudget.MinCapacity.
-func NewHandler(submit SubmitFunction, budget *membudget.Budget) framing.Handler {
-	return newHandler(submit, budget, defaultLimits)
+// A large request counts toward the tenant ownerID or, if that is nil, toward the one that it names.
+func NewHandler(submit SubmitFunction, budget *membudget.Budget, ownerID *uint64) framing.Handler {
+	limits := defaultLimits
+	limits.ownerID = ownerID
+	return newHandler(submit, budget, limits)
 }
 
 func newHandler(submit SubmitFunction, budget *membudget.Budget, limits streamLimits) framing.Handler {

@@ -1,6 +1,7 @@
 package batchconn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -62,9 +63,10 @@ func (s *serverStream) receiveFrame(stream *framing.Stream) (frame []byte, grant
 func (s *serverStream) admitFrame(prefix []byte, size int) (grant membudget.Grant, err error) {
 	requestTimeout := time.Duration(uint32(findPrefixField(prefix, timeoutField))) * time.Millisecond
 	timeout, finished := s.admission.addFrame(findPrefixField(prefix, batchIDField), requestTimeout), make(chan struct{})
+	tenantID := *cmp.Or(s.limits.ownerID, new(findPrefixField(prefix, tenantIDField)))
 	go func() {
 		defer close(finished)
-		grant, err = s.budget.AdmitRequestAt(s.writer.Context(), findPrefixField(prefix, tenantIDField), s.admission.arrivedAt, int64(size), timeout)
+		grant, err = s.budget.AdmitRequestAt(s.writer.Context(), tenantID, s.admission.arrivedAt, int64(size), timeout)
 	}()
 	for ticks := time.Tick(keepaliveInterval); ; {
 		select {

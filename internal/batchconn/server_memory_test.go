@@ -28,7 +28,7 @@ func startLargeValuePool(t *testing.T, budget *membudget.Budget) (pool *Pool, ad
 			respond(&wire.Response{Id: request.Id, Value: make([]byte, largeValueBytes)})
 			executionCount.Add(1)
 		}
-	}, budget))
+	}, budget, nil))
 	return pool, address, executionCount
 }
 
@@ -79,7 +79,7 @@ func TestOneListOfAStreamExceedsTheBudget(t *testing.T) {
 
 func TestLargeRequestWithoutMemoryIsRefusedAndTheStreamContinues(t *testing.T) {
 	budget := membudget.New(membudget.MinCapacity)
-	pool, address := startPool(t, NewHandler(echoValues, budget))
+	pool, address := startPool(t, NewHandler(echoValues, budget, nil))
 	requireCode := func(expected wire.Code, valueBytes int) {
 		response, err := pool.Call(t.Context(), address, newPut(make([]byte, valueBytes)))
 		require.NoError(t, err)

@@ -122,7 +122,7 @@ func startLinkFixture(t *testing.T) *linkFixture {
 			}
 			respond(response)
 		}
-	}, membudget.New(1<<30)))
+	}, membudget.New(1<<30), nil))
 	cluster, err := client.Connect(t.Context(), []string{address}, client.WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 		connection, err := listener.DialContext(ctx)
 		openContext, cancel := context.WithCancel(context.Background())

@@ -117,7 +117,7 @@ func (p *process) acceptClientStream(ctx context.Context) (framing.Handler, erro
 	if p.authenticator != nil {
 		submit = p.authenticator.GuardStream(ctx, principal, submit)
 	}
-	serveStream := batchconn.NewHandler(submit, p.streamBudget)
+	serveStream := batchconn.NewHandler(submit, p.streamBudget, principal.GetMemoryOwner())
 	return func(stream *framing.Stream) error {
 		p.scheduleReads(stream)
 		// The stream answers pings during a stall, so only its end makes the client repeat the held requests on other nodes.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/auth"
 	"github.com/driftproof/driftproof/internal/connlimit"
 	"github.com/driftproof/driftproof/internal/kv"
 	"github.com/driftproof/driftproof/internal/membudget"
@@ -135,9 +136,11 @@ func (a *callAdmission) receiveRequest(ctx context.Context, memory *reservation,
 		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE, "the request has %d bytes; the limit is %d", length, maxLength))
 	}
 	if length > membudget.SmallBytes && a.config.Authenticator != nil { // No public method needs a large request.
-		if err := a.authenticateCaller(ctx); err != nil {
+		principal, err := AuthorizeStream(ctx, a.config.Authenticator, auth.AccessAuthenticated)
+		if err != nil {
 			return err
 		}
+		memory.ownerID = principal.GetMemoryOwner()
 	}
 	data, err := receiveMessage(ctx, memory, reader, length)
 	if err != nil {
@@ -171,7 +174,7 @@ func receiveMessage(ctx context.Context, memory *reservation, reader messageRead
 		return nil, err
 	}
 	memory.tenant = findTenantName(prefix)
-	if memory.budget.IsTenantQueueFull(memory.tenant) { // A waiting call keeps the small bytes of its flow-control window.
+	if memory.budget.IsTenantQueueFull(memory.getShareKey()) { // A waiting call keeps the small bytes of its flow-control window.
 		return nil, memory.budget.DescribeShortage(length)
 	}
 	aborted := make(chan struct{})

@@ -40,3 +40,21 @@ func TestAbortedGRPCUploadEndsWithoutItsConnection(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, wire.CodeOf(<-results))
 	})
 }
+
+func TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := membudget.New(membudget.MinCapacity)
+		admitUpload := func(ownerID uint64) error {
+			memory := &reservation{budget: budget, tenant: "named", ownerID: &ownerID}
+			t.Cleanup(memory.release)
+			_, err := memory.receiveLargeRequest(t.Context(), 1<<20, time.Second, func() {}, func() ([]byte, error) { return nil, nil })
+			return err
+		}
+		var err error
+		for err == nil {
+			err = admitUpload(1)
+		}
+		require.Equal(t, wire.Code_CODE_OVERLOADED, wire.CodeOf(err))
+		require.NoError(t, admitUpload(2))
+	})
+}
