@@ -14,7 +14,8 @@ A right leader refuses requests from 2 s after the seal, so that their clients a
 
 **Cost.** While the right shard cannot decide, the left one changes its leader at that interval.
 
-**Limit.** A node whose disk is slow is no successor, so with that second fault the merge still waits for the link.
+**Open.** A node whose disk is slow is [no successor](bug-leader-waits-for-a-fast-successor.md), so with that second fault the merge still waits for the link, or for the left leader's hung disk.
+`TestMergeWithCutLeadersCompletesBesideASlowDisk` is expected to fail.
 
 **Changed test.** `TestSnapshotOfAFrozenReplicaKeepsLaterWrites` used this bug to delay its merge. It now slows the third disk meanwhile, and keeps its assertions.
 The new timeout also ends the wait that `S2-handoff-for-merge` causes, so its test now requires the earlier handoff. An independent model checked both tests, and wrote that assertion.

@@ -17,19 +17,15 @@ type handoff struct {
 	isTransferring bool
 }
 
-// isEligibleSuccessor reports whether member is a voter that could serve right away, and has no slow disk.
+// isEligibleSuccessor reports whether member is a voter that could serve right away.
 func (l *Leader) isEligibleSuccessor(member *wire.Replica, progress tracker.Progress) bool {
-	return l.canServe(member, progress) && l.member.CanSync(member)
-}
-
-func (l *Leader) canServe(member *wire.Replica, progress tracker.Progress) bool {
 	// A follower that has just returned is still in StateReplicate, also if it needs a snapshot.
 	firstIndex, _ := l.member.log.FirstIndex()
 	if !member.IsLastingVoter() || member.ID() == l.member.id || progress.State != tracker.StateReplicate || progress.Match+1 < firstIndex {
 		return false
 	}
 	peer := l.member.getPeer(member.Node())
-	return peer.IsAlive() && !peer.ClockUnhealthy && !peer.IsDraining
+	return peer.IsAlive() && !peer.DiskSlow && !peer.ClockUnhealthy && !peer.IsDraining
 }
 
 // chooseSuccessor returns the eligible voter with the longest log whose node is degraded or is not, or nil.
@@ -60,21 +56,6 @@ func (l *Leader) HandOverTo(target *wire.Replica) bool {
 // HandOverIfPossible begins a handoff if any voter is eligible.
 func (l *Leader) HandOverIfPossible(reason string) bool {
 	return l.tryHandoff(l.chooseSuccessor(false), reason) || l.tryHandoff(l.chooseSuccessor(true), reason)
-}
-
-// HandOverBeforeRemoval is HandOverIfPossible, but as a last choice accepts a slow disk that has synced all applied entries.
-func (l *Leader) HandOverBeforeRemoval() {
-	const reason = "it is being replaced"
-	if l.HandOverIfPossible(reason) {
-		return
-	}
-	var successor *wire.Replica
-	l.visitProgress(func(member *wire.Replica, progress tracker.Progress) {
-		if l.canServe(member, progress) && progress.Match >= l.member.state.AppliedIndex {
-			successor = member
-		}
-	})
-	l.tryHandoff(successor, reason)
 }
 
 func (l *Leader) tryHandoff(successor *wire.Replica, reason string) bool {

@@ -35,9 +35,6 @@ func (p *planner) drainLeader(shard *shardView) {
 		return
 	}
 	if target := p.findSuccessor(shard); target != nil {
-		if shard.wasTransferred && p.getNode(shard.leader).isLeaving() {
-			shard.destination = nil // Unlike a repair, that move waits for the transfer.
-		}
 		p.transferLeader(shard, target)
 	}
 }

@@ -186,14 +186,8 @@ type zoneNodes struct {
 // planActions returns the next actions, at most one for each shard. It has no other effect than on the elements of input.
 func planActions(input planInput) []action {
 	p := newPlanner(input)
-	p.visitReadyShards(func(shard *shardView) {
-		// A leader refuses a transfer to a slow disk, so the repeats of a transfer yield to a repair.
-		if !shard.wasTransferred || findChangingReplica(shard.descriptor) != nil {
-			p.drainLeader(shard)
-		}
-	})
-	p.planRepairs()
 	p.visitReadyShards(p.drainLeader)
+	p.planRepairs()
 	p.visitReadyShards(p.continueMove)
 	p.planSplits(p.selectSizeSplitKey)
 	p.planMerges()

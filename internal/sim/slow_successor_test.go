@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/wire"
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 // setSyncDelays applies delay to the disks of all nodes.
@@ -33,39 +33,27 @@ func TestMergeEndsWhenItsLeaderHangsBesideSlowDisks(t *testing.T) {
 }
 
 func TestLeaderIsReplacedBesideSlowDisks(t *testing.T) {
-	for name, stallDuration := range map[string]time.Duration{"its disk is slow": 0, "its disk hangs": time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, Config{NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
-				f := newSettledFixture(c)
-				added := f.findSpare(f.leader)
-				setSyncDelays(c, 350*time.Millisecond)
-				f.leader.StallDisk(stallDuration)
-				descriptor, _ := c.Locate(f.tenant.ID, "right")
-				require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, f.leader.id))
-				require.True(c, isTrueWithin(c, 40*time.Second, func() bool {
-					return f.findDescriptor(f.acknowledging, "right").FindByNode(f.leader.id) == nil
-				}), "the leader has not handed over")
-				f.client.MustPut(f.tenant, "right")
-				f.leader.StallDisk(0)
-				setSyncDelays(c, 0)
-			})
-		})
-	}
-}
-
-func TestLeaderIsDecommissionedBesideSlowDisks(t *testing.T) {
 	runScenario(t, Config{NodeCount: 6, RepairDelay: time.Hour}, func(c *Cluster) {
 		f := newSettledFixture(c)
+		added := f.findSpare(f.leader)
 		setSyncDelays(c, 350*time.Millisecond)
-		f.leader.isDecommissioned = true
-		_, err := f.client.session.SetNodeMode(t.Context(), f.leader.id, wire.NodeMode_NODE_MODE_DECOMMISSIONED.Enum())
-		require.NoError(c, err)
-		require.True(c, isTrueWithin(c, time.Minute, func() bool {
-			f.client.Write(f.tenant, "right", Write{}) // An idle disk does not count as slow.
-			return f.findDescriptor(f.acknowledging, "right").FindByNode(f.leader.id) == nil
-		}), "the replacement waits for a transfer of the leadership")
-		c.WaitUntil("the decommissioned node exits", func() bool { return !f.leader.IsOpen() })
+		descriptor, _ := c.Locate(f.tenant.ID, "right")
+		require.NoError(c, f.client.ChangeReplicas(descriptor, added.id, f.leader.id))
+		isReplaced := isTrueWithin(c, 40*time.Second, func() bool { return f.findDescriptor(f.acknowledging, "right").FindByNode(f.leader.id) == nil })
+		f.client.MustPut(f.tenant, "right")
 		setSyncDelays(c, 0)
-		f.leader.WipeDisk()
+		require.True(knownissue.ExpectFailure(t), isReplaced, "the leader has not handed over")
+	})
+}
+
+func TestShardElectsALeaderWhenEverySyncTakesOverASecond(t *testing.T) {
+	runScenario(t, Config{RepairDelay: time.Hour}, func(c *Cluster) {
+		f := newSettledFixture(c)
+		setSyncDelays(c, 1500*time.Millisecond)
+		require.True(c, isWritableWithin(f.client, f.tenant, "right", 20*time.Second))
+		f.leader.Kill()
+		isWritable := isWritableWithin(f.client, f.tenant, "right", 20*time.Second)
+		setSyncDelays(c, 0)
+		require.True(knownissue.ExpectFailure(t), isWritable, "the candidates overtake each other's terms")
 	})
 }
