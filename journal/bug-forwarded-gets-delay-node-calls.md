@@ -14,3 +14,5 @@
 
 **Still open.** Other tenants' forwarded requests wait behind the gets: two small puts timed out in each run with 400 gets. `TestForwardedPutDoesNotWaitBehindLargeGetsOfAnotherTenant` is expected to fail.
 A first attempt with `max_value_bytes`, repeated on another stream, was considered and not built. It would count each large get twice against the rate limit, and covers no scan.
+
+**Open files.** Another independent model ran 16 nodes with 32 files for each, and their peers evicted each other's connections about 70,000 times in 40 s. With 64, which the manual now requires, there was no eviction.

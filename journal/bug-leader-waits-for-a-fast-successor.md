@@ -13,4 +13,4 @@ their watermarks stopped, and one that a merge had frozen served nothing until t
 Another independent model raised the syncs to 1 s, and those handoffs left serving shards without a leader: an election's timeouts allow for syncs of 300 ms, so the candidates overtake each other's terms.
 A move that waits is the lesser harm. Elections must tolerate such disks first.
 
-**Open.** `TestLeaderIsReplacedBesideSlowDisks` and `TestShardElectsALeaderWhenEverySyncTakesOverASecond` are expected to fail.
+**Open.** `TestLeaderIsReplacedBesideSlowDisks` and `TestShardElectsALeaderWhenEverySyncTakesASecond` are expected to fail.

@@ -11,3 +11,6 @@
 **Test.** `TestWaitingLargePutsOfOneTenantLeaveSmallBytesToOthers` fails without the fix.
 
 **Cost.** A tenant can have an eighth fewer large gRPC requests in progress.
+
+**Regression.** Another independent model showed that a tenant with a few waiting puts was refused too. A tenant is now refused only if its own waiting requests hold 1/32 of the share.
+`TestOnlyALongTenantQueueIsFull` fails without that, and the first test now queues that many puts instead of one.

@@ -55,7 +55,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | The same beside a slow disk | [Open](bug-cut-link-blocks-a-merge.md) | It needs the handoff that was undone below. Marked: `TestMergeWithCutLeadersCompletesBesideASlowDisk` |
 | | Beside slow disks, a hung leader aborts no merge | [Fixed](bug-leader-waits-for-a-fast-successor.md) | `TestMergeEndsWhenItsLeaderHangsBesideSlowDisks` |
 | | Beside slow disks, a leader is never replaced | [Open](bug-leader-waits-for-a-fast-successor.md) | A handoff to a slow disk caused outages, and was undone. Marked: `TestLeaderIsReplacedBesideSlowDisks` |
-| | Elections fail repeatedly if every sync takes a second | [Open](bug-leader-waits-for-a-fast-successor.md) | Not attempted. Marked: `TestShardElectsALeaderWhenEverySyncTakesOverASecond` |
+| | Elections fail repeatedly if every sync takes a second | [Open](bug-leader-waits-for-a-fast-successor.md) | Not attempted. Marked: `TestShardElectsALeaderWhenEverySyncTakesASecond` |
 | 18 | A split once waited 61 s beside an isolated node | [Open](bug-split-waits-for-a-member-that-is-down.md) | Not reproduced, so no marked test. It fits the fixed cause of entry 14. `TestShardSplitsBesideAnIsolatedLearner` refutes the earlier guess |
 | 19 | 4,000 shards restart slowly on starved cores | [Open](bug-starved-restart.md) | A longer backoff of campaigns did not help. Marked: `TestStarvedNodesWith4000ShardsServeAfterARollingRestart` |
 | 20 | A node with a hung disk is never replaced | [Fixed](bug-hung-disk-not-replaced.md) | `TestReplicasOnAHungDiskAreReplaced` |

@@ -33,10 +33,10 @@ func (q *shareQueue) tryAcquire(byteCount int64) bool {
 	return true
 }
 
-func (q *shareQueue) hasWaiters() bool {
+func (q *shareQueue) countWaiters() int64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.waiters) > 0
+	return int64(len(q.waiters))
 }
 
 // acquireBytes returns false if ctx is done first.

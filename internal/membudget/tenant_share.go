@@ -53,7 +53,7 @@ func (g Grant) Release() {
 }
 
 // IsTenantQueueFull reports whether a large request of tenant that holds small bytes must be refused instead of calling AdmitRequest:
-// it would wait behind others of its tenant, and only the reserve of the small bytes is free.
+// only the reserve of the small bytes is free, and its tenant's waiting requests hold a quarter as much.
 func (b *Budget) IsTenantQueueFull(tenant any) bool {
 	if b.smallBytes.Load() <= b.capacity-b.capacity/smallReserveDivisor {
 		return false
@@ -61,7 +61,7 @@ func (b *Budget) IsTenantQueueFull(tenant any) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	share := b.shares[tenant]
-	return share != nil && share.bytes.hasWaiters()
+	return share != nil && share.bytes.countWaiters()*SmallBytes >= b.capacity/smallReserveDivisor/4
 }
 
 // AdmitRequest is Acquire and AwaitHeap for a large request of byteCount bytes. tenant is a comparable name or ID.

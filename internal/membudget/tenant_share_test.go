@@ -74,3 +74,18 @@ func TestCompletedSlowUploadCountsTowardItsTenant(t *testing.T) {
 		require.Empty(t, budget.shares)
 	})
 }
+
+func TestOnlyALongTenantQueueIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := New(testCapacity)
+		require.True(t, budget.TryAcquireSmall(testCapacity))
+		_, err := budget.AdmitRequest(t.Context(), "a", testRequestBytes, time.Minute)
+		require.NoError(t, err)
+		for range testCapacity / 32 / SmallBytes {
+			require.False(t, budget.IsTenantQueueFull("a"))
+			go func() { _, _ = budget.AdmitRequest(t.Context(), "a", testRequestBytes, time.Minute) }()
+			synctest.Wait()
+		}
+		require.True(t, budget.IsTenantQueueFull("a"))
+	})
+}

@@ -118,17 +118,21 @@ func TestWaitingLargePutsOfOneTenantLeaveSmallBytesToOthers(t *testing.T) {
 	grant, err := config.Budget.AdmitRequest(ctx, "a", capacity/5, time.Minute) // It takes the tenant's whole share.
 	require.NoError(t, err)
 	require.True(t, config.Budget.TryAcquireSmall(capacity*7/8))
-	firstResult := make(chan error, 1)
-	go func() { firstResult <- putValue("a", 100_000) }()
+	results := make(chan error, (capacity/32+membudget.SmallBytes-1)/membudget.SmallBytes)
+	for range cap(results) {
+		go func() { results <- putValue("a", 100_000) }()
+	}
 	require.Eventually(t, func() bool { return config.Budget.IsTenantQueueFull("a") }, time.Minute, time.Millisecond)
 
 	require.Equal(t, codes.ResourceExhausted, status.Code(putValue("a", 100_000)))
-	require.Zero(t, config.Budget.GetWaitCount(), "the second put must be refused without a wait")
+	require.Zero(t, config.Budget.GetWaitCount(), "the next put must be refused without a wait")
 	require.NoError(t, putValue("t", 100))
 	require.NoError(t, putValue("t", 100_000))
 
 	config.Budget.ReleaseSmall(capacity / 8)
 	require.False(t, config.Budget.IsTenantQueueFull("a"))
 	grant.Release()
-	require.NoError(t, <-firstResult)
+	for range cap(results) {
+		require.NoError(t, <-results)
+	}
 }

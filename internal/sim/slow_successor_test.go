@@ -46,14 +46,14 @@ func TestLeaderIsReplacedBesideSlowDisks(t *testing.T) {
 	})
 }
 
-func TestShardElectsALeaderWhenEverySyncTakesOverASecond(t *testing.T) {
+func TestShardElectsALeaderWhenEverySyncTakesASecond(t *testing.T) {
 	runScenario(t, Config{RepairDelay: time.Hour}, func(c *Cluster) {
 		f := newSettledFixture(c)
-		setSyncDelays(c, 1500*time.Millisecond)
+		setSyncDelays(c, time.Second)
 		require.True(c, isWritableWithin(f.client, f.tenant, "right", 20*time.Second))
 		f.leader.Kill()
 		isWritable := isWritableWithin(f.client, f.tenant, "right", 20*time.Second)
 		setSyncDelays(c, 0)
-		require.True(knownissue.ExpectFailure(t), isWritable, "the candidates overtake each other's terms")
+		require.True(knownissue.ExpectFailure(t), isWritable, "the failover has not completed")
 	})
 }
