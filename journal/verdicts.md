@@ -96,6 +96,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A gRPC connection that reads steadily is closed as stalled | [Fixed](bug-steady-grpc-reader-closed.md) | `TestConnectionWithABacklogStaysOpenWhileItReads` |
 | | Concurrent lists exceed `--memory` | [Fixed](bug-concurrent-lists-exceed-memory.md) | `TestLargeListsNeedMemoryAndTheStatusDoesNot`, `TestSnapshotListsAreLimitedAndBlockNoOtherCaller`, `TestOneListOfAStreamExceedsTheBudget` |
 | 27 | `token revoke` exits with 0 although a node has not confirmed | [Fixed](bug-unconfirmed-revocation-succeeds.md) | `TestEveryInterfaceNamesTheUnconfirmedNodes` |
+| | It exits with 1 just after a node's restart | [Open](bug-revocation-misses-a-restarted-node.md) | Not attempted. Marked: `TestRevocationWaitsForTheRedialOfARestartedNode` |
 | | An isolated node accepts a revoked token | [Fixed](bug-isolated-node-accepts-revoked-token.md) | `TestIsolatedNodeStopsAcceptingARevokedToken` |
 | | So does an isolated group of nodes | [Impossible](bug-isolated-node-accepts-revoked-token.md) | It sees the same as in an outage of the catalog, during which it must serve |
 | | A secured cluster without a majority fires no critical alert | [Fixed](bug-no-critical-alert-without-a-majority.md) | `TestAlertsFire` |

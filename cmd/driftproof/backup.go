@@ -76,8 +76,8 @@ func newRestoreCommand() *cobra.Command {
 		switch {
 		case tenantFlags.name == "":
 			return errors.New("--tenant is required to restore one tenant")
-		case command.Flags().Changed("tenant-id") && tenantFlags.id == 0:
-			return errors.New("--tenant-id is 0, expected at least 1")
+		case tenantFlags.hasZeroID():
+			return errZeroTenantID
 		}
 		source, err := backup.OpenTenant(command.Context(), arguments[0], *number, tenantFlags.name, client.TenantID(tenantFlags.id))
 		if err != nil {

@@ -93,6 +93,10 @@ func (f *tenantFlags) isGiven() bool {
 	return f.command.Flags().Changed("tenant") || f.command.Flags().Changed("tenant-id")
 }
 
+var errZeroTenantID = errors.New("--tenant-id is 0, expected at least 1")
+
+func (f *tenantFlags) hasZeroID() bool { return f.command.Flags().Changed("tenant-id") && f.id == 0 }
+
 func (f *tenantFlags) requireName() error {
 	if f.name == "" {
 		return errors.New("--tenant is required; 'driftproof tenant list' shows the names, and 'driftproof tenant create NAME' adds one")

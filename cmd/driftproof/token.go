@@ -72,6 +72,9 @@ func newTokenCreateCommand() *cobra.Command {
 				return err
 			}
 		}
+		if tenant.hasZeroID() {
+			return errZeroTenantID
+		}
 		return flags.runSecured(command, func(ctx context.Context, cluster *connection) error {
 			secret, token, err := cluster.CreateToken(ctx, client.TokenSpec{
 				Role: client.Role(*role), Tenant: tenant.name, TenantID: client.TenantID(tenant.id), Description: *description,

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/driftproof/driftproof/internal/clusterversion"
+	"github.com/driftproof/driftproof/internal/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -40,6 +41,8 @@ type memoryNode struct {
 	savedSequence                       atomic.Uint64
 	savedIDs                            atomic.Pointer[big.Int]
 	callCount, saveDelay                atomic.Int64
+	// reconnectedAt is the Unix time in nanoseconds until which calls to this node fail at once.
+	reconnectedAt atomic.Int64
 }
 
 func newMemoryNetwork(catalog *memoryCatalog, nodeCount int) *memoryNetwork {
@@ -93,6 +96,9 @@ func (n *memoryNode) Call(ctx context.Context, address string, request *wire.Req
 	n.callCount.Add(1)
 	index, _ := strconv.Atoi(address)
 	target := n.network.nodes[index]
+	if time.Now().UnixNano() < target.reconnectedAt.Load() {
+		return nil, router.ErrNotSent
+	}
 	if isBlocked := n.network.isBlocked.Load(); isBlocked != nil && ((*isBlocked)(n.id, target.id) || (*isBlocked)(target.id, n.id)) {
 		sleep(ctx, silenceTimeout, nil)
 		return nil, errors.New("no response")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -298,5 +299,14 @@ func TestDiskErrorEndsRun(t *testing.T) {
 		config := newMemoryNetwork(f.catalog, 1).nodes[0].makeConfig()
 		config.Storage = failingStorage{config.Storage}
 		require.ErrorContains(t, NewAuthenticator(config).Run(t.Context()), "input/output error")
+	})
+}
+
+func TestRevocationWaitsForTheRedialOfARestartedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRevocationFixture(t, 3)
+		f.nodes[2].reconnectedAt.Store(time.Now().Add(100 * time.Millisecond).UnixNano())
+		unconfirmedIDs := f.revokeToken()
+		require.Empty(knownissue.ExpectFailure(t), unconfirmedIDs)
 	})
 }

@@ -121,6 +121,7 @@ func TestCommandsLeaveNoTokenInLogsOrOnDisk(t *testing.T) {
 		{[]string{"token", "list", "--token-file", adminToken}, false, "a token was given where a path is expected"},
 		{[]string{"token", "list", "--token", adminToken + "x"}, false, "the token is malformed"},
 		{[]string{"token", "create", "--role", "read-write"}, false, "requires a tenant"},
+		{[]string{"token", "create", "--role", "read-only", "--tenant", "own", "--tenant-id", "0"}, false, "--tenant-id is 0"},
 		{[]string{"token", "create", "--role", "admin", "-t", "own"}, false, "cannot be limited to a tenant"},
 		{[]string{"token", "create", "--role", "read-only", "-t", "own", "--tenant-id", "9"}, false, "tenant_not_found"},
 		{[]string{"token", "revoke", tenantToken}, false, "ID is not a number"},
