@@ -104,6 +104,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | Adding nodes fires `DriftproofShardsUnavailable` | [Fixed](bug-growth-fires-a-critical-alert.md) | `TestUnavailableCountOmitsAHandoverUntilItsDeadline` |
 | | A stalled disk blocks `/metrics` | [Fixed](bug-disk-stall-blocks-metrics.md) | `TestBlockedEngineMetricsReturnTheLastSample` |
 | | A rebuild by address cannot be repeated | [Mitigated](bug-rebuild-by-address-not-repeatable.md) | The repeat needs the IDs, which the first error now names: `TestFailedRebuildByAddressNamesTheNodeIDs` |
+| | The metric omits a shard that loses each leader at once | [Open](bug-growth-fires-a-critical-alert.md) | Caused by the omission of handovers. Not attempted. Marked: `TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable` |
 | 28 | A node exceeds `--memory` with large batches or a small target | [Open](bug-largest-batches-memory.md) | Three changes lowered the peak. Log buffers and peers' frames remain, and a bound on them left their garbage. With one write at a time, the engine's buffers still exceed it. Marked: `TestLargestGRPCBatchesStayWithinMemory` |
 | 29 | The token log grows without a bound | [Open](token-revocation.md#why-the-log-is-not-compacted) | Not built: without a revoked token's hash, a delayed repeat of its creation by a released client would make it valid again. Marked: `TestRevokedTokensLeaveTheCatalog` |
 | | So do the tombstones of merged shards | [Open](bug-merged-shard-tombstones.md) | Three safeguards read them, so no removal was built. Marked: `TestTombstonesOfMergedShardsAreRemoved` |

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/knownissue"
 )
 
 func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
@@ -31,4 +33,20 @@ func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
 			require.EqualValues(t, len(plan.Shards), c.countUnavailableShards(startTime.Add(2*handoverTimeout)), "no node is live")
 		})
 	}
+}
+
+func TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable(t *testing.T) {
+	plan := makePlan(t, 6, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	leader, served := reports[1], reports[1].Serving
+	var maxCount uint64
+	for second := range 60 {
+		if leader.Serving = served[1:]; second%4 == 0 {
+			leader.Serving = served
+		}
+		now := startTime.Add(time.Duration(second) * time.Second)
+		sendReports(t, c, now, reports...)
+		maxCount = max(maxCount, c.countUnavailableShards(now))
+	}
+	require.EqualValues(knownissue.ExpectFailure(t), 1, maxCount)
 }
