@@ -6,6 +6,9 @@
 
 **Cause.** A large request counted toward the tenant that it named, and was authorized only once it had arrived. By reading, the Go client's stream had the same fault.
 
-**Fix.** On all three interfaces it counts toward its token's tenant ID. `monitor` and `read-all` tokens have one share together. Only an admin or a node chooses the tenant.
+**Fix.** It counts toward its token's tenant. Only a caller that may read every tenant chooses the share. HTTP authorizes a request before it reads it.
 
-**Test.** `TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant` and `TestLargeFrameCountsTowardItsOwnerInsteadOfTheNamedTenant` fail without the fix. `TestOnlyAWriterOfAllTenantsChoosesItsMemoryOwner` has the roles.
+**Test.** `TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant` and `TestLargeFrameCountsTowardItsOwnerInsteadOfTheNamedTenant` fail without the fix. `TestOnlyAReaderOfAllTenantsChoosesItsMemoryOwner` has the roles.
+
+**Open.** Over HTTP and gRPC, a deleted tenant's tokens use the share of its successor until they are revoked. Shares by tenant ID fixed that, and were undone:
+an admin's request has only the name, so another independent model gave one tenant two shares, and with them all the memory. `TestUploadOfADeletedTenantLeavesTheShareOfItsSuccessor` is expected to fail.

@@ -15,5 +15,6 @@ By reading, Pebble's collector of table statistics pins the inputs while it read
 
 **Cost.** One flush for each call of `ReclaimSpace` while rewrites wait.
 
-**Open**, without tests. With a peer down and 30 MiB less, the node kept running in 2 of 2 runs, but stayed full with the replaced data on its disk. The cause was not identified.
-A start still needs free space before it deletes obsolete files. Pebble's compactions of tables [do not check the free space](bug-catch-up-compactions-exhaust-disk.md).
+**Open.** With a peer down and 30 MiB less, the node kept running in 2 of 2 runs, but stayed full with the replaced data on its disk. Another independent model freed it by adding 8 to 16 MiB.
+By reading, each compaction needed over half of the free space. `TestFullDiskFreesTablesThatWereWrittenWithMoreSpace` shows that refusal, and is expected to fail.
+A start still needs free space before it deletes obsolete files, which has no test. Pebble's compactions of tables [do not check the free space](bug-catch-up-compactions-exhaust-disk.md).

@@ -14,3 +14,4 @@
 
 **Regression.** Another independent model showed that a tenant with a few waiting puts was refused too. A tenant is now refused only if its own waiting requests hold 1/32 of the share.
 `TestOnlyALongTenantQueueIsFull` fails without that, and the first test now queues that many puts instead of one.
+A third model filled the last eighth with four tenants, so the first rule applies again to the last sixteenth. The same test has that.

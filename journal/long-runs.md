@@ -11,6 +11,9 @@
 | `1173dc8` | From 900,000: 1,200 of clocks, 600 mixed, and 200 each of six other kinds | A third [refused declaration](bug-excluded-voter-blocks-declaration.md) |
 | `808cecb` | From 1,000,000: 2,000 mixed, 700 of clocks, 600 of exact snapshots, 500 of lost nodes, and 500 of splits and merges | None |
 | `29aff98` | From 1,100,000: 4,000 mixed, and 1,000 each of lost nodes, exact snapshots, rebuilds and copied disks | Three waits of 64 s: after [a partition](bug-drifted-times-dispute-right-clocks.md), [a drift](bug-drift-without-a-quorum-counts-as-a-step.md) and [a contest](bug-contest-is-not-relayed.md) |
+| `2616bd5` | From 1,200,000: 3,000 mixed, 800 of lost nodes, and 300 of clocks | Seed 1200549 of lost nodes: [a contest's](bug-contest-is-not-relayed.md) wait of 64 s ends just before its deadline |
+| `193923b` | From 1,300,000: 1,500 mixed, and 400 of clocks | None |
+| `b93d16c` | From 1,400,000: 2,000 mixed, 600 of splits and merges, 400 of lost nodes, 500 of rebuilds, and 300 of exact snapshots | None |
 
 ## After `11d02b0`
 

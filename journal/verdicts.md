@@ -70,6 +70,7 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | That fix refused bursts of batches that had completed before | [Fixed](bug-batch-bursts-refused.md) | `TestBurstOfBatchesCompletesWithinItsTimeout`, `TestBatchQueuesAgainAfterMaxAdmissionFrames` |
 | | Single large puts, and batches with the default timeout, are still refused behind such a burst | [Open](bug-batch-bursts-refused.md) | No attempt is recorded. Marked: `TestSinglePutCompletesBehindABurstOfBatches`, `TestBurstOfBatchesCompletesWithinTheDefaultTimeout` |
 | | A token's denied puts take the memory of the tenant that they name | [Fixed](bug-foreign-token-holds-a-share.md) | `TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant` |
+| | A deleted tenant's tokens take that of its successor | [Open](bug-foreign-token-holds-a-share.md) | Shares by ID were undone. Marked: `TestUploadOfADeletedTenantLeavesTheShareOfItsSuccessor` |
 | 22 | Cleanup falls behind under a slow catalog leader | [Fixed](bug-slow-controller-reports.md) | `TestSafePointArrivesAlthoughEveryAnswerTakesSeconds` |
 | | It stops if every answer takes over 10 s | [Fixed](bug-slow-controller-reports.md#answers-that-take-over-10-s) | `TestSafePointArrivesAlthoughEveryAnswerTakesOverTenSeconds` |
 | 23 | An interrupted restore leaves a cluster that must be emptied | [Fixed](bug-interrupted-restore.md) | `TestInterruptedRestoreCanBeRepeated` |
@@ -119,7 +120,8 @@ A *marked* test is [expected to fail](../docs/testing.md#known-issues). "Not exa
 | | A clone of all disks takes over a secured or larger cluster | [Fixed](bug-copy-takes-over-address.md) | `TestCloneOfSevenSecuredNodesLeavesTheClusterUnchanged` passed 23 of 23 runs |
 | 34 | A power loss while the cleaner works loses data | Refuted | `TestCleanerSurvivesPowerLossAtEveryFileOperation`, `TestPowerLossAtEachStepOfTheCleaner`. Both simulate the disk |
 | | Cleanup exhausts the disks of all three replicas at once | [Fixed](bug-compaction-exhausts-disk.md) | Each engine stays within its own free space: `TestCleanupNeedsNoMoreSpaceThanTheReserve`, which has one engine |
-| | After a Raft snapshot, blob file rewrites exhaust the disk, and the node cannot start | [Fixed](bug-pinned-rewrites-exhaust-disk.md) | `TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs`. With a peer down, the node kept running but stayed full |
+| | After a Raft snapshot, blob file rewrites exhaust the disk, and the node cannot start | [Fixed](bug-pinned-rewrites-exhaust-disk.md) | `TestBlobFileRewritesWaitWhileAReaderPinsTheirInputs` |
+| | With a peer down, that node stays full | [Open](bug-pinned-rewrites-exhaust-disk.md) | Not attempted. Marked: `TestFullDiskFreesTablesThatWereWrittenWithMoreSpace` |
 | | A nearly full follower exits while it catches up on small values | [Open](bug-catch-up-compactions-exhaust-disk.md) | No fix was tried. Marked: `TestCompactionsOfABacklogOfSmallValuesStayWithinTheFreeSpace` |
 | | Part of a large deleted tenant remains beside light writes | [Fixed](bug-deleted-tenant-beside-light-writes.md) | `TestPurgedTenantReturnsItsSpaceBesideLightWrites` |
 | | The same for a small tenant, or after a restart | [Open](bug-deleted-tenant-beside-light-writes.md) | No attempt is recorded. Marked: `TestSmallPurgedTenantReturnsItsSpaceBesideLightWrites`, `TestPurgedTenantReturnsItsSpaceAfterARestartBesideLightWrites` |

@@ -75,9 +75,9 @@ func (p *Principal) GetTenant() kv.TenantInfo {
 }
 
 // GetMemoryOwner returns the tenant ID that the principal's large requests count toward, whichever tenant they name, because they
-// are authorized only once they have arrived. It is 0 for a reader without a tenant, and nil if p is nil or may write to every tenant.
+// are authorized only once they have arrived. It is 0 for a monitor, and nil if p is nil or may read every tenant.
 func (p *Principal) GetMemoryOwner() *uint64 {
-	if p == nil || p.permits(AccessWrite, false) {
+	if p == nil || p.permits(AccessRead, false) {
 		return nil
 	}
 	return new(p.token.GetTenant().GetId())

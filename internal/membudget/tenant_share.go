@@ -53,15 +53,20 @@ func (g Grant) Release() {
 }
 
 // IsTenantQueueFull reports whether a large request of tenant that holds small bytes must be refused instead of calling AdmitRequest:
-// only the reserve of the small bytes is free, and its tenant's waiting requests hold a quarter as much.
+// only the reserve of the small bytes is free, and its tenant's waiting requests hold a quarter as much. Below half of the reserve, one of them suffices.
 func (b *Budget) IsTenantQueueFull(tenant any) bool {
-	if b.smallBytes.Load() <= b.capacity-b.capacity/smallReserveDivisor {
+	freeBytes, reserveBytes := b.capacity-b.smallBytes.Load(), b.capacity/smallReserveDivisor
+	if freeBytes >= reserveBytes {
 		return false
+	}
+	maxHeldBytes := reserveBytes / 4
+	if freeBytes < reserveBytes/2 {
+		maxHeldBytes = SmallBytes
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	share := b.shares[tenant]
-	return share != nil && share.bytes.countWaiters()*SmallBytes >= b.capacity/smallReserveDivisor/4
+	return share != nil && share.bytes.countWaiters()*SmallBytes >= maxHeldBytes
 }
 
 // AdmitRequest is Acquire and AwaitHeap for a large request of byteCount bytes. tenant is a comparable name or ID.

@@ -78,13 +78,16 @@ func TestCompletedSlowUploadCountsTowardItsTenant(t *testing.T) {
 func TestOnlyALongTenantQueueIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := New(testCapacity)
-		require.True(t, budget.TryAcquireSmall(testCapacity))
+		require.True(t, budget.TryAcquireSmall(testCapacity*15/16))
 		_, err := budget.AdmitRequest(t.Context(), "a", testRequestBytes, time.Minute)
 		require.NoError(t, err)
 		for range testCapacity / 32 / SmallBytes {
 			require.False(t, budget.IsTenantQueueFull("a"))
 			go func() { _, _ = budget.AdmitRequest(t.Context(), "a", testRequestBytes, time.Minute) }()
 			synctest.Wait()
+			require.True(t, budget.TryAcquireSmall(1))
+			require.True(t, budget.IsTenantQueueFull("a"), "less than half of the reserve is free")
+			budget.ReleaseSmall(1)
 		}
 		require.True(t, budget.IsTenantQueueFull("a"))
 	})

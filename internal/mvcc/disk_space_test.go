@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -152,6 +153,22 @@ func TestCompactionWaitsForFreeSpace(t *testing.T) {
 	require.Equal(t, compactionCount, load.Metrics().Compact.Count)
 	availableBytes.Store(1 << 30)
 	load.reclaimUntil(initialBytes * 3 / 4)
+}
+
+func TestFullDiskFreesTablesThatWereWrittenWithMoreSpace(t *testing.T) {
+	t.Parallel()
+	var availableBytes atomic.Uint64
+	availableBytes.Store(1 << 30)
+	load := newLimitedLoad(t, &availableBytes, true)
+	tables, _, err := load.listTables()
+	require.NoError(t, err)
+	largest := slices.MaxFunc(tables, func(a, b tableExtent) int { return cmp.Compare(a.byteCount, b.byteCount) })
+	// A copy of that table fits, but would leave less than a quarter of the reserve.
+	availableBytes.Store(largest.byteCount * 3 / 2)
+	load.options.GetReserveBytes = func() uint64 { return 3 * largest.byteCount }
+	hasSpace, err := load.hasSpaceToCompact(largest.keyRange)
+	require.NoError(t, err)
+	require.True(knownissue.ExpectFailure(t), hasSpace, "no compaction can free the garbage of that table")
 }
 
 func TestFullDiskCompactsASmallShareOfGarbage(t *testing.T) {

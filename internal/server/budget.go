@@ -17,9 +17,10 @@ type reservation struct {
 	budget *membudget.Budget
 	// connection is closed if a transfer stalls. It may be nil.
 	connection *connlimit.Connection
-	// tenant is the name that a large request counts toward, unless ownerID, from auth.Principal.GetMemoryOwner, is set.
-	tenant  string
-	ownerID *uint64
+	// tenant is the name that a large request counts toward.
+	tenant string
+	// isTenantFixed is set if the caller's token has chosen tenant, so that its request does not.
+	isTenantFixed bool
 
 	mutex      sync.Mutex
 	smallBytes int64
@@ -60,18 +61,11 @@ func (r *reservation) AcquireWorkers(maxCount int) (grantedCount int, release fu
 	return r.budget.AcquireWorkers(maxCount)
 }
 
-func (r *reservation) getShareKey() any {
-	if r.ownerID != nil {
-		return *r.ownerID
-	}
-	return r.tenant
-}
-
 // receiveLargeRequest waits up to timeout for the memory of a request of byteCount bytes, and then calls read. abort must make read return.
 func (r *reservation) receiveLargeRequest(ctx context.Context, byteCount int64, timeout time.Duration,
 	abort func(), read func() ([]byte, error),
 ) ([]byte, error) {
-	grant, err := r.budget.AdmitRequest(ctx, r.getShareKey(), byteCount, timeout)
+	grant, err := r.budget.AdmitRequest(ctx, r.tenant, byteCount, timeout)
 	if err != nil {
 		return nil, err
 	}

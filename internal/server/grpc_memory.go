@@ -140,7 +140,7 @@ func (a *callAdmission) receiveRequest(ctx context.Context, memory *reservation,
 		if err != nil {
 			return err
 		}
-		memory.ownerID = principal.GetMemoryOwner()
+		memory.tenant, memory.isTenantFixed = principal.GetTenant().Name, principal.GetMemoryOwner() != nil
 	}
 	data, err := receiveMessage(ctx, memory, reader, length)
 	if err != nil {
@@ -173,8 +173,10 @@ func receiveMessage(ctx context.Context, memory *reservation, reader messageRead
 	if err != nil {
 		return nil, err
 	}
-	memory.tenant = findTenantName(prefix)
-	if memory.budget.IsTenantQueueFull(memory.getShareKey()) { // A waiting call keeps the small bytes of its flow-control window.
+	if !memory.isTenantFixed {
+		memory.tenant = findTenantName(prefix)
+	}
+	if memory.budget.IsTenantQueueFull(memory.tenant) { // A waiting call keeps the small bytes of its flow-control window.
 		return nil, memory.budget.DescribeShortage(length)
 	}
 	aborted := make(chan struct{})

@@ -123,7 +123,6 @@ func (h *httpHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	default:
 		// The results stay in memory until the client has read them.
 		memory := &reservation{budget: h.config.Budget, connection: connection, tenant: variables.tenant}
-		memory.ownerID = auth.GetPrincipal(request.Context()).GetMemoryOwner()
 		defer memory.release()
 		if result, err = h.serveRoute(request, route, variables, memory); err != nil {
 			result = convertToHTTPError(err)

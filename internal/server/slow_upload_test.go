@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
 
+	"github.com/driftproof/driftproof/internal/knownissue"
 	"github.com/driftproof/driftproof/internal/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -43,18 +44,28 @@ func TestAbortedGRPCUploadEndsWithoutItsConnection(t *testing.T) {
 
 func TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := membudget.New(membudget.MinCapacity)
-		admitUpload := func(ownerID uint64) error {
-			memory := &reservation{budget: budget, tenant: "named", ownerID: &ownerID}
-			t.Cleanup(memory.release)
-			_, err := memory.receiveLargeRequest(t.Context(), 1<<20, time.Second, func() {}, func() ([]byte, error) { return nil, nil })
-			return err
-		}
-		var err error
-		for err == nil {
-			err = admitUpload(1)
-		}
+		budget := startStalledUpload(t, "owner")
+		_, err := budget.AdmitRequest(t.Context(), "", 100_000, 100*time.Millisecond)
+		require.NoError(t, err)
+		_, err = budget.AdmitRequest(t.Context(), "owner", 100_000, 100*time.Millisecond)
 		require.Equal(t, wire.Code_CODE_OVERLOADED, wire.CodeOf(err))
-		require.NoError(t, admitUpload(2))
 	})
+}
+
+// A reservation has only the name of its token's tenant, which a deleted tenant has in common with its successor.
+func TestUploadOfADeletedTenantLeavesTheShareOfItsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := startStalledUpload(t, "reused").AdmitRequest(t.Context(), "reused", 100_000, 100*time.Millisecond)
+		require.NoError(knownissue.ExpectFailure(t), err)
+	})
+}
+
+// startStalledUpload returns a budget in which the upload of a token of tenant takes a whole share. The upload names no tenant.
+func startStalledUpload(t *testing.T, tenant string) *membudget.Budget {
+	memory := &reservation{budget: membudget.New(membudget.MinCapacity), tenant: tenant, isTenantFixed: true}
+	go func() {
+		_, _ = receiveMessage(t.Context(), memory, stalledReader{ctx: t.Context()}, membudget.MinCapacity/5)
+	}()
+	synctest.Wait()
+	return memory.budget
 }
