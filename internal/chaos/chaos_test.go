@@ -29,9 +29,11 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Empty(t, result.Directory)
-	for _, name := range []string{"kill", "pause", "transfer", "split", "merge", "idle-connections"} {
+	for _, name := range []string{"kill", "pause", "transfer", "split", "idle-connections"} {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
 	}
+	// A merge needs every replica (S2), and the other faults can overlap all of its attempts.
+	require.Positive(t, result.Faults["merge"].AttemptCount)
 	require.Len(t, result.Intervals, 6)
 	operationCount, keySampleCount := 0, 0
 	for _, interval := range result.Intervals {
@@ -46,6 +48,17 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	for _, trend := range result.Trends[:len(resources)] {
 		require.Positive(t, trend.Early+trend.Late, trend.Figure)
 	}
+}
+
+func TestMergesCompleteBetweenKillsAndPauses(t *testing.T) {
+	config := DefaultConfig()
+	config.Binary, config.Duration, config.Seed, config.Rate = clustertest.BuildBinary(t), 30*time.Second, 1, 1000
+	config.Faults, config.Timeline = []string{"kill", "pause", "transfer", "split", "merge"}, t.Output()
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	t.Log(result)
+	require.NoError(t, result.Err())
+	require.Positive(t, result.Faults["merge"].EffectCount)
 }
 
 func TestServiceReturnsWhileANodeIsHalfConnected(t *testing.T) {
