@@ -12,3 +12,4 @@
 
 **Open.** Over HTTP and gRPC, a deleted tenant's tokens use the share of its successor until they are revoked. Shares by tenant ID fixed that, and were undone:
 an admin's request has only the name, so another independent model gave one tenant two shares, and with them all the memory. `TestUploadOfADeletedTenantLeavesTheShareOfItsSuccessor` is expected to fail.
+That test has no tenant IDs, so a fix must rewrite it. A `read-all` token still chooses the share: with one share for all such tokens, an unavailable tenant blocked their reads of the others.

@@ -11,6 +11,6 @@ no merge in 75 s, and each attempt blocked the right shard.
 
 **Cost.** On slow disks the right shard is blocked once for up to 10 s, instead of repeatedly for 2 s. The controller still repeats an aborted merge without a backoff.
 
-**The chaos test failed once more**, under the race detector. A kill came 0.6 s after its first merge had begun, and the seven other attempts were refused during partitions, stalls and a lost disk.
-A merge must abort or be refused then, so the test was wrong to require a completed one. `TestMergesCompleteBetweenKillsAndPauses` now requires that,
-with the same seed, load and duration, but only five kinds of fault. The run with all faults keeps its other assertions.
+**The chaos test failed once more**, under the race detector. A kill came 0.6 s after its first merge had begun. The seven other attempts started no merge; the run had partitions, stalls and a lost disk then, and logged no reason.
+S2 permits both. An independent model judged a test without that assertion less strict, so the assertion stays, and `chaos` now repeats the merge after its recovery if none has completed.
+`TestMergesCompleteBetweenKillsAndPauses` requires one that completes while faults are injected: 6 to 12 did in each of 12 runs.

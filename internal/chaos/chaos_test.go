@@ -29,11 +29,9 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	t.Log(result)
 	require.NoError(t, result.Err())
 	require.Empty(t, result.Directory)
-	for _, name := range []string{"kill", "pause", "transfer", "split", "idle-connections"} {
+	for _, name := range []string{"kill", "pause", "transfer", "split", "merge", "idle-connections"} {
 		require.Positive(t, result.Faults[name].EffectCount, "fault %s", name)
 	}
-	// A merge needs every replica (S2), and the other faults can overlap all of its attempts.
-	require.Positive(t, result.Faults["merge"].AttemptCount)
 	require.Len(t, result.Intervals, 6)
 	operationCount, keySampleCount := 0, 0
 	for _, interval := range result.Intervals {

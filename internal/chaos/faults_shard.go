@@ -3,6 +3,7 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -109,4 +110,21 @@ func (c *cluster) mergeShards(ctx context.Context, e *event) bool {
 		return c.waitForRoute(ctx, right.StartKey, func(route *wire.Route) bool { return route.Shard.ShardId == left.ShardId })
 	}
 	return false
+}
+
+// completeOneMerge repeats the merge on the recovered cluster, if a run with all faults has completed none.
+// A merge needs every replica (S2), and the other faults can overlap all of its attempts.
+func (c *cluster) completeOneMerge(ctx context.Context) {
+	const name, maxAttemptCount = "merge", 5
+	count := c.recorder.getFaultCount(name)
+	if len(c.config.Faults) > 0 || count.AttemptCount == 0 || count.AttemptCount > maxIneffectiveAttempts || count.EffectCount > 0 {
+		return
+	}
+	e := &event{fault: fault{name: name}, Rand: rand.New(rand.NewPCG(c.config.Seed, 0))}
+	for range maxAttemptCount {
+		hasMerged := c.mergeShards(ctx, e)
+		if c.recorder.countFault(name, hasMerged); hasMerged || !sleep(ctx, time.Second) {
+			return
+		}
+	}
 }

@@ -41,6 +41,12 @@ func (r *recorder) countFault(name string, hasTakenEffect bool) {
 	r.counts[name] = count
 }
 
+func (r *recorder) getFaultCount(name string) FaultCount {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.counts[name]
+}
+
 // fail records err, unless it is nil, and aborts the run, so that the nodes' logs end near the cause.
 func (r *recorder) fail(err error) {
 	if err == nil {

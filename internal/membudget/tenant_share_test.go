@@ -81,6 +81,9 @@ func TestOnlyALongTenantQueueIsFull(t *testing.T) {
 		require.True(t, budget.TryAcquireSmall(testCapacity*15/16))
 		_, err := budget.AdmitRequest(t.Context(), "a", testRequestBytes, time.Minute)
 		require.NoError(t, err)
+		require.True(t, budget.TryAcquireSmall(testCapacity/16))
+		require.False(t, budget.IsTenantQueueFull("a"), "no request waits")
+		budget.ReleaseSmall(testCapacity / 16)
 		for range testCapacity / 32 / SmallBytes {
 			require.False(t, budget.IsTenantQueueFull("a"))
 			go func() { _, _ = budget.AdmitRequest(t.Context(), "a", testRequestBytes, time.Minute) }()

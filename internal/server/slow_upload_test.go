@@ -22,7 +22,9 @@ type stalledReader struct {
 
 func (r stalledReader) Read(byteCount int) (mem.BufferSlice, error) {
 	if byteCount == requestPrefixBytes {
-		return mem.BufferSlice{make(mem.SliceBuffer, byteCount)}, nil
+		prefix := make(mem.SliceBuffer, byteCount)
+		copy(prefix, "\x0a\x05named") // Field 1, the tenant, is "named".
+		return mem.BufferSlice{prefix}, nil
 	}
 	<-r.ctx.Done()
 	return nil, r.ctx.Err()
@@ -45,7 +47,7 @@ func TestAbortedGRPCUploadEndsWithoutItsConnection(t *testing.T) {
 func TestUploadCountsTowardItsOwnerInsteadOfTheNamedTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := startStalledUpload(t, "owner")
-		_, err := budget.AdmitRequest(t.Context(), "", 100_000, 100*time.Millisecond)
+		_, err := budget.AdmitRequest(t.Context(), "named", 100_000, 100*time.Millisecond)
 		require.NoError(t, err)
 		_, err = budget.AdmitRequest(t.Context(), "owner", 100_000, 100*time.Millisecond)
 		require.Equal(t, wire.Code_CODE_OVERLOADED, wire.CodeOf(err))
@@ -60,7 +62,7 @@ func TestUploadOfADeletedTenantLeavesTheShareOfItsSuccessor(t *testing.T) {
 	})
 }
 
-// startStalledUpload returns a budget in which the upload of a token of tenant takes a whole share. The upload names no tenant.
+// startStalledUpload returns a budget in which the upload of a token of tenant takes a whole share.
 func startStalledUpload(t *testing.T, tenant string) *membudget.Budget {
 	memory := &reservation{budget: membudget.New(membudget.MinCapacity), tenant: tenant, isTenantFixed: true}
 	go func() {
