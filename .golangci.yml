@@ -23,109 +23,109 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["!$test", "**/internal/hlc/*.go", "**/internal/health/*.go", "**/internal/exitnotice/*.go", "**/internal/keyspace/*.go", "**/internal/task/*.go", "**/internal/certs/*.go", "**/internal/pacing/*.go",
-            "**/internal/clusterversion/*.go", "**/internal/connlimit/*.go", "**/internal/valuefile/*.go", "**/internal/durable/*.go", "**/internal/jsonlines/*.go"]
+          files: ["!$test", "**/internal/base/hlc/*.go", "**/internal/cluster/health/*.go", "**/internal/cluster/exitnotice/*.go", "**/internal/base/keyspace/*.go", "**/internal/base/task/*.go", "**/internal/security/certs/*.go", "**/internal/base/pacing/*.go",
+            "**/internal/base/clusterversion/*.go", "**/internal/rpc/connlimit/*.go", "**/internal/storage/valuefile/*.go", "**/internal/base/durable/*.go", "**/internal/tools/jsonlines/*.go"]
           deny: &module
             - pkg: github.com/driftproof/driftproof
               desc: imports point downward only; see the layers in docs/architecture.md
           allow:
-            - github.com/driftproof/driftproof/internal/durable
+            - github.com/driftproof/driftproof/internal/base/durable
         wire:
           list-mode: lax
           files: ["!$test", "**/internal/wire/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/base/task
         io:
           list-mode: lax
-          files: ["!$test", "**/internal/mvcc/*.go", "**/internal/raftlog/*.go", "**/internal/framing/*.go", "**/internal/router/*.go",
-            "**/internal/clustertime/*.go", "**/internal/bootmemory/*.go",
-            "**/internal/membudget/*.go", "**/internal/history/*.go", "**/internal/dashboard/*.go", "**/internal/node/datadir/*.go"]
+          files: ["!$test", "**/internal/storage/mvcc/*.go", "**/internal/storage/raftlog/*.go", "**/internal/rpc/framing/*.go", "**/internal/kvclient/router/*.go",
+            "**/internal/replica/clustertime/*.go", "**/internal/storage/bootmemory/*.go",
+            "**/internal/admission/membudget/*.go", "**/internal/testing/history/*.go", "**/internal/server/dashboard/*.go", "**/internal/storage/datadir/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/durable
-            - github.com/driftproof/driftproof/internal/health
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/task
-            - github.com/driftproof/driftproof/internal/valuefile
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/durable
+            - github.com/driftproof/driftproof/internal/cluster/health
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/base/task
+            - github.com/driftproof/driftproof/internal/storage/valuefile
             - github.com/driftproof/driftproof/internal/wire
         network:
           list-mode: lax
-          files: ["!$test", "**/internal/faults/*.go", "**/internal/transport/*.go"]
+          files: ["!$test", "**/internal/testing/faults/*.go", "**/internal/rpc/transport/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/framing
-            - github.com/driftproof/driftproof/internal/membudget
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/health
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/rpc/framing
+            - github.com/driftproof/driftproof/internal/admission/membudget
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/cluster/health
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
         replica:
           list-mode: lax
-          files: ["!$test", "**/internal/shard/*.go", "**/internal/lease/*.go", "**/internal/consensus/*.go", "**/internal/store/*.go"]
+          files: ["!$test", "**/internal/replica/shard/*.go", "**/internal/replica/lease/*.go", "**/internal/replica/consensus/*.go", "**/internal/replica/store/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/bootmemory
-            - github.com/driftproof/driftproof/internal/clustertime
-            - github.com/driftproof/driftproof/internal/consensus
-            - github.com/driftproof/driftproof/internal/health
-            - github.com/driftproof/driftproof/internal/lease
-            - github.com/driftproof/driftproof/internal/mvcc
-            - github.com/driftproof/driftproof/internal/raftlog
-            - github.com/driftproof/driftproof/internal/shard
-            - github.com/driftproof/driftproof/internal/task
-            - github.com/driftproof/driftproof/internal/valuefile
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/storage/bootmemory
+            - github.com/driftproof/driftproof/internal/replica/clustertime
+            - github.com/driftproof/driftproof/internal/replica/consensus
+            - github.com/driftproof/driftproof/internal/cluster/health
+            - github.com/driftproof/driftproof/internal/replica/lease
+            - github.com/driftproof/driftproof/internal/storage/mvcc
+            - github.com/driftproof/driftproof/internal/storage/raftlog
+            - github.com/driftproof/driftproof/internal/replica/shard
+            - github.com/driftproof/driftproof/internal/base/task
+            - github.com/driftproof/driftproof/internal/storage/valuefile
             - github.com/driftproof/driftproof/internal/wire
         coordination:
           list-mode: lax
-          files: ["!$test", "**/internal/catalog/*.go", "**/internal/controller/*.go", "**/internal/rebuild/*.go", "**/internal/kv/*.go"]
+          files: ["!$test", "**/internal/cluster/catalog/*.go", "**/internal/cluster/controller/*.go", "**/internal/cluster/rebuild/*.go", "**/internal/kvclient/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/catalog
-            - github.com/driftproof/driftproof/internal/lease
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/router
-            - github.com/driftproof/driftproof/internal/store
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/cluster/catalog
+            - github.com/driftproof/driftproof/internal/replica/lease
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/kvclient/router
+            - github.com/driftproof/driftproof/internal/replica/store
+            - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
         checker:
           list-mode: lax
-          files: ["!$test", "**/internal/checker/*.go"]
+          files: ["!$test", "**/internal/testing/checker/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/history
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
+            - github.com/driftproof/driftproof/internal/testing/history
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
             - github.com/driftproof/driftproof/internal/wire
         client:
           list-mode: lax
-          files: ["!$test", "**/internal/batchconn/*.go", "**/internal/auth/*.go", "**/internal/apijson/*.go", "**/client/*.go"]
+          files: ["!$test", "**/internal/rpc/batchconn/*.go", "**/internal/security/auth/*.go", "**/internal/server/apijson/*.go", "**/client/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/auth
-            - github.com/driftproof/driftproof/internal/batchconn
-            - github.com/driftproof/driftproof/internal/membudget
-            - github.com/driftproof/driftproof/internal/certs
-            - github.com/driftproof/driftproof/internal/framing
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/kv
-            - github.com/driftproof/driftproof/internal/router
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/security/auth
+            - github.com/driftproof/driftproof/internal/rpc/batchconn
+            - github.com/driftproof/driftproof/internal/admission/membudget
+            - github.com/driftproof/driftproof/internal/security/certs
+            - github.com/driftproof/driftproof/internal/rpc/framing
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/kvclient
+            - github.com/driftproof/driftproof/internal/kvclient/router
+            - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
         server:
           list-mode: lax
@@ -133,104 +133,104 @@ linters:
           deny: *module
           allow:
             - github.com/driftproof/driftproof/api/
-            - github.com/driftproof/driftproof/internal/apijson
-            - github.com/driftproof/driftproof/internal/auth
-            - github.com/driftproof/driftproof/internal/certs
-            - github.com/driftproof/driftproof/internal/connlimit
-            - github.com/driftproof/driftproof/internal/membudget
-            - github.com/driftproof/driftproof/internal/dashboard
-            - github.com/driftproof/driftproof/internal/faults
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/kv
-            - github.com/driftproof/driftproof/internal/router
+            - github.com/driftproof/driftproof/internal/server/apijson
+            - github.com/driftproof/driftproof/internal/security/auth
+            - github.com/driftproof/driftproof/internal/security/certs
+            - github.com/driftproof/driftproof/internal/rpc/connlimit
+            - github.com/driftproof/driftproof/internal/admission/membudget
+            - github.com/driftproof/driftproof/internal/server/dashboard
+            - github.com/driftproof/driftproof/internal/testing/faults
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/kvclient
+            - github.com/driftproof/driftproof/internal/kvclient/router
             - github.com/driftproof/driftproof/internal/wire
         core:
           list-mode: lax
-          files: ["!$test", "**/internal/membership/*.go", "**/internal/node/core/*.go"]
+          files: ["!$test", "**/internal/cluster/membership/*.go", "**/internal/node/core/*.go"]
           deny: *module
           allow:
-            - github.com/driftproof/driftproof/internal/controller
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/bootmemory
-            - github.com/driftproof/driftproof/internal/clustertime
-            - github.com/driftproof/driftproof/internal/consensus
-            - github.com/driftproof/driftproof/internal/health
-            - github.com/driftproof/driftproof/internal/lease
-            - github.com/driftproof/driftproof/internal/membership
-            - github.com/driftproof/driftproof/internal/mvcc
-            - github.com/driftproof/driftproof/internal/node/datadir
-            - github.com/driftproof/driftproof/internal/raftlog
-            - github.com/driftproof/driftproof/internal/rebuild
-            - github.com/driftproof/driftproof/internal/router
-            - github.com/driftproof/driftproof/internal/store
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/cluster/controller
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/storage/bootmemory
+            - github.com/driftproof/driftproof/internal/replica/clustertime
+            - github.com/driftproof/driftproof/internal/replica/consensus
+            - github.com/driftproof/driftproof/internal/cluster/health
+            - github.com/driftproof/driftproof/internal/replica/lease
+            - github.com/driftproof/driftproof/internal/cluster/membership
+            - github.com/driftproof/driftproof/internal/storage/mvcc
+            - github.com/driftproof/driftproof/internal/storage/datadir
+            - github.com/driftproof/driftproof/internal/storage/raftlog
+            - github.com/driftproof/driftproof/internal/cluster/rebuild
+            - github.com/driftproof/driftproof/internal/kvclient/router
+            - github.com/driftproof/driftproof/internal/replica/store
+            - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
         tools:
           list-mode: lax
-          files: ["!$test", "**/internal/bulk/*.go", "**/internal/backup/*.go", "**/internal/workload/*.go", "**/internal/localcluster/*.go"]
+          files: ["!$test", "**/internal/tools/bulk/*.go", "**/internal/tools/backup/*.go", "**/internal/testing/workload/*.go", "**/internal/tools/localcluster/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/client
-            - github.com/driftproof/driftproof/internal/auth
-            - github.com/driftproof/driftproof/internal/batchconn
-            - github.com/driftproof/driftproof/internal/bootmemory
-            - github.com/driftproof/driftproof/internal/bulk
-            - github.com/driftproof/driftproof/internal/node/datadir
-            - github.com/driftproof/driftproof/internal/certs
-            - github.com/driftproof/driftproof/internal/faults
-            - github.com/driftproof/driftproof/internal/history
-            - github.com/driftproof/driftproof/internal/jsonlines
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/router
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/security/auth
+            - github.com/driftproof/driftproof/internal/rpc/batchconn
+            - github.com/driftproof/driftproof/internal/storage/bootmemory
+            - github.com/driftproof/driftproof/internal/tools/bulk
+            - github.com/driftproof/driftproof/internal/storage/datadir
+            - github.com/driftproof/driftproof/internal/security/certs
+            - github.com/driftproof/driftproof/internal/testing/faults
+            - github.com/driftproof/driftproof/internal/testing/history
+            - github.com/driftproof/driftproof/internal/tools/jsonlines
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/kvclient/router
+            - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
         cluster-tests:
           list-mode: lax
-          files: ["!$test", "**/internal/chaos/*.go", "**/internal/demo/*.go"]
+          files: ["!$test", "**/internal/testing/chaos/*.go", "**/internal/testing/demo/*.go"]
           deny: *module
           allow:
             - github.com/driftproof/driftproof/client
-            - github.com/driftproof/driftproof/internal/checker
-            - github.com/driftproof/driftproof/internal/faults
-            - github.com/driftproof/driftproof/internal/history
-            - github.com/driftproof/driftproof/internal/clusterversion
-            - github.com/driftproof/driftproof/internal/hlc
-            - github.com/driftproof/driftproof/internal/keyspace
-            - github.com/driftproof/driftproof/internal/localcluster
-            - github.com/driftproof/driftproof/internal/router
-            - github.com/driftproof/driftproof/internal/task
+            - github.com/driftproof/driftproof/internal/testing/checker
+            - github.com/driftproof/driftproof/internal/testing/faults
+            - github.com/driftproof/driftproof/internal/testing/history
+            - github.com/driftproof/driftproof/internal/base/clusterversion
+            - github.com/driftproof/driftproof/internal/base/hlc
+            - github.com/driftproof/driftproof/internal/base/keyspace
+            - github.com/driftproof/driftproof/internal/tools/localcluster
+            - github.com/driftproof/driftproof/internal/kvclient/router
+            - github.com/driftproof/driftproof/internal/base/task
             - github.com/driftproof/driftproof/internal/wire
-            - github.com/driftproof/driftproof/internal/workload
+            - github.com/driftproof/driftproof/internal/testing/workload
         below-tools:
-          files: ["!$test", "**/internal/node/*.go", "**/internal/sim/*.go"]
+          files: ["!$test", "**/internal/node/*.go", "**/internal/testing/sim/*.go"]
           deny:
             - { pkg: github.com/driftproof/driftproof/client, desc: &above imports point downward only }
-            - { pkg: github.com/driftproof/driftproof/internal/backup, desc: *above }
-            - { pkg: github.com/driftproof/driftproof/internal/bulk, desc: *above }
-            - { pkg: github.com/driftproof/driftproof/internal/chaos, desc: *above }
-            - { pkg: github.com/driftproof/driftproof/internal/demo, desc: *above }
-            - { pkg: github.com/driftproof/driftproof/internal/localcluster, desc: *above }
-            - { pkg: github.com/driftproof/driftproof/internal/sim, desc: *above }
-            - { pkg: github.com/driftproof/driftproof/internal/workload, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/tools/backup, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/tools/bulk, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/testing/chaos, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/testing/demo, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/tools/localcluster, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/testing/sim, desc: *above }
+            - { pkg: github.com/driftproof/driftproof/internal/testing/workload, desc: *above }
         no-server-code:
-          files: ["!$test", "**/client/*.go", "**/internal/kv/*.go", "**/internal/router/*.go", "**/internal/batchconn/*.go", "**/internal/framing/*.go", "**/internal/checker/*.go",
-            "**/internal/auth/*.go", "**/internal/apijson/*.go", "**/internal/bulk/*.go", "**/internal/backup/*.go", "**/internal/history/*.go", "**/internal/workload/*.go"]
+          files: ["!$test", "**/client/*.go", "**/internal/kvclient/*.go", "**/internal/kvclient/router/*.go", "**/internal/rpc/batchconn/*.go", "**/internal/rpc/framing/*.go", "**/internal/testing/checker/*.go",
+            "**/internal/security/auth/*.go", "**/internal/server/apijson/*.go", "**/internal/tools/bulk/*.go", "**/internal/tools/backup/*.go", "**/internal/testing/history/*.go", "**/internal/testing/workload/*.go"]
           deny:
             - { pkg: github.com/cockroachdb/pebble, desc: &server-only clients and the checker link no server code }
             - { pkg: go.etcd.io/raft, desc: *server-only }
-            - { pkg: github.com/driftproof/driftproof/internal/controller, desc: *server-only }
-            - { pkg: github.com/driftproof/driftproof/internal/faults, desc: *server-only }
-            - { pkg: github.com/driftproof/driftproof/internal/mvcc, desc: *server-only }
-            - { pkg: github.com/driftproof/driftproof/internal/raftlog, desc: *server-only }
+            - { pkg: github.com/driftproof/driftproof/internal/cluster/controller, desc: *server-only }
+            - { pkg: github.com/driftproof/driftproof/internal/testing/faults, desc: *server-only }
+            - { pkg: github.com/driftproof/driftproof/internal/storage/mvcc, desc: *server-only }
+            - { pkg: github.com/driftproof/driftproof/internal/storage/raftlog, desc: *server-only }
             - { pkg: github.com/driftproof/driftproof/internal/server, desc: *server-only }
-            - { pkg: github.com/driftproof/driftproof/internal/shard, desc: *server-only }
-            - { pkg: github.com/driftproof/driftproof/internal/store, desc: *server-only }
+            - { pkg: github.com/driftproof/driftproof/internal/replica/shard, desc: *server-only }
+            - { pkg: github.com/driftproof/driftproof/internal/replica/store, desc: *server-only }
     # Applies only to the deterministic packages: see the exclusions below.
     forbidigo:
       analyze-types: true
@@ -249,7 +249,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(bootmemory|catalog|clustertime|consensus|health|controller|kv|lease|membership|mvcc|node/core|node/datadir|raftlog|router|shard|store)/
+        path-except: ^internal/(storage/(bootmemory|datadir|mvcc|raftlog)|replica|cluster/(catalog|health|controller|membership)|kvclient|node/core)/
       - linters: [forbidigo, unparam]
         path: _test\.go$
 

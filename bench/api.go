@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 const snapshotTTL = time.Hour

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // clientAPI calls the Go client. It reaches only the tenants that it has created.

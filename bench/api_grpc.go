@@ -5,7 +5,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // grpcAPI makes unary calls on one connection.

@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // jsonCall is one call in both of its forms. No name or key in it needs escaping.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 func TestPlanCores(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/router"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

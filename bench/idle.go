@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/faults"
+	"github.com/driftproof/driftproof/internal/testing/faults"
 )
 
 const (

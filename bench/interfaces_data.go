@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // dataSteps are the data operations of one API on one tenant. Each key has versions 0 and 1.

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 type storeName string

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/testing/faults"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 const (

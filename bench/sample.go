@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 const probeSampleRate = 1000

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/checker"
-	"github.com/driftproof/driftproof/internal/history"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/checker"
+	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/testing/workload"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 const (

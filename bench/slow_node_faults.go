@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/testing/faults"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 // storageSamples describes the storage of all nodes during one run.

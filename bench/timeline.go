@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 // timeline holds consecutive seconds of one run, over all load processes.

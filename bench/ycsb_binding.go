@@ -11,7 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/workload"
+	"github.com/driftproof/driftproof/internal/testing/workload"
 )
 
 // ycsbField is the only field of a record, so an update is one put.

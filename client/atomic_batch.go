@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -33,36 +33,36 @@ func (info TenantInfo) GetGroupRule() (delimiter string, depth int) {
 }
 
 // AtomicItem is one element of [Tenant.WriteAtomic]. It has its own copy of the key and the value.
-type AtomicItem struct{ item kv.AtomicItem }
+type AtomicItem struct{ item kvclient.AtomicItem }
 
 // PutItem stores value under key. Its options are [IfMatch] and [IfAbsent].
 func PutItem(key, value []byte, options ...WriteOption) AtomicItem {
-	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)}, options)}}
+	return AtomicItem{kvclient.AtomicItem{Write: applyWriteOptions(kvclient.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)}, options)}}
 }
 
 // DeleteItem is [PutItem] for a tombstone.
 func DeleteItem(key []byte, options ...WriteOption) AtomicItem {
-	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: bytes.Clone(key), IsDelete: true}, options)}}
+	return AtomicItem{kvclient.AtomicItem{Write: applyWriteOptions(kvclient.Write{Key: bytes.Clone(key), IsDelete: true}, options)}}
 }
 
 // CheckItem requires [IfMatch] or [IfAbsent] of key, and does not write it.
 func CheckItem(key []byte, condition WriteOption) AtomicItem {
-	return AtomicItem{kv.AtomicItem{Write: applyWriteOptions(kv.Write{Key: bytes.Clone(key)}, []WriteOption{condition}), IsCheck: true}}
+	return AtomicItem{kvclient.AtomicItem{Write: applyWriteOptions(kvclient.Write{Key: bytes.Clone(key)}, []WriteOption{condition}), IsCheck: true}}
 }
 
 // ConditionError is the [ErrConditionFailed] of [Tenant.WriteAtomic], for [errors.As]. Its field Index identifies the
 // first item whose condition failed, and Version is what that key had at Timestamp, or 0 if it was absent.
-type ConditionError = kv.ConditionError
+type ConditionError = kvclient.ConditionError
 
 // WriteAtomic applies all of items at one timestamp, which it returns, or none of them. They are 1 to [MaxBatchLength]
 // distinct keys of one key group. Every condition is evaluated against the state before the batch.
 // The only option is [IdempotencyKey], whose scope is the key group.
 func (t *Tenant) WriteAtomic(ctx context.Context, items []AtomicItem, options ...WriteOption) (Timestamp, error) {
-	merged := applyWriteOptions(kv.Write{}, options)
+	merged := applyWriteOptions(kvclient.Write{}, options)
 	if merged.IfMatch.IsSet || merged.IfAbsent || merged.IgnoresGroupLimit {
 		return 0, wire.InvalidArgumentf("WriteAtomic takes only IdempotencyKey as an option; a condition belongs to an item")
 	}
-	timestamp, err := t.handle.WriteAtomic(ctx, convertSlice(items, func(item AtomicItem) kv.AtomicItem { return item.item }), merged.IdempotencyKey)
+	timestamp, err := t.handle.WriteAtomic(ctx, convertSlice(items, func(item AtomicItem) kvclient.AtomicItem { return item.item }), merged.IdempotencyKey)
 	return timestamp, wrapError(ctx, err)
 }
 

@@ -3,14 +3,14 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 // SplitScan returns queries that cover the tenant in key order, about one for each of its shards.
 // With [At], they can be read in parallel. It performs no I/O.
 func (t *Tenant) SplitScan() []ScanQuery {
-	return convertSlice(t.handle.SplitScan(), func(query kv.ScanQuery) ScanQuery { return ScanQuery(query) })
+	return convertSlice(t.handle.SplitScan(), func(query kvclient.ScanQuery) ScanQuery { return ScanQuery(query) })
 }
 
 // WithChecksums makes [Tenant.ScanPage] return checksums of the writes whose values the page's key range shows at the
@@ -39,7 +39,7 @@ func (c *Client) GetCatalogInfo(ctx context.Context, options ...ReadOption) (Cat
 
 // GetRestoreState serves the restore command. Its result is internal and may change.
 func (c *Client) GetRestoreState(ctx context.Context) (*wire.RestoreState, error) {
-	info, err := c.session.GetCatalogInfo(ctx, kv.OptionalTimestamp{})
+	info, err := c.session.GetCatalogInfo(ctx, kvclient.OptionalTimestamp{})
 	return info.GetRestore(), wrapError(ctx, err)
 }
 

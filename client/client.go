@@ -28,13 +28,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
-	"github.com/driftproof/driftproof/internal/router"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -52,9 +52,9 @@ const (
 	// MaxValueBytes is 4 MiB.
 	MaxValueBytes = keyspace.MaxValueBytes
 	// MaxBatchLength is 1,000: the most keys of a MultiGet or writes of a WriteBatch.
-	MaxBatchLength = kv.MaxBatchLength
+	MaxBatchLength = kvclient.MaxBatchLength
 	// MaxBatchBytes is 32 MiB: the most value bytes that a MultiGet returns.
-	MaxBatchBytes = kv.MaxBatchBytes
+	MaxBatchBytes = kvclient.MaxBatchBytes
 )
 
 // TimestampFromTime returns the lowest timestamp in t's millisecond.
@@ -67,7 +67,7 @@ func ParseTimestamp(text string) (Timestamp, error) { return hlc.Parse(text) }
 type Client struct {
 	pool    *rotatingPool
 	router  *router.Router
-	session *kv.Session
+	session *kvclient.Session
 	// stopTasks ends the periodic reads of the directory and of the token file.
 	stopTasks context.CancelFunc
 }
@@ -160,7 +160,7 @@ func Connect(ctx context.Context, endpoints []string, options ...ConnectOption) 
 	if credentials.TokenFile != "" {
 		go pool.watchTokenFile(tasks)
 	}
-	return &Client{pool: pool, stopTasks: stopTasks, router: shardRouter, session: kv.New(shardRouter, task.System{}).NewSession(0)}, nil
+	return &Client{pool: pool, stopTasks: stopTasks, router: shardRouter, session: kvclient.New(shardRouter, task.System{}).NewSession(0)}, nil
 }
 
 // Close ends the connections. Outstanding and later calls fail.

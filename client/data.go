@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
 // Result is one key as a read saw it.
@@ -20,13 +20,13 @@ type Result struct {
 // Put stores value under key and returns the write's timestamp once a majority of replicas have it on disk.
 // With [ErrConditionFailed] it returns the timestamp at which the condition was evaluated.
 func (t *Tenant) Put(ctx context.Context, key, value []byte, options ...WriteOption) (Timestamp, error) {
-	timestamp, err := t.handle.Write(ctx, applyWriteOptions(kv.Write{Key: key, Value: value}, options))
+	timestamp, err := t.handle.Write(ctx, applyWriteOptions(kvclient.Write{Key: key, Value: value}, options))
 	return timestamp, wrapError(ctx, err)
 }
 
 // Delete is [Tenant.Put] for a tombstone. Deleting an absent key succeeds.
 func (t *Tenant) Delete(ctx context.Context, key []byte, options ...WriteOption) (Timestamp, error) {
-	timestamp, err := t.handle.Write(ctx, applyWriteOptions(kv.Write{Key: key, IsDelete: true}, options))
+	timestamp, err := t.handle.Write(ctx, applyWriteOptions(kvclient.Write{Key: key, IsDelete: true}, options))
 	return timestamp, wrapError(ctx, err)
 }
 
@@ -39,7 +39,7 @@ func (t *Tenant) Get(ctx context.Context, key []byte, options ...ReadOption) (Re
 // MultiGet reads keys at one timestamp, and returns one result for each, in order. An absent key is not an error.
 func (t *Tenant) MultiGet(ctx context.Context, keys [][]byte, options ...ReadOption) ([]Result, error) {
 	results, err := t.handle.MultiGet(ctx, keys, mergeReadOptions(options))
-	return convertSlice(results, func(result kv.Result) Result { return Result(result) }), wrapError(ctx, err)
+	return convertSlice(results, func(result kvclient.Result) Result { return Result(result) }), wrapError(ctx, err)
 }
 
 // Write is one put or delete of a batch.
@@ -61,10 +61,10 @@ type WriteResult struct {
 // Those after a refused write are therefore not sent and get its code, or [ErrUnavailable] after an unknown outcome.
 // A failed condition or a malformed write stops no other. If WriteBatch itself returns an error, no write was applied.
 func (t *Tenant) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
-	results, err := t.handle.WriteBatch(ctx, convertSlice(writes, func(write Write) kv.Write {
-		return applyWriteOptions(kv.Write{Key: write.Key, Value: write.Value, IsDelete: write.IsDelete}, write.Options)
+	results, err := t.handle.WriteBatch(ctx, convertSlice(writes, func(write Write) kvclient.Write {
+		return applyWriteOptions(kvclient.Write{Key: write.Key, Value: write.Value, IsDelete: write.IsDelete}, write.Options)
 	}))
-	return convertSlice(results, func(result kv.WriteResult) WriteResult {
+	return convertSlice(results, func(result kvclient.WriteResult) WriteResult {
 		return WriteResult{Timestamp: result.Timestamp, Err: wrapError(ctx, result.Err)}
 	}), wrapError(ctx, err)
 }

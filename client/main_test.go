@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // stopSharedCluster is set once the cluster runs.

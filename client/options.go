@@ -3,12 +3,12 @@ package client
 import (
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
 // ReadOption modifies a read. Without any, a read is current: it is linearizable for each key. The zero value has no effect.
 type ReadOption struct {
-	at            kv.OptionalTimestamp
+	at            kvclient.OptionalTimestamp
 	requireQuorum bool
 	allowLease    bool
 	allowFollower bool
@@ -17,7 +17,7 @@ type ReadOption struct {
 }
 
 // At reads exactly the writes at or below timestamp. Below the watermark it fails with [ErrBelowWatermark].
-func At(timestamp Timestamp) ReadOption { return ReadOption{at: kv.Explicit(timestamp)} }
+func At(timestamp Timestamp) ReadOption { return ReadOption{at: kvclient.Explicit(timestamp)} }
 
 // Quorum makes a current read confirm the leader by a round trip, so that it depends on no clock rate. That is the default, and overrides [Lease].
 func Quorum() ReadOption { return ReadOption{requireQuorum: true} }
@@ -39,7 +39,7 @@ func hasExactOption(options []ReadOption) bool {
 	return slices.ContainsFunc(options, func(option ReadOption) bool { return option.isExact })
 }
 
-func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
+func mergeReadOptions(options []ReadOption) (merged kvclient.ReadOptions) {
 	requireQuorum := false
 	for _, option := range options {
 		if option.at.IsSet {
@@ -55,14 +55,14 @@ func mergeReadOptions(options []ReadOption) (merged kv.ReadOptions) {
 
 // WriteOption modifies a put or a delete. The zero value has no effect.
 type WriteOption struct {
-	ifMatch           kv.OptionalTimestamp
+	ifMatch           kvclient.OptionalTimestamp
 	ifAbsent          bool
 	idempotencyKey    string
 	ignoresGroupLimit bool
 }
 
 // IfMatch applies the write only if the key has a value whose [Result.Version] is version.
-func IfMatch(version Timestamp) WriteOption { return WriteOption{ifMatch: kv.Explicit(version)} }
+func IfMatch(version Timestamp) WriteOption { return WriteOption{ifMatch: kvclient.Explicit(version)} }
 
 // IfAbsent applies the write only if the key has no value. It excludes [IfMatch].
 func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
@@ -73,7 +73,7 @@ func IfAbsent() WriteOption { return WriteOption{ifAbsent: true} }
 // An empty key has no effect. The client's own retries are exactly-once without it.
 func IdempotencyKey(key string) WriteOption { return WriteOption{idempotencyKey: key} }
 
-func applyWriteOptions(write kv.Write, options []WriteOption) kv.Write {
+func applyWriteOptions(write kvclient.Write, options []WriteOption) kvclient.Write {
 	for _, option := range options {
 		if option.ifMatch.IsSet {
 			write.IfMatch = option.ifMatch

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

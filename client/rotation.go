@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/router"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

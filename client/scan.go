@@ -6,7 +6,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
 // ScanQuery selects the keys that have Prefix and lie in [Start, End). An empty field does not restrict.
@@ -55,12 +55,12 @@ type Page struct {
 }
 
 // copyItem lets the caller keep a key or a value without pinning the buffer of its page.
-func copyItem(item kv.Item) Item {
+func copyItem(item kvclient.Item) Item {
 	item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 	return Item(item)
 }
 
-func convertPage(page kv.Page) Page {
+func convertPage(page kvclient.Page) Page {
 	return Page{
 		Timestamp: page.Timestamp, Items: convertSlice(page.Items, copyItem), NextPageToken: page.NextPageToken,
 		Checksum: page.Checksum, SinceChecksum: page.SinceChecksum,
@@ -70,7 +70,7 @@ func convertPage(page kv.Page) Page {
 // ScanPage returns one page of keys in bytewise order. Without [At], the first page takes a timestamp that
 // includes every write acknowledged before the call. A scan that may outlast the retention period needs a [Snapshot].
 func (t *Tenant) ScanPage(ctx context.Context, query ScanQuery, options ...ReadOption) (Page, error) {
-	page, err := t.handle.ScanPage(ctx, kv.ScanQuery(query), mergeReadOptions(options))
+	page, err := t.handle.ScanPage(ctx, kvclient.ScanQuery(query), mergeReadOptions(options))
 	return convertPage(page), wrapError(ctx, err)
 }
 
@@ -85,8 +85,8 @@ func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOptio
 		defer readAhead.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		query := kv.ScanQuery(query)
-		var next kv.Page
+		query := kvclient.ScanQuery(query)
+		var next kvclient.Page
 		var err error
 		fetchPage := func() { next, err = t.handle.ScanPage(ctx, query, readOptions) }
 		fetchPage()
@@ -117,6 +117,6 @@ func (t *Tenant) Scan(ctx context.Context, query ScanQuery, options ...ReadOptio
 
 // History returns one page of the versions of a key that garbage collection has kept, newest first, with tombstones.
 func (t *Tenant) History(ctx context.Context, query HistoryQuery, options ...ReadOption) (Page, error) {
-	page, err := t.handle.History(ctx, kv.HistoryQuery(query), mergeReadOptions(options))
+	page, err := t.handle.History(ctx, kvclient.HistoryQuery(query), mergeReadOptions(options))
 	return convertPage(page), wrapError(ctx, err)
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
 // Snapshot holds back garbage collection, so that reads at Timestamp and above stay permitted until ExpiresAt.
@@ -18,7 +18,7 @@ type Snapshot struct {
 	IsExact bool
 }
 
-func convertSnapshot(snapshot kv.Snapshot) Snapshot { return Snapshot(snapshot) }
+func convertSnapshot(snapshot kvclient.Snapshot) Snapshot { return Snapshot(snapshot) }
 
 // CreateSnapshot holds all tenants for ttl. Without [At], its timestamp includes every write acknowledged before the call.
 func (c *Client) CreateSnapshot(ctx context.Context, ttl time.Duration, options ...ReadOption) (Snapshot, error) {

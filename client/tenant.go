@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -20,7 +20,7 @@ type TenantInfo struct {
 // is deleted, writes and current reads fail with [ErrTenantNotFound], and reads at earlier timestamps
 // work until the watermark passes them. It is safe for concurrent use and needs no closing.
 type Tenant struct {
-	handle *kv.Tenant
+	handle *kvclient.Tenant
 	info   TenantInfo
 }
 
@@ -52,7 +52,7 @@ func (c *Client) TenantAt(ctx context.Context, name string, timestamp Timestamp)
 
 // OpenTenant returns a handle without any I/O. info must come from this cluster,
 // through [Client.ListTenants] or the [Tenant.Info] of any client.
-func (c *Client) OpenTenant(info TenantInfo) *Tenant { return c.newTenant(kv.TenantInfo(info)) }
+func (c *Client) OpenTenant(info TenantInfo) *Tenant { return c.newTenant(kvclient.TenantInfo(info)) }
 
 // OpenTenantID returns a handle on the tenant with this name and id without any I/O, so its Info has only those two fields. Each call checks
 // them. Unlike [Client.Tenant], it can repeat a write with an [IdempotencyKey] after the tenant's deletion.
@@ -63,14 +63,14 @@ func (c *Client) OpenTenantID(name string, id TenantID) (*Tenant, error) {
 	return &Tenant{handle: c.session.Tenant(name, id), info: TenantInfo{ID: id, Name: name}}, nil
 }
 
-func (c *Client) newTenant(info kv.TenantInfo) *Tenant {
+func (c *Client) newTenant(info kvclient.TenantInfo) *Tenant {
 	return &Tenant{handle: c.session.PinTenant(info), info: TenantInfo(info)}
 }
 
 // ListTenants returns all tenants at one timestamp, the current one or that of [At], in name order.
 func (c *Client) ListTenants(ctx context.Context, options ...ReadOption) ([]TenantInfo, error) {
 	tenants, err := c.session.ListTenantsAt(ctx, mergeReadOptions(options).At)
-	return convertSlice(tenants, func(info kv.TenantInfo) TenantInfo { return TenantInfo(info) }), wrapError(ctx, err)
+	return convertSlice(tenants, func(info kvclient.TenantInfo) TenantInfo { return TenantInfo(info) }), wrapError(ctx, err)
 }
 
 // DeleteTenant deletes the tenant with this name and id, and returns the timestamp of the deletion.

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

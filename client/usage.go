@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 )
 
 // Usage is a tenant's size and traffic.
@@ -37,6 +37,6 @@ type UsagePage struct {
 // A page ends early at the deadline of ctx. A list that may outlast the retention period needs a [Snapshot].
 func (c *Client) ListUsage(ctx context.Context, pageToken string, options ...ReadOption) (UsagePage, error) {
 	page, err := c.session.ListUsage(ctx, pageToken, mergeReadOptions(options).At)
-	tenants := convertSlice(page.Tenants, func(usage kv.Usage) Usage { return Usage(usage) })
+	tenants := convertSlice(page.Tenants, func(usage kvclient.Usage) Usage { return Usage(usage) })
 	return UsagePage{Timestamp: page.Timestamp, Tenants: tenants, NextPageToken: page.NextPageToken}, wrapError(ctx, err)
 }

@@ -1,5 +1,5 @@
 /*
- * The ceiling and lease protocol of internal/lease and internal/shard.
+ * The ceiling and lease protocol of internal/replica/lease and internal/replica/shard.
  *
  * Node 0 is the observed leader, of term 1. Any node may lead a later term.
  * A timestamp is one bit: whether it is at or above one arbitrary timestamp T.

@@ -1,5 +1,5 @@
 /*
- * The merge protocol of internal/shard/merge.go, for a row of three shards on two nodes.
+ * The merge protocol of internal/replica/shard/merge.go, for a row of three shards on two nodes.
  *
  * A leader's step is a committed entry that is conditional on its own shard's state. It learns
  * the other shard's state from one node's replica, which may lag, and falls back in a crash.

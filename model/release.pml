@@ -1,5 +1,5 @@
 /*
- * Liveness of releases (internal/shard/promise.go). A leader has stepped down, and its node keeps
+ * Liveness of releases (internal/replica/shard/promise.go). A leader has stepped down, and its node keeps
  * sending heartbeats, so no epoch ends. Up to MAX_LOSSES messages are lost, and the former leader
  * may be unable to campaign, or destroyed. When no step is left, the shard must have a leader.
  */

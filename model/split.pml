@@ -1,5 +1,5 @@
 /*
- * The rules of internal/shard/skipped_split.go, for a chain of splits on three nodes: shard 0 splits off
+ * The rules of internal/replica/shard/skipped_split.go, for a chain of splits on three nodes: shard 0 splits off
  * shard 1, which splits off shard 2. Shard 0 may replace one replica, each node may crash, and one disk may be lost.
  *
  * An unsplit replica spans the keys of all later shards. The Raft log is durable, and the engine falls back to

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/bulk"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/tools/backup"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -118,7 +118,7 @@ func (f *clientFlags) restoreTenant(command *cobra.Command, source *backup.Tenan
 			Tenant apijson.Tenant `json:"tenant"`
 			bulk.Totals
 			Backup backup.Summary `json:"backup"`
-		}{apijson.NewTenant(kv.TenantInfo(info)), job.Progress.GetTotals(), source.Summary},
+		}{apijson.NewTenant(kvclient.TenantInfo(info)), job.Progress.GetTotals(), source.Summary},
 			fmt.Sprintf("Restored tenant %s (ID %d, formerly %d) from %s: %s", name, info.ID, source.TenantID, describeBackup(source.Summary), job.Progress.Summarize()))
 	})
 }

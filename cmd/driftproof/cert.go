@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/certs"
+	"github.com/driftproof/driftproof/internal/security/certs"
 )
 
 const defaultCADirectory = "driftproof-ca"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/chaos"
+	"github.com/driftproof/driftproof/internal/testing/chaos"
 )
 
 func newChaosCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // maxHotShardCount is how many hot shards fit on one line of the table.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // rebuildTimeout covers a status without the catalog, and two attempts.

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
 )
 
 type upgradeDocument struct {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 const (

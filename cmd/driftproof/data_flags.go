@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // dataFlags are the flags of the commands that read or write a tenant's keys.
@@ -75,7 +75,7 @@ func (f *dataFlags) openTenant(ctx context.Context, command *cobra.Command, clus
 	if flags.Changed("tenant-id") && (flags.Changed("idempotency-key") || pageToken != "") {
 		return cluster.OpenTenantID(f.tenant.name, client.TenantID(f.tenant.id))
 	}
-	if id := kv.PeekPageTokenTenant(pageToken); id != 0 {
+	if id := kvclient.PeekPageTokenTenant(pageToken); id != 0 {
 		return cluster.OpenTenantID(f.tenant.name, id)
 	}
 	return f.tenant.openTenant(ctx, cluster, getAtFlag(command))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/demo"
+	"github.com/driftproof/driftproof/internal/testing/demo"
 )
 
 func newDemoCommand() *cobra.Command {

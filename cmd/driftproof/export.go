@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/bulk"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
 )
 
 // bulkTimeout lets a long transfer continue through failovers and stalls.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/bulk"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
 )
 
 func newExportAllCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -105,7 +105,7 @@ func (d *positiveDuration) Set(text string) error {
 
 // timestampValue is the value of a timestamp flag.
 type timestampValue struct {
-	given kv.OptionalTimestamp
+	given kvclient.OptionalTimestamp
 	// encoded == given.Encode().
 	encoded hlc.Timestamp
 	// offset is nil unless the flag is relative.
@@ -144,7 +144,7 @@ func (v *timestampValue) Set(text string) error {
 }
 
 func (v *timestampValue) setTimestamp(timestamp hlc.Timestamp) {
-	v.given = kv.Explicit(timestamp)
+	v.given = kvclient.Explicit(timestamp)
 	v.encoded = v.given.Encode()
 }
 

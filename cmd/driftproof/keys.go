@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 func newPutCommand() *cobra.Command {
@@ -117,7 +117,7 @@ func newGetCommand() *cobra.Command {
 			if !command.Flags().Changed("output") {
 				return printRawValue(cluster.writer, result.Value)
 			}
-			item := kv.Item{Key: key, Value: result.Value, Timestamp: result.Version}
+			item := kvclient.Item{Key: key, Value: result.Value, Timestamp: result.Version}
 			return cluster.printResult(struct {
 				apijson.Item
 				ReadAt client.Timestamp `json:"read_at"`

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 func main() {

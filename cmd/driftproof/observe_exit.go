@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/exitnotice"
+	"github.com/driftproof/driftproof/internal/cluster/exitnotice"
 )
 
 func newObserveExitCommand() *cobra.Command {

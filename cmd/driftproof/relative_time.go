@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/base/hlc"
 )
 
 // resolveRelativeTimestamps counts relative flags from the cluster's time, which can be far from this machine's clock.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 const outputBufferBytes = 64 << 10
@@ -21,33 +21,33 @@ const outputBufferBytes = 64 << 10
 // itemFormat is how a command prints the items of its pages.
 type itemFormat struct {
 	header      []string
-	formatRow   func(kv.Item) []string
-	newDocument func(kv.Item) any
+	formatRow   func(kvclient.Item) []string
+	newDocument func(kvclient.Item) any
 }
 
 var scanFormat = itemFormat{
 	header: []string{"KEY", "TIMESTAMP", "VALUE"},
-	formatRow: func(item kv.Item) []string {
+	formatRow: func(item kvclient.Item) []string {
 		return []string{formatText(string(item.Key)), item.Timestamp.String(), formatValue(item.Value)}
 	},
-	newDocument: func(item kv.Item) any { return apijson.NewScanItem(item) },
+	newDocument: func(item kvclient.Item) any { return apijson.NewScanItem(item) },
 }
 
 var keysOnlyFormat = itemFormat{
 	header:      scanFormat.header[:2],
-	formatRow:   func(item kv.Item) []string { return scanFormat.formatRow(item)[:2] },
-	newDocument: func(item kv.Item) any { return apijson.SelectScanFormat(true)(item) },
+	formatRow:   func(item kvclient.Item) []string { return scanFormat.formatRow(item)[:2] },
+	newDocument: func(item kvclient.Item) any { return apijson.SelectScanFormat(true)(item) },
 }
 
 var historyFormat = itemFormat{
 	header: []string{"TIMESTAMP", "TIME", "OPERATION", "VALUE"},
-	formatRow: func(item kv.Item) []string {
+	formatRow: func(item kvclient.Item) []string {
 		if item.IsDeleted {
 			return []string{item.Timestamp.String(), formatTime(item.Timestamp), "delete", ""}
 		}
 		return []string{item.Timestamp.String(), formatTime(item.Timestamp), "put", formatValue(item.Value)}
 	},
-	newDocument: func(item kv.Item) any { return apijson.NewVersion(item) },
+	newDocument: func(item kvclient.Item) any { return apijson.NewVersion(item) },
 }
 
 func newScanCommand() *cobra.Command {
@@ -163,7 +163,7 @@ func (p *pagePrinter) printPage(page client.Page, isLast bool) error {
 		rows = append(rows, p.header)
 	}
 	for _, item := range page.Items {
-		rows = append(rows, p.formatRow(kv.Item(item)))
+		rows = append(rows, p.formatRow(kvclient.Item(item)))
 	}
 	return p.printTable(rows)
 }
@@ -178,7 +178,7 @@ func (p *pagePrinter) printJSONPage(page client.Page, isFirst, isLast bool) erro
 			_ = p.buffer.WriteByte(',') // Flush reports the error.
 		}
 		p.hasItems = true
-		if err := encoder.Encode(p.newDocument(kv.Item(item))); err != nil {
+		if err := encoder.Encode(p.newDocument(kvclient.Item(item))); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 func newSnapshotCommand() *cobra.Command {
@@ -64,7 +64,7 @@ func (f snapshotFlags) openTenant(ctx context.Context, command *cobra.Command, c
 	return f.tenant.openTenant(ctx, cluster, getAtFlag(command))
 }
 
-func formatSnapshots(snapshots ...kv.Snapshot) table {
+func formatSnapshots(snapshots ...kvclient.Snapshot) table {
 	rows := table{{"ID", "TENANT_ID", "TIMESTAMP", "TIME", "EXPIRES", "EXACT"}}
 	for _, snapshot := range snapshots {
 		var tenant any = snapshot.TenantID
@@ -92,7 +92,7 @@ func newSnapshotCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return output.printResult(apijson.NewSnapshot(kv.Snapshot(snapshot)), formatSnapshots(kv.Snapshot(snapshot)))
+			return output.printResult(apijson.NewSnapshot(kvclient.Snapshot(snapshot)), formatSnapshots(kvclient.Snapshot(snapshot)))
 		})
 	}
 	return command
@@ -125,9 +125,9 @@ func newSnapshotListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			snapshots := make([]kv.Snapshot, len(listed))
+			snapshots := make([]kvclient.Snapshot, len(listed))
 			for index, snapshot := range listed {
-				snapshots[index] = kv.Snapshot(snapshot)
+				snapshots[index] = kvclient.Snapshot(snapshot)
 			}
 			return output.printResult(apijson.NewSnapshotList(snapshots), formatSnapshots(snapshots...))
 		})

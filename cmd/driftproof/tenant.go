@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 func newTenantCommand() *cobra.Command {
@@ -18,9 +18,9 @@ func newTenantCommand() *cobra.Command {
 		newTenantCreateCommand(), newTenantDeleteCommand(), newTenantListCommand(), newTenantUsageCommand(), newTenantSetLimitCommand(), newTenantLimitsCommand())
 }
 
-func formatTenants(tenants ...kv.TenantInfo) table {
+func formatTenants(tenants ...kvclient.TenantInfo) table {
 	rows := table{{"NAME", "ID", "CREATED_AT", "CREATED", "STATE"}}
-	if slices.ContainsFunc(tenants, func(tenant kv.TenantInfo) bool { return tenant.ID.HasGroups() }) {
+	if slices.ContainsFunc(tenants, func(tenant kvclient.TenantInfo) bool { return tenant.ID.HasGroups() }) {
 		rows[0] = append(rows[0], "KEY_GROUPS")
 	}
 	for _, tenant := range tenants {
@@ -48,7 +48,7 @@ func newTenantCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			info := kv.TenantInfo(tenant.Info())
+			info := kvclient.TenantInfo(tenant.Info())
 			return cluster.printResult(apijson.NewTenant(info), formatTenants(info))
 		})
 	}
@@ -95,9 +95,9 @@ func newTenantListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			tenants := make([]kv.TenantInfo, len(listed))
+			tenants := make([]kvclient.TenantInfo, len(listed))
 			for index, info := range listed {
-				tenants[index] = kv.TenantInfo(info)
+				tenants[index] = kvclient.TenantInfo(info)
 			}
 			return cluster.printResult(apijson.NewTenantList(tenants), formatTenants(tenants...))
 		})

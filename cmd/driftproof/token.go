@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 func newTokenCommand() *cobra.Command {

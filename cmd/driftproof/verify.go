@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/checker"
-	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/testing/checker"
+	"github.com/driftproof/driftproof/internal/testing/history"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/history"
+	"github.com/driftproof/driftproof/internal/testing/history"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

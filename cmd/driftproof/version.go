@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/bulk"
-	"github.com/driftproof/driftproof/internal/catalog"
-	"github.com/driftproof/driftproof/internal/clusterversion"
-	"github.com/driftproof/driftproof/internal/mvcc"
-	"github.com/driftproof/driftproof/internal/node/datadir"
-	"github.com/driftproof/driftproof/internal/raftlog"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/storage/datadir"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/storage/raftlog"
+	"github.com/driftproof/driftproof/internal/tools/backup"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
 )
 
 // releaseVersion is set by the linker in a release build.

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/jsonlines"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/tools/jsonlines"
 )
 
 // maxAtomicInputBytes admits client.MaxAtomicBatchBytes with every byte as a six-byte escape.

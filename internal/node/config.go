@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/catalog"
-	"github.com/driftproof/driftproof/internal/controller"
-	"github.com/driftproof/driftproof/internal/lease"
+	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/cluster/controller"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 )
 
 // Defaults of the node command's flags.

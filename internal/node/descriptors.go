@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/driftproof/driftproof/internal/connlimit"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 )
 
 const (

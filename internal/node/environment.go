@@ -6,10 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/framing"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/pacing"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/pacing"
+	"github.com/driftproof/driftproof/internal/rpc/framing"
+	"github.com/driftproof/driftproof/internal/testing/faults"
 )
 
 // environment is the operating system's clock, disk and network, with the injected faults if --fault-injection is set.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/cluster/membership"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

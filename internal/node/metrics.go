@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/driftproof/driftproof/internal/node/core"
-	"github.com/driftproof/driftproof/internal/store"
-	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/replica/store"
+	"github.com/driftproof/driftproof/internal/rpc/transport"
 )
 
 // sample holds the values of one scrape.

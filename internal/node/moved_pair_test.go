@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/bootmemory"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
-	"github.com/driftproof/driftproof/internal/node/datadir"
+	"github.com/driftproof/driftproof/internal/storage/bootmemory"
+	"github.com/driftproof/driftproof/internal/storage/datadir"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 func (f *fixture) getBootMemory(node *localcluster.Node) *bootmemory.File {

@@ -10,15 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/catalog"
-	"github.com/driftproof/driftproof/internal/certs"
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/framing"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/node/core"
-	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/rpc/framing"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/certs"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/wire"
 )
@@ -45,7 +45,7 @@ func getHost(address string) string {
 }
 
 // configureAccess completes api, and returns the first options of the gRPC server.
-func (p *process) configureAccess(api *server.Config, db *kv.DB, registry prometheus.Registerer) []grpc.ServerOption {
+func (p *process) configureAccess(api *server.Config, db *kvclient.DB, registry prometheus.Registerer) []grpc.ServerOption {
 	if p.certificates == nil {
 		if p.endpoints.httpListen.IP.IsLoopback() {
 			api.LoopbackHost = getHost(p.endpoints.httpAdvertised)
@@ -55,7 +55,7 @@ func (p *process) configureAccess(api *server.Config, db *kv.DB, registry promet
 	p.authenticator = auth.NewAuthenticator(auth.Config{
 		Send: p.node.Router().Do, ScanApplied: p.node.Router().ScanAppliedCatalog, CheckReady: p.node.CheckReady, Logger: p.config.Logger,
 		Peers: tokenPeers{Caller: p.node.Caller(), node: p.node}, Storage: p.node.RevocationFile(), VersionGate: p.node.GetVersionGate(),
-		ResolveTenant: func(ctx context.Context, name string) (kv.TenantInfo, error) {
+		ResolveTenant: func(ctx context.Context, name string) (kvclient.TenantInfo, error) {
 			return db.NewSession(0).GetTenant(ctx, name)
 		},
 	})

@@ -13,14 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/catalog"
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/framing"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/catalog"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/rpc/framing"
+	"github.com/driftproof/driftproof/internal/rpc/transport"
 	"github.com/driftproof/driftproof/internal/server"
-	"github.com/driftproof/driftproof/internal/task"
-	"github.com/driftproof/driftproof/internal/transport"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -61,14 +61,14 @@ func (p *process) listAppliedTenants(ctx context.Context, name string) []*wire.T
 }
 
 func (p *process) createServers() (*framing.Server, *grpc.Server, *http.Server) {
-	db := kv.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
+	db := kvclient.NewWithFallback(p.node.Router(), task.System{}, p.listAppliedTenants)
 	registry := newRegistry(p.readSample)
 	registerConnectionMetrics(registry, p.connections)
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "driftproof_memory_waits_total", Help: "Large requests and responses that had to wait for memory."},
 		func() float64 { return float64(p.callBudget.GetWaitCount() + p.streamBudget.GetWaitCount()) }))
 	api := server.Config{
-		GetDB:      func() (*kv.DB, error) { return db, p.node.CheckReady() },
+		GetDB:      func() (*kvclient.DB, error) { return db, p.node.CheckReady() },
 		CheckReady: p.node.CheckCaughtUp,
 		Budget:     p.callBudget,
 		Metrics:    registry,

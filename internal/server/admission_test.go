@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 func TestCallIsRefusedBeforeItsRequestArrives(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -14,7 +14,7 @@ import (
 const maxAtomicBodyBytes = 8 << 20
 
 // writeAtomic requires a Value for exactly the puts. Both APIs distinguish nil from an empty one.
-func writeAtomic(ctx context.Context, tenant *kv.Tenant, items []kv.AtomicItem, idempotencyKey string) (hlc.Timestamp, error) {
+func writeAtomic(ctx context.Context, tenant *kvclient.Tenant, items []kvclient.AtomicItem, idempotencyKey string) (hlc.Timestamp, error) {
 	for index, item := range items {
 		if item.Value == nil && !item.IsDelete && !item.IsCheck {
 			return 0, wire.InvalidArgumentf("items[%d] has no value; set value, which may be empty, or set delete or check to true", index)
@@ -28,13 +28,13 @@ func writeAtomic(ctx context.Context, tenant *kv.Tenant, items []kv.AtomicItem, 
 }
 
 func (s *grpcService) WriteAtomic(ctx context.Context, request *pb.WriteAtomicRequest) (*pb.WriteResponse, error) {
-	items := make([]kv.AtomicItem, len(request.Items))
+	items := make([]kvclient.AtomicItem, len(request.Items))
 	for index, item := range request.Items {
-		items[index] = kv.AtomicItem{IsCheck: item.Check, Write: kv.Write{
+		items[index] = kvclient.AtomicItem{IsCheck: item.Check, Write: kvclient.Write{
 			Key: item.Key, Value: item.Value, IsDelete: item.Delete, IfMatch: decodeOptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent,
 		}}
 	}
-	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.WriteResponse, error) {
+	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kvclient.Session) (*pb.WriteResponse, error) {
 		timestamp, err := writeAtomic(ctx, openTenant(session, request), items, request.IdempotencyKey)
 		return &pb.WriteResponse{Timestamp: uint64(timestamp)}, err
 	})
@@ -54,13 +54,13 @@ func decodeWriteAtomic(in *input) operation {
 	}
 	in.decodeBody(&body)
 	in.requireBatch("items", len(body.Items))
-	items, idempotencyKey := make([]kv.AtomicItem, len(body.Items)), in.getIdempotencyKey()
+	items, idempotencyKey := make([]kvclient.AtomicItem, len(body.Items)), in.getIdempotencyKey()
 	for index, item := range body.Items {
-		items[index] = kv.AtomicItem{IsCheck: item.IsCheck, Write: kv.Write{
-			Key: item.Key, Value: item.Value, IsDelete: item.IsDelete, IfMatch: kv.OptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent.Value,
+		items[index] = kvclient.AtomicItem{IsCheck: item.IsCheck, Write: kvclient.Write{
+			Key: item.Key, Value: item.Value, IsDelete: item.IsDelete, IfMatch: kvclient.OptionalTimestamp(item.IfMatch), IfAbsent: item.IfAbsent.Value,
 		}}
 	}
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		timestamp, err := writeAtomic(ctx, tenant, items, idempotencyKey)
 		return response{timestamp: timestamp, document: apijson.Write{Timestamp: timestamp}}, err
 	})

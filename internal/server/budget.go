@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
 )
 
 // callOverheadBytes is the fixed cost of one call: a goroutine's stack and the decoded request.
 const callOverheadBytes = 8 << 10
 
-// reservation is one call's part of a budget. It implements kv.Reservation.
+// reservation is one call's part of a budget. It implements kvclient.Reservation.
 type reservation struct {
 	budget *membudget.Budget
 	// connection is closed if a transfer stalls. It may be nil.

@@ -16,12 +16,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
-	"github.com/driftproof/driftproof/internal/membudget"
-	"github.com/driftproof/driftproof/internal/router"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -51,8 +51,8 @@ func newCallerConfig(caller router.Caller) Config {
 			ShardId: 1, StartKey: keyspace.FullSpan().Start, Replicas: []*wire.Replica{{NodeId: 1}},
 		}}},
 	})
-	db, config := kv.New(shardRouter, task.System{}), newUninitializedConfig()
-	config.GetDB = func() (*kv.DB, error) { return db, nil }
+	db, config := kvclient.New(shardRouter, task.System{}), newUninitializedConfig()
+	config.GetDB = func() (*kvclient.DB, error) { return db, nil }
 	return config
 }
 
@@ -65,7 +65,7 @@ func TestLargeReadWaitsForMemoryAndIsStreamed(t *testing.T) {
 		time.AfterFunc(time.Second, func() { config.Budget.Release(budgetBytes - 1<<20) })
 		recorder := serveRequest(NewHTTPHandler(config), "POST", multiGetTarget, threeLargeKeys)
 		expected, err := json.Marshal(apijson.NewMultiGet(slices.Repeat([][]byte{[]byte("large")}, 3),
-			slices.Repeat([]kv.Result{{Value: make([]byte, 1<<20), Found: true, Timestamp: 2}}, 3)))
+			slices.Repeat([]kvclient.Result{{Value: make([]byte, 1<<20), Found: true, Timestamp: 2}}, 3)))
 		require.NoError(t, err)
 		require.True(t, recorder.Body.String() == string(expected)+"\n", "the body starts with %.200s", recorder.Body)
 		require.EqualValues(t, 1, config.Budget.GetWaitCount())

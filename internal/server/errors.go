@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -86,7 +86,7 @@ func convertToGRPCError(err error) error {
 	if timestamp := getErrorTimestamp(err); timestamp != 0 {
 		info.Metadata["timestamp"] = timestamp.String()
 	}
-	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
+	if failure, ok := errors.AsType[*kvclient.ConditionError](err); ok {
 		info.Metadata["failed_index"], info.Metadata["current_version"] = strconv.Itoa(failure.Index), failure.Version.String()
 	}
 	detailed, err := status.New(protocolStatuses[code].grpc, code.Name()+": "+message).WithDetails(info)

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -56,7 +56,7 @@ func getCallTimeout(ctx context.Context) time.Duration {
 
 // serveCall runs one call's operation and converts its error.
 func serveCall[T any](ctx context.Context, service *grpcService, after uint64,
-	operation func(context.Context, *kv.Session) (*T, error),
+	operation func(context.Context, *kvclient.Session) (*T, error),
 ) (*T, error) {
 	response, err := runSession(ctx, service.config, getCallTimeout(ctx), hlc.Timestamp(after), operation)
 	if err != nil {

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 const (

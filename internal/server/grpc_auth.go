@@ -18,10 +18,10 @@ import (
 	"google.golang.org/grpc/tap"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/certs"
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/certs"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/knownissue"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"math"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -23,15 +23,15 @@ type tenantRequest interface {
 	GetTenantId() uint64
 }
 
-func openTenant(session *kv.Session, request tenantRequest) *kv.Tenant {
+func openTenant(session *kvclient.Session, request tenantRequest) *kvclient.Tenant {
 	return session.Tenant(request.GetTenant(), keyspace.TenantID(request.GetTenantId()))
 }
 
-func decodeOptionalTimestamp(timestamp *uint64) kv.OptionalTimestamp {
+func decodeOptionalTimestamp(timestamp *uint64) kvclient.OptionalTimestamp {
 	if timestamp == nil {
-		return kv.OptionalTimestamp{}
+		return kvclient.OptionalTimestamp{}
 	}
-	return kv.Explicit(hlc.Timestamp(*timestamp))
+	return kvclient.Explicit(hlc.Timestamp(*timestamp))
 }
 
 func decodeLimit(limit uint32) int { return int(min(limit, math.MaxInt32)) }
@@ -45,22 +45,22 @@ type readRequest interface {
 }
 
 func serveRead[T any](ctx context.Context, service *grpcService, request readRequest, at *uint64,
-	read func(context.Context, *kv.Tenant, kv.ReadOptions) (*T, error),
+	read func(context.Context, *kvclient.Tenant, kvclient.ReadOptions) (*T, error),
 ) (*T, error) {
-	return serveCall(ctx, service, request.GetAfter(), func(ctx context.Context, session *kv.Session) (*T, error) {
+	return serveCall(ctx, service, request.GetAfter(), func(ctx context.Context, session *kvclient.Session) (*T, error) {
 		consistency := request.GetConsistency()
 		if _, known := pb.Consistency_name[int32(consistency)]; !known {
 			return nil, wire.InvalidArgumentf("consistency is %d, expected CONSISTENCY_LEASE or CONSISTENCY_QUORUM", consistency)
 		}
-		options := kv.ReadOptions{
+		options := kvclient.ReadOptions{
 			At: decodeOptionalTimestamp(at), AllowLease: consistency == pb.Consistency_CONSISTENCY_LEASE, AllowFollower: request.GetAllowFollower(),
 		}
 		return read(ctx, openTenant(session, request), options)
 	})
 }
 
-func (s *grpcService) serveWrite(ctx context.Context, request tenantRequest, after uint64, write kv.Write) (*pb.WriteResponse, error) {
-	return serveCall(ctx, s, after, func(ctx context.Context, session *kv.Session) (*pb.WriteResponse, error) {
+func (s *grpcService) serveWrite(ctx context.Context, request tenantRequest, after uint64, write kvclient.Write) (*pb.WriteResponse, error) {
+	return serveCall(ctx, s, after, func(ctx context.Context, session *kvclient.Session) (*pb.WriteResponse, error) {
 		timestamp, err := writeKey(ctx, openTenant(session, request), write)
 		return &pb.WriteResponse{Timestamp: uint64(timestamp)}, err
 	})
@@ -70,14 +70,14 @@ func (s *grpcService) Put(ctx context.Context, request *pb.PutRequest) (*pb.Writ
 	if request.Value == nil {
 		return nil, convertToGRPCError(errUnsetValue)
 	}
-	return s.serveWrite(ctx, request, request.After, kv.Write{
+	return s.serveWrite(ctx, request, request.After, kvclient.Write{
 		Key: request.Key, Value: request.Value,
 		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
 	})
 }
 
 func (s *grpcService) Delete(ctx context.Context, request *pb.DeleteRequest) (*pb.WriteResponse, error) {
-	return s.serveWrite(ctx, request, request.After, kv.Write{
+	return s.serveWrite(ctx, request, request.After, kvclient.Write{
 		Key: request.Key, IsDelete: true,
 		IfMatch: decodeOptionalTimestamp(request.IfMatch), IfAbsent: request.IfAbsent, IdempotencyKey: request.IdempotencyKey,
 	})
@@ -87,14 +87,14 @@ func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequ
 	if err := requireValues(request.Writes); err != nil {
 		return nil, convertToGRPCError(err)
 	}
-	writes := make([]kv.Write, len(request.Writes))
+	writes := make([]kvclient.Write, len(request.Writes))
 	for index, write := range request.Writes {
-		writes[index] = kv.Write{
+		writes[index] = kvclient.Write{
 			Key: write.Key, Value: write.Value, IsDelete: write.Delete,
 			IfMatch: decodeOptionalTimestamp(write.IfMatch), IfAbsent: write.IfAbsent, IdempotencyKey: write.IdempotencyKey,
 		}
 	}
-	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kv.Session) (*pb.WriteBatchResponse, error) {
+	return serveCall(ctx, s, request.After, func(ctx context.Context, session *kvclient.Session) (*pb.WriteBatchResponse, error) {
 		batch, err := writeBatch(ctx, openTenant(session, request), writes)
 		response := &pb.WriteBatchResponse{Timestamp: uint64(batch.Timestamp)}
 		for _, result := range batch.Results {
@@ -109,14 +109,14 @@ func (s *grpcService) WriteBatch(ctx context.Context, request *pb.WriteBatchRequ
 }
 
 func (s *grpcService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
-	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.GetResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kvclient.Tenant, options kvclient.ReadOptions) (*pb.GetResponse, error) {
 		result, err := getValue(ctx, tenant, request.Key, options)
 		return &pb.GetResponse{Timestamp: uint64(result.Timestamp), Value: result.Value, VersionTimestamp: uint64(result.Version)}, err
 	})
 }
 
 func (s *grpcService) MultiGet(ctx context.Context, request *pb.MultiGetRequest) (*pb.MultiGetResponse, error) {
-	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.MultiGetResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kvclient.Tenant, options kvclient.ReadOptions) (*pb.MultiGetResponse, error) {
 		results, err := tenant.MultiGet(ctx, request.Keys, options)
 		response := &pb.MultiGetResponse{Results: make([]*pb.GetResult, len(results))}
 		for index, result := range results {
@@ -130,9 +130,9 @@ func (s *grpcService) MultiGet(ctx context.Context, request *pb.MultiGetRequest)
 }
 
 func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
-	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.ScanResponse, error) {
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kvclient.Tenant, options kvclient.ReadOptions) (*pb.ScanResponse, error) {
 		since := decodeOptionalTimestamp(request.Since)
-		page, err := tenant.ScanPage(ctx, kv.ScanQuery{
+		page, err := tenant.ScanPage(ctx, kvclient.ScanQuery{
 			Prefix: request.Prefix, Start: request.Start, End: request.End, Limit: decodeLimit(request.Limit), PageToken: request.PageToken,
 			Since: since.Encode(), IsReverse: request.Reverse, IsKeysOnly: request.KeysOnly,
 		}, options)
@@ -145,8 +145,8 @@ func (s *grpcService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Sc
 }
 
 func (s *grpcService) History(ctx context.Context, request *pb.HistoryRequest) (*pb.HistoryResponse, error) {
-	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kv.Tenant, options kv.ReadOptions) (*pb.HistoryResponse, error) {
-		page, err := tenant.History(ctx, kv.HistoryQuery{Key: request.Key, Limit: decodeLimit(request.Limit), PageToken: request.PageToken}, options)
+	return serveRead(ctx, s, request, request.At, func(ctx context.Context, tenant *kvclient.Tenant, options kvclient.ReadOptions) (*pb.HistoryResponse, error) {
+		page, err := tenant.History(ctx, kvclient.HistoryQuery{Key: request.Key, Limit: decodeLimit(request.Limit), PageToken: request.PageToken}, options)
 		items := make([]*pb.Version, len(page.Items))
 		for index, item := range page.Items {
 			items[index] = &pb.Version{Timestamp: uint64(item.Timestamp), Value: item.Value, Deleted: item.IsDeleted}

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/auth"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 const healthPollInterval = 250 * time.Millisecond

@@ -14,16 +14,16 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/kv"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/security/auth"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
 const (
 	// maxRequestFields is above the field count of every valid request.
-	maxRequestFields = 2 * kv.MaxBatchLength
+	maxRequestFields = 2 * kvclient.MaxBatchLength
 	// readStepBytes bounds the part of a request that is in gRPC's buffers as well as in its own. Each step costs a round trip.
 	readStepBytes = 8 << 20
 	// tenantField is the number of the tenant's name in every request, and requestPrefixBytes covers that field.
@@ -53,7 +53,7 @@ func (a *callAdmission) admitBeforeDecoding(handler grpc.MethodHandler) grpc.Met
 			return nil, err
 		}
 		memory := newCallReservation(ctx, budget)
-		response, err := handler(service, kv.WithReservation(ctx, memory), func(request any) error {
+		response, err := handler(service, kvclient.WithReservation(ctx, memory), func(request any) error {
 			return a.receiveRequest(ctx, memory, request, nil)
 		}, interceptor)
 		if message, isGenerated := response.(generatedMessage); err == nil && isGenerated && memory.largeBytes > 0 {
@@ -149,7 +149,7 @@ func (a *callAdmission) receiveRequest(ctx context.Context, memory *reservation,
 	// An empty batch element has 2 bytes on the wire and over 100 in memory, so the length does not bound the decoded size.
 	if wire.CountFields(data) > maxRequestFields {
 		return convertToGRPCError(wire.Errorf(wire.Code_CODE_TOO_LARGE,
-			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kv.MaxBatchLength))
+			"the request has more than %d fields; the limit of a batch is %d", maxRequestFields, kvclient.MaxBatchLength))
 	}
 	if err := wire.DecodeMessage(data, request); err != nil {
 		return convertToGRPCError(wire.InvalidArgumentf("the request is not a valid protobuf message: %v", err))

@@ -18,11 +18,11 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 	"golang.org/x/time/rate"
 
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/connlimit"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/rpc/connlimit"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -160,8 +160,8 @@ func (h *httpHandler) serveRoute(request *http.Request, route *route, variables 
 	if err := memory.Reserve(callOverheadBytes); err != nil {
 		return response{}, err
 	}
-	return runSession(kv.WithReservation(request.Context(), memory), h.config, timeout, after,
-		func(ctx context.Context, session *kv.Session) (response, error) {
+	return runSession(kvclient.WithReservation(request.Context(), memory), h.config, timeout, after,
+		func(ctx context.Context, session *kvclient.Session) (response, error) {
 			result, err := run(ctx, session)
 			result.timestamp = cmp.Or(result.timestamp, getNewTimestamp(session.Timestamp(), after))
 			return result, err
@@ -176,7 +176,7 @@ func convertToHTTPError(err error) response {
 	code, message := describeError(err)
 	result := newErrorResponse(protocolStatuses[code].http, code.Name(), message)
 	result.timestamp = getErrorTimestamp(err)
-	if failure, ok := errors.AsType[*kv.ConditionError](err); ok {
+	if failure, ok := errors.AsType[*kvclient.ConditionError](err); ok {
 		result.document = apijson.ConditionFailure{
 			Error: apijson.Error{Code: code.Name(), Message: message}, FailedIndex: failure.Index, CurrentVersion: failure.Version,
 		}

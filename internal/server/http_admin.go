@@ -5,9 +5,9 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 func decodeCreateTenant(in *input) operation {
@@ -20,7 +20,7 @@ func decodeCreateTenant(in *input) operation {
 	if (body.GroupDelimiter.IsSet || body.GroupDepth.IsSet) && body.GroupDelimiter.Value == "" && body.GroupDepth.Value == 0 {
 		in.failf("request body: field group_delimiter is empty or group_depth is 0; omit both for a tenant without key groups")
 	}
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		info, err := session.CreateGroupedTenant(ctx, body.Name, body.GroupDelimiter.Value, body.GroupDepth.Value)
 		return response{status: http.StatusCreated, timestamp: info.CreatedAt, document: apijson.NewTenant(info)}, err
 	}
@@ -28,7 +28,7 @@ func decodeCreateTenant(in *input) operation {
 
 func decodeGetTenant(in *input) operation {
 	id := in.getTenantID("tenant_id")
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		info, err := getTenant(ctx, session, in.variables.tenant, id)
 		return response{timestamp: session.Timestamp(), document: apijson.NewTenant(info)}, err
 	}
@@ -36,7 +36,7 @@ func decodeGetTenant(in *input) operation {
 
 func decodeListTenants(in *input) operation {
 	at := in.parseTimestamp("at", in.query.Get("at"))
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		tenants, err := session.ListTenantsAt(ctx, at)
 		return response{timestamp: cmp.Or(at.Value, session.Timestamp()), document: apijson.NewTenantList(tenants)}, err
 	}
@@ -50,7 +50,7 @@ func decodeDeleteTenant(in *input) operation {
 	if pinnedID != 0 && pinnedID != id {
 		in.failf("query parameters id=%d and tenant_id=%d contradict each other", id, pinnedID)
 	}
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		deletedAt, err := session.DeleteTenant(ctx, in.variables.tenant, id)
 		return response{timestamp: deletedAt, document: apijson.TenantDeletion{DeletedAt: deletedAt}}, err
 	}
@@ -59,7 +59,7 @@ func decodeDeleteTenant(in *input) operation {
 // bindSnapshotScope returns an operation on the path's tenant, or on the cluster if the route has none.
 func (in *input) bindSnapshotScope(run func(context.Context, snapshotScope) (response, error)) operation {
 	id := in.getTenantID("tenant_id")
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		return run(ctx, selectSnapshotScope(session, in.variables.tenant, id))
 	}
 }
@@ -71,7 +71,7 @@ func decodeCreateSnapshot(in *input) operation {
 		IsExact optionalField[bool]          `json:"exact"`
 	}
 	in.decodeBody(&body)
-	at := kv.OptionalTimestamp(body.At)
+	at := kvclient.OptionalTimestamp(body.At)
 	return in.bindSnapshotScope(func(ctx context.Context, scope snapshotScope) (response, error) {
 		snapshot, err := createSnapshot(ctx, scope, body.TTL, at, body.IsExact.Value)
 		return response{status: http.StatusCreated, timestamp: snapshot.Timestamp, document: apijson.NewSnapshot(snapshot)}, err
@@ -93,21 +93,21 @@ func decodeListSnapshots(in *input) operation {
 }
 
 func decodeGetWatermark(in *input) operation {
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		watermark, err := tenant.Watermark(ctx)
 		return response{document: apijson.Watermark(watermark)}, err
 	})
 }
 
 func decodeLocate(in *input) operation {
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		location, err := tenant.Locate(ctx, in.getKey())
 		return response{document: apijson.Location(location)}, err
 	})
 }
 
 func decodeGetStatus(*input) operation {
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		status, err := session.Status(ctx)
 		return response{document: apijson.NewStatus(status)}, err
 	}

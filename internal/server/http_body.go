@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -3,31 +3,31 @@ package server
 import (
 	"context"
 
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 // bindTenant returns an operation on the tenant that the path and the tenant_id parameter address.
-func (in *input) bindTenant(run func(context.Context, *kv.Tenant) (response, error)) operation {
+func (in *input) bindTenant(run func(context.Context, *kvclient.Tenant) (response, error)) operation {
 	id := in.getTenantID("tenant_id")
-	return func(ctx context.Context, session *kv.Session) (response, error) {
+	return func(ctx context.Context, session *kvclient.Session) (response, error) {
 		return run(ctx, session.Tenant(in.variables.tenant, id))
 	}
 }
 
 func (in *input) getKey() []byte { return []byte(in.variables.key) }
 
-func decodePut(in *input) operation    { return decodeWrite(in, kv.Write{Value: in.body}) }
-func decodeDelete(in *input) operation { return decodeWrite(in, kv.Write{IsDelete: true}) }
+func decodePut(in *input) operation    { return decodeWrite(in, kvclient.Write{Value: in.body}) }
+func decodeDelete(in *input) operation { return decodeWrite(in, kvclient.Write{IsDelete: true}) }
 
-func decodeWrite(in *input, write kv.Write) operation {
+func decodeWrite(in *input, write kvclient.Write) operation {
 	write.Key, write.IdempotencyKey = in.getKey(), in.getIdempotencyKey()
 	write.IfMatch, write.IfAbsent = in.getIfMatch(), in.getIfAbsent()
 	if write.IfMatch.IsSet && write.IfAbsent {
 		in.failf("headers %s and %s contradict each other", ifMatchHeader, ifNoneMatchHeader)
 	}
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		timestamp, err := writeKey(ctx, tenant, write)
 		return response{timestamp: timestamp, document: apijson.Write{Timestamp: timestamp}}, err
 	})
@@ -50,7 +50,7 @@ func decodeWriteBatch(in *input) operation {
 	}
 	in.decodeBody(&body)
 	in.requireBatch("writes", len(body.Writes))
-	var writes []kv.Write
+	var writes []kvclient.Write
 	for index, decoded := range body.Writes {
 		// A write without a key gets an error as its own result.
 		if decoded.Value == nil && !decoded.IsDelete && len(decoded.Key) > 0 {
@@ -62,12 +62,12 @@ func decodeWriteBatch(in *input) operation {
 		if decoded.IdempotencyKey.IsSet && decoded.IdempotencyKey.Value == "" {
 			in.failf("request body: field writes[%d].idempotency_key is empty; give it a value or omit it", index)
 		}
-		writes = append(writes, kv.Write{
+		writes = append(writes, kvclient.Write{
 			Key: decoded.Key, Value: decoded.Value, IsDelete: decoded.IsDelete,
-			IfMatch: kv.OptionalTimestamp(decoded.IfMatch), IfAbsent: decoded.IfAbsent.Value, IdempotencyKey: decoded.IdempotencyKey.Value,
+			IfMatch: kvclient.OptionalTimestamp(decoded.IfMatch), IfAbsent: decoded.IfAbsent.Value, IdempotencyKey: decoded.IdempotencyKey.Value,
 		})
 	}
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		batch, err := writeBatch(ctx, tenant, writes)
 		return response{timestamp: batch.Timestamp, document: batch}, err
 	})
@@ -75,7 +75,7 @@ func decodeWriteBatch(in *input) operation {
 
 func decodeGet(in *input) operation {
 	options := in.getReadOptions()
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		result, err := getValue(ctx, tenant, in.getKey(), options)
 		return response{timestamp: result.Timestamp, version: result.Version, value: result.Value}, err
 	})
@@ -88,7 +88,7 @@ func decodeMultiGet(in *input) operation {
 	in.decodeBody(&body)
 	in.requireBatch("keys", len(body.Keys))
 	keys, options := body.Keys, in.getReadOptions()
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		results, err := tenant.MultiGet(ctx, keys, options)
 		if err != nil {
 			return response{}, err
@@ -100,13 +100,13 @@ func decodeMultiGet(in *input) operation {
 
 func decodeScan(in *input) operation {
 	since := in.parseTimestamp("since", in.query.Get("since"))
-	query := kv.ScanQuery{
+	query := kvclient.ScanQuery{
 		Prefix: []byte(in.query.Get("prefix")), Start: []byte(in.query.Get("start")), End: []byte(in.query.Get("end")),
 		Limit: in.getLimit(), PageToken: in.query.Get("page_token"), Since: since.Encode(),
 		IsReverse: in.getBool("reverse"), IsKeysOnly: in.getBool("keys_only"),
 	}
 	options := in.getReadOptions()
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		page, err := tenant.ScanPage(ctx, query, options)
 		return response{
 			timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.SelectScanFormat(query.IsKeysOnly)),
@@ -115,9 +115,9 @@ func decodeScan(in *input) operation {
 }
 
 func decodeHistory(in *input) operation {
-	query := kv.HistoryQuery{Key: in.getKey(), Limit: in.getLimit(), PageToken: in.query.Get("page_token")}
+	query := kvclient.HistoryQuery{Key: in.getKey(), Limit: in.getLimit(), PageToken: in.query.Get("page_token")}
 	options := in.getReadOptions()
-	return in.bindTenant(func(ctx context.Context, tenant *kv.Tenant) (response, error) {
+	return in.bindTenant(func(ctx context.Context, tenant *kvclient.Tenant) (response, error) {
 		page, err := tenant.History(ctx, query, options)
 		return response{timestamp: page.Timestamp, document: apijson.NewPage(page, apijson.NewVersion)}, err
 	})

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -115,15 +115,15 @@ func (in *input) getHeader(name string) (value string, present bool) {
 }
 
 // parseTimestamp returns no timestamp for empty text.
-func (in *input) parseTimestamp(name, text string) kv.OptionalTimestamp {
+func (in *input) parseTimestamp(name, text string) kvclient.OptionalTimestamp {
 	if text == "" {
-		return kv.OptionalTimestamp{}
+		return kvclient.OptionalTimestamp{}
 	}
 	timestamp, err := hlc.Parse(text)
 	if err != nil {
 		in.failf("%s: %v", name, err)
 	}
-	return kv.Explicit(timestamp)
+	return kvclient.Explicit(timestamp)
 }
 
 func (in *input) getAfter() hlc.Timestamp {
@@ -131,12 +131,12 @@ func (in *input) getAfter() hlc.Timestamp {
 	return in.parseTimestamp(afterHeader, text).Value
 }
 
-func (in *input) getReadOptions() kv.ReadOptions {
+func (in *input) getReadOptions() kvclient.ReadOptions {
 	consistency := in.query.Get("consistency")
 	if consistency != "" && consistency != "lease" && consistency != "quorum" {
 		in.failf("consistency is %.64q, expected lease or quorum", consistency)
 	}
-	return kv.ReadOptions{
+	return kvclient.ReadOptions{
 		At: in.parseTimestamp("at", in.query.Get("at")), AllowLease: consistency == "lease", AllowFollower: in.getBool("allow_follower"),
 	}
 }
@@ -202,10 +202,10 @@ func (in *input) getIdempotencyKey() string {
 	return key
 }
 
-func (in *input) getIfMatch() kv.OptionalTimestamp {
+func (in *input) getIfMatch() kvclient.OptionalTimestamp {
 	value, present := in.getHeader(ifMatchHeader)
 	if !present {
-		return kv.OptionalTimestamp{}
+		return kvclient.OptionalTimestamp{}
 	}
 	text := value
 	if len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' {
@@ -215,7 +215,7 @@ func (in *input) getIfMatch() kv.OptionalTimestamp {
 	if err != nil {
 		in.failf(`header %s is %.64q, expected one quoted timestamp as in an ETag`, ifMatchHeader, value)
 	}
-	return kv.Explicit(timestamp)
+	return kvclient.Explicit(timestamp)
 }
 
 func (in *input) getIfAbsent() bool {

@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -73,8 +73,8 @@ func (b *batchArray[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return err
 	}
 	for kind := decoder.PeekKind(); kind != ']'; kind = decoder.PeekKind() {
-		if len(*b) == kv.MaxBatchLength && kind != jsontext.KindInvalid {
-			return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the batch has more than the limit of %d elements", kv.MaxBatchLength)
+		if len(*b) == kvclient.MaxBatchLength && kind != jsontext.KindInvalid {
+			return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the batch has more than the limit of %d elements", kvclient.MaxBatchLength)
 		}
 		var element T
 		if err := json.UnmarshalDecode(decoder, &element); err != nil {
@@ -89,7 +89,7 @@ func (b *batchArray[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // requireBatch fails if the body did not have the field name, or if its array was empty.
 func (in *input) requireBatch(name string, length int) {
 	if length == 0 {
-		in.failf("request body: field %s is absent or empty, expected an array of 1 to %d elements", name, kv.MaxBatchLength)
+		in.failf("request body: field %s is absent or empty, expected an array of 1 to %d elements", name, kvclient.MaxBatchLength)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/apijson"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 )
 
 func TestBatchErrorsNameTheField(t *testing.T) {

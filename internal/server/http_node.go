@@ -11,11 +11,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/dashboard"
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/server/dashboard"
+	"github.com/driftproof/driftproof/internal/testing/faults"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func appendNodeRoutes(routes []route, config *Config) []route {
 		)
 	}
 	page := dashboard.NewHandler(func(ctx context.Context) (*wire.ClusterStatus, error) {
-		return runSession(ctx, config, wire.DefaultTimeout, 0, func(ctx context.Context, session *kv.Session) (*wire.ClusterStatus, error) {
+		return runSession(ctx, config, wire.DefaultTimeout, 0, func(ctx context.Context, session *kvclient.Session) (*wire.ClusterStatus, error) {
 			return session.GetStatusWithHistory(ctx)
 		})
 	})

@@ -6,9 +6,9 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
 )
 
 const (
@@ -18,12 +18,12 @@ const (
 	keyVariable = "{key}"
 
 	maxDocumentBytes = 64 << 10
-	// maxBatchBodyBytes admits kv.MaxBatchBytes in base64.
+	// maxBatchBodyBytes admits kvclient.MaxBatchBytes in base64.
 	maxBatchBodyBytes = 48 << 20
 )
 
 // operation is a decoded request, ready to run.
-type operation func(context.Context, *kv.Session) (response, error)
+type operation func(context.Context, *kvclient.Session) (response, error)
 
 // route is one method on one path pattern.
 type route struct {

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

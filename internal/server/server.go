@@ -12,13 +12,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/testing/faults"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -27,7 +27,7 @@ const maxTimeout = time.Hour
 // Config connects the APIs to a node. Its functions are called concurrently.
 type Config struct {
 	// GetDB is called for each request. Its error, such as "the node is not initialized", becomes unavailable.
-	GetDB func() (*kv.DB, error)
+	GetDB func() (*kvclient.DB, error)
 	// CheckReady returns why the node should get no traffic, or nil. It answers /readyz and the gRPC health service.
 	CheckReady func() error
 	// Budget is required. The HTTP and gRPC servers of a node share one.
@@ -46,13 +46,13 @@ type Config struct {
 
 // runSession calls operation with a deadline, in a new session that has seen after. It repeats a read whose result did not fit the budget.
 func runSession[T any](ctx context.Context, config *Config, timeout time.Duration, after hlc.Timestamp,
-	operation func(context.Context, *kv.Session) (T, error),
+	operation func(context.Context, *kvclient.Session) (T, error),
 ) (result T, err error) {
 	db, err := config.GetDB()
 	if err != nil {
 		return result, err
 	}
-	memory, hasMemory := kv.GetReservation(ctx).(*reservation)
+	memory, hasMemory := kvclient.GetReservation(ctx).(*reservation)
 	if hasMemory && memory.hasLargeRequest && ctx.Err() == nil {
 		// An immediate cancellation would release the memory while copies of the request are still queued for other nodes.
 		delayed, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -80,28 +80,28 @@ func getNewTimestamp(timestamp, after hlc.Timestamp) hlc.Timestamp {
 }
 
 // getTenant returns the tenant that has name and, unless it is 0, id.
-func getTenant(ctx context.Context, session *kv.Session, name string, id keyspace.TenantID) (kv.TenantInfo, error) {
+func getTenant(ctx context.Context, session *kvclient.Session, name string, id keyspace.TenantID) (kvclient.TenantInfo, error) {
 	info, err := session.GetTenant(ctx, name)
 	if err == nil && id != 0 && info.ID != id {
-		return kv.TenantInfo{}, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q does not have ID %d", name, id)
+		return kvclient.TenantInfo{}, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q does not have ID %d", name, id)
 	}
 	return info, err
 }
 
 // getValue is Tenant.Get with the read timestamp attached to key_not_found.
-func getValue(ctx context.Context, tenant *kv.Tenant, key []byte, options kv.ReadOptions) (kv.Result, error) {
+func getValue(ctx context.Context, tenant *kvclient.Tenant, key []byte, options kvclient.ReadOptions) (kvclient.Result, error) {
 	result, err := tenant.Get(ctx, key, options)
 	return result, attachTimestamp(err, result.Timestamp)
 }
 
 // writeKey is Tenant.Write with the evaluation's timestamp attached to condition_failed.
-func writeKey(ctx context.Context, tenant *kv.Tenant, write kv.Write) (hlc.Timestamp, error) {
+func writeKey(ctx context.Context, tenant *kvclient.Tenant, write kvclient.Write) (hlc.Timestamp, error) {
 	timestamp, err := tenant.Write(ctx, write)
 	return timestamp, attachTimestamp(err, timestamp)
 }
 
 // writeBatch is Tenant.WriteBatch with each error in its documented form. The batch's timestamp covers what its errors reveal.
-func writeBatch(ctx context.Context, tenant *kv.Tenant, writes []kv.Write) (apijson.WriteBatch, error) {
+func writeBatch(ctx context.Context, tenant *kvclient.Tenant, writes []kvclient.Write) (apijson.WriteBatch, error) {
 	after := tenant.GetSessionTimestamp()
 	results, err := tenant.WriteBatch(ctx, writes)
 	batch := apijson.WriteBatch{Results: make([]apijson.WriteResult, len(results))}
@@ -122,23 +122,23 @@ func writeBatch(ctx context.Context, tenant *kv.Tenant, writes []kv.Write) (apij
 
 // snapshotScope is one tenant or the whole cluster.
 type snapshotScope interface {
-	CreateSnapshot(ctx context.Context, ttl time.Duration, at kv.OptionalTimestamp, isExact bool) (kv.Snapshot, error)
+	CreateSnapshot(ctx context.Context, ttl time.Duration, at kvclient.OptionalTimestamp, isExact bool) (kvclient.Snapshot, error)
 	DeleteSnapshot(ctx context.Context, id uint64) error
-	ListSnapshots(ctx context.Context) ([]kv.Snapshot, error)
+	ListSnapshots(ctx context.Context) ([]kvclient.Snapshot, error)
 }
 
 // selectSnapshotScope returns the whole cluster if neither name nor id is given.
-func selectSnapshotScope(session *kv.Session, name string, id keyspace.TenantID) snapshotScope {
+func selectSnapshotScope(session *kvclient.Session, name string, id keyspace.TenantID) snapshotScope {
 	if name == "" && id == 0 {
 		return session
 	}
 	return session.Tenant(name, id)
 }
 
-func createSnapshot(ctx context.Context, scope snapshotScope, ttl string, at kv.OptionalTimestamp, isExact bool) (kv.Snapshot, error) {
+func createSnapshot(ctx context.Context, scope snapshotScope, ttl string, at kvclient.OptionalTimestamp, isExact bool) (kvclient.Snapshot, error) {
 	duration, err := time.ParseDuration(ttl)
 	if err != nil {
-		return kv.Snapshot{}, wire.InvalidArgumentf("ttl is %.64q, expected a positive duration such as 90s or 1h", ttl)
+		return kvclient.Snapshot{}, wire.InvalidArgumentf("ttl is %.64q, expected a positive duration such as 90s or 1h", ttl)
 	}
 	return scope.CreateSnapshot(ctx, duration, at, isExact)
 }

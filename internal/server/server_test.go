@@ -21,9 +21,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/kv"
-	"github.com/driftproof/driftproof/internal/membudget"
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -35,7 +35,7 @@ var errNotInitialized = errors.New("the node is not initialized")
 
 func newUninitializedConfig() Config {
 	return Config{
-		GetDB:      func() (*kv.DB, error) { return nil, errNotInitialized },
+		GetDB:      func() (*kvclient.DB, error) { return nil, errNotInitialized },
 		CheckReady: func() error { return errNotInitialized },
 		Budget:     membudget.New(budgetBytes),
 		Metrics:    prometheus.NewRegistry(),

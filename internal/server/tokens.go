@@ -5,9 +5,9 @@ import (
 	"strconv"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/kv"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/server/apijson"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -25,14 +25,14 @@ func (c *Config) decodeRevokeToken(in *input) operation {
 	if err != nil { // The text is not quoted, because it may be the token itself.
 		in.failf("the token ID is not a number; 'driftproof token list' shows the IDs")
 	}
-	return func(ctx context.Context, _ *kv.Session) (response, error) {
+	return func(ctx context.Context, _ *kvclient.Session) (response, error) {
 		unconfirmed, err := c.revokeToken(ctx, id)
 		return response{document: apijson.NewRevocation(unconfirmed)}, err
 	}
 }
 
 func (s *grpcService) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
-	return serveCall(ctx, s, 0, func(ctx context.Context, _ *kv.Session) (*pb.RevokeTokenResponse, error) {
+	return serveCall(ctx, s, 0, func(ctx context.Context, _ *kvclient.Session) (*pb.RevokeTokenResponse, error) {
 		unconfirmed, err := s.config.revokeToken(ctx, request.Id)
 		response := &pb.RevokeTokenResponse{}
 		for _, node := range unconfirmed {

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/kv"
-	"github.com/driftproof/driftproof/internal/router"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -35,15 +35,15 @@ func (deletedTenantCaller) Call(_ context.Context, _ string, request *wire.Reque
 
 func TestBatchTimestampIsOneThatAResultReveals(t *testing.T) {
 	const tenantID = 2
-	shed, repeated := kv.Write{Key: []byte("shed"), IdempotencyKey: "1"}, kv.Write{Key: []byte("repeated"), IdempotencyKey: "2"}
+	shed, repeated := kvclient.Write{Key: []byte("shed"), IdempotencyKey: "1"}, kvclient.Write{Key: []byte("repeated"), IdempotencyKey: "2"}
 	for name, test := range map[string]struct {
-		writes   []kv.Write
+		writes   []kvclient.Write
 		expected hlc.Timestamp
 	}{
-		"overloaded":       {[]kv.Write{shed}, 0},
-		"malformed":        {[]kv.Write{shed, {}}, 0},
-		"earlier result":   {[]kv.Write{shed, repeated}, earlierResultTimestamp},
-		"tenant_not_found": {[]kv.Write{shed, repeated, {Key: []byte("new")}}, catalogReadTimestamp},
+		"overloaded":       {[]kvclient.Write{shed}, 0},
+		"malformed":        {[]kvclient.Write{shed, {}}, 0},
+		"earlier result":   {[]kvclient.Write{shed, repeated}, earlierResultTimestamp},
+		"tenant_not_found": {[]kvclient.Write{shed, repeated, {Key: []byte("new")}}, catalogReadTimestamp},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shardRouter, span := router.New(router.Config{Caller: deletedTenantCaller{}, Runtime: task.System{}}), keyspace.FullSpan()
@@ -56,7 +56,7 @@ func TestBatchTimestampIsOneThatAResultReveals(t *testing.T) {
 					{LeaderNodeId: 1, Term: 1, Shard: &wire.Descriptor{ShardId: 2, Generation: 1, StartKey: splitKey, EndKey: span.End, Replicas: replicas}},
 				},
 			})
-			batch, err := writeBatch(t.Context(), kv.New(shardRouter, task.System{}).NewSession(0).Tenant("acme", tenantID), test.writes)
+			batch, err := writeBatch(t.Context(), kvclient.New(shardRouter, task.System{}).NewSession(0).Tenant("acme", tenantID), test.writes)
 			require.NoError(t, err)
 			require.Equal(t, "overloaded", batch.Results[0].Code)
 			require.Equal(t, test.expected, batch.Timestamp)

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 // ID returns the shard's ID.

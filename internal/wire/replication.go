@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 // IsCurrent reports whether the shard has a current voter on node. r may be nil.

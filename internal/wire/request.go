@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
 )
 
 // DefaultTimeout bounds a request whose caller has set no timeout or deadline.

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/driftproof/driftproof/internal/keyspace"
+import "github.com/driftproof/driftproof/internal/base/keyspace"
 
 // EncodeSpans returns set as messages, which share its keys.
 func EncodeSpans(set keyspace.SpanSet) (spans []*KeySpan) {

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/driftproof/driftproof/internal/keyspace"
+import "github.com/driftproof/driftproof/internal/base/keyspace"
 
 // ValidateKeyValue checks a user key and its value against the documented limits.
 func ValidateKeyValue(key, value []byte) error {

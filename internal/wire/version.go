@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/driftproof/driftproof/internal/clusterversion"
+import "github.com/driftproof/driftproof/internal/base/clusterversion"
 
 // decodeVersion maps the 0 in a record of clusterversion.Legacy to clusterversion.Initial.
 func decodeVersion(version uint32) clusterversion.Version {

@@ -23,7 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	goclient "github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 const retention = 4 * time.Second

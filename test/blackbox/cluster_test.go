@@ -22,7 +22,7 @@ import (
 
 	api "github.com/driftproof/driftproof/api/driftproof/v1"
 	goclient "github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // recoveryTimeout bounds each wait for a cluster that has no active fault. It detects a hang, not slowness.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 // restartFaults follow "Restarts and old disks" in docs/guarantees.md. Each needs a cluster without another fault.

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/descriptorpb"
 
-	"github.com/driftproof/driftproof/internal/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func checkSchema(released map[clusterversion.Version]release, maximum clusterver
 		return fmt.Errorf("cluster version %d is not in releases: add it, or put the change into it instead of version %d", maximum-1, maximum)
 	}
 	if current, isReleased := released[maximum]; isReleased && current.schemaDigest != digest {
-		return fmt.Errorf("internal/wire/*.proto has changed since cluster version %d was released: add a version to internal/clusterversion "+
+		return fmt.Errorf("internal/wire/*.proto has changed since cluster version %d was released: add a version to internal/base/clusterversion "+
 			"and gate the change on it; only if commit %s can safely ignore the change, set its digest to %s instead", maximum, current.commit, digest)
 	}
 	return nil

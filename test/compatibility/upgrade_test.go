@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/clusterversion"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
 )
 
@@ -23,7 +23,7 @@ func TestRollingUpgrade(t *testing.T) {
 	current, supported := clustertest.BuildBinary(t), clusterversion.GetSupported()
 	t.Run("to the next version", func(t *testing.T) {
 		checkRollingUpgrade(t, current, buildBinary(t, repositoryRoot,
-			"-X main.releaseVersion=next -X github.com/driftproof/driftproof/internal/clusterversion.supportsNextVersion=true"))
+			"-X main.releaseVersion=next -X github.com/driftproof/driftproof/internal/base/clusterversion.supportsNextVersion=true"))
 	})
 	for version := supported.Minimum; version < supported.Maximum; version++ {
 		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) { checkRollingUpgrade(t, buildRelease(t, version), current) })

@@ -13,8 +13,8 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // atomicFixture has tenant "acme", whose key groups are such as "p/1/", and every interface.

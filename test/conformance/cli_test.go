@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // commandLine runs the binary with DRIFTPROOF_ENDPOINTS set to a cluster.

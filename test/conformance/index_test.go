@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/hlc"
+	"github.com/driftproof/driftproof/internal/base/hlc"
 )
 
 // httpSession keeps the highest Driftproof-Timestamp, as docs/data-model.md describes.

@@ -11,8 +11,8 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // BenchmarkInterfaces times one caller through each interface, with the Go client as the lower bound.

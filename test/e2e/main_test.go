@@ -4,7 +4,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 // httpClient's timeout exceeds every deadline that a test passes to a node.

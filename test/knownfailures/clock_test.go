@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/framing"
-	"github.com/driftproof/driftproof/internal/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/framing"
+	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/testing/faults"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 	"github.com/driftproof/driftproof/test/harness"
 )

@@ -5,7 +5,7 @@ package knownfailures
 import (
 	"testing"
 
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 // An overloaded node should complete some batches and refuse the others, not apply a part of each.

@@ -23,10 +23,10 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/knownissue"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 	"github.com/driftproof/driftproof/test/harness"
 )

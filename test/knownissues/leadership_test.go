@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/testing/faults"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/test/harness"
 )
 

@@ -21,9 +21,9 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

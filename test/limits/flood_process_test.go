@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 // If floodVariable is set in its environment, the test binary calls runFlood instead of the tests.

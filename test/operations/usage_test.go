@@ -13,9 +13,9 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/test/harness"
 )
 

@@ -1,6 +1,6 @@
 package main
 
-const atomicBatchFile = "internal/shard/atomic_batch.go"
+const atomicBatchFile = "internal/replica/shard/atomic_batch.go"
 
 var atomicSafeguards = []safeguard{
 	{
@@ -22,22 +22,22 @@ var atomicSafeguards = []safeguard{
 	},
 	{
 		name: "A2-split-request", guard: inSimulation("TestSplitInsideAKeyGroupIsRefused"), expected: `entry \d+: a split at key "g/b" would divide key group`,
-		edits: []edit{{"internal/shard/write.go", "if err != nil && call.Request.Operation", "if false && call.Request.Operation"}},
+		edits: []edit{{"internal/replica/shard/write.go", "if err != nil && call.Request.Operation", "if false && call.Request.Operation"}},
 	},
 	{
 		name: "A2-size-split", guard: inSimulation("TestAutomaticSplitsFallBetweenKeyGroups/size"), expected: `no split has separated the groups`,
-		edits: []edit{{"internal/mvcc/split_key.go", ".AlignToGroup()", ""}},
+		edits: []edit{{"internal/storage/mvcc/split_key.go", ".AlignToGroup()", ""}},
 	},
 	{
 		name: "A2-load-split", guard: inSimulation("TestAutomaticSplitsFallBetweenKeyGroups/load"), expected: `no split has separated the groups`,
-		edits: []edit{{"internal/shard/load.go", ".AlignToGroup()", ""}},
+		edits: []edit{{"internal/replica/shard/load.go", ".AlignToGroup()", ""}},
 	},
 	{
 		name: "A3-group-limit", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group has no limit`,
-		edits: []edit{{"internal/shard/group_limit.go", "isOversized && putBytes > 0", "false"}},
+		edits: []edit{{"internal/replica/shard/group_limit.go", "isOversized && putBytes > 0", "false"}},
 	},
 	{
 		name: "A3-measurement-after-delete", guard: inSimulation("TestOversizedGroupRefusesPutsUntilKeysAreDeleted"), expected: `the group stays closed after a delete`,
-		edits: []edit{{"internal/shard/group_limit.go", "needsMeasurement || isOversized", "needsMeasurement"}},
+		edits: []edit{{"internal/replica/shard/group_limit.go", "needsMeasurement || isOversized", "needsMeasurement"}},
 	},
 }

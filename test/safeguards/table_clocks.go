@@ -1,10 +1,10 @@
 package main
 
 const (
-	clusterClockFile = "internal/clustertime/clock.go"
-	clockSampleFile  = "internal/clustertime/sample.go"
-	clockCheckFile   = "internal/clustertime/check.go"
-	clockPollFile    = "internal/clustertime/poll.go"
+	clusterClockFile = "internal/replica/clustertime/clock.go"
+	clockSampleFile  = "internal/replica/clustertime/sample.go"
+	clockCheckFile   = "internal/replica/clustertime/check.go"
+	clockPollFile    = "internal/replica/clustertime/poll.go"
 )
 
 // clockSafeguards verify a node's clock (T6), and derive the cluster's time from it.
@@ -16,32 +16,32 @@ var clockSafeguards = []safeguard{
 	{
 		name: "T6-no-ceiling", guard: inSimulation("TestIsolatedZoneWithWrongClocksRecordsNoCeiling"), expected: wrongTimestamp,
 		edits: []edit{
-			{"internal/lease/heartbeat.go", "if !heartbeat.ClockUnhealthy {", "if true {"},
-			{"internal/lease/heartbeat.go", "!now.IsUnverified && ", ""},
+			{"internal/replica/lease/heartbeat.go", "if !heartbeat.ClockUnhealthy {", "if true {"},
+			{"internal/replica/lease/heartbeat.go", "!now.IsUnverified && ", ""},
 		},
 	},
 	{
-		name: "T6-step", guard: test{"internal/clustertime", "TestWallClockStepIsDetectedWithoutAMessage"}, expected: `Not equal`,
+		name: "T6-step", guard: test{"internal/replica/clustertime", "TestWallClockStepIsDetectedWithoutAMessage"}, expected: `Not equal`,
 		edits: []edit{{clusterClockFile, " && (now.Offset()-t.verifiedOffset).Abs() <= c.config.MaxClockSkew", ""}},
 	},
 	{
-		name: "T6-new-measurements", guard: test{"internal/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `Not equal`,
+		name: "T6-new-measurements", guard: test{"internal/replica/clustertime", "TestStepToAnOutdatedMeasurementIsNotVerified"}, expected: `Not equal`,
 		edits: []edit{{clockCheckFile, "c.sample.restart(now)", "if c.sample.measurements == nil { c.sample.restart(now) }"}},
 	},
 	{
-		name: "T6-half-of-the-weight", guard: test{"internal/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
+		name: "T6-half-of-the-weight", guard: test{"internal/replica/clustertime", "TestTwoIsolatedNodesNeverVerifyEachOther"}, expected: `Not equal`,
 		edits: []edit{{clockPollFile, "return own.count > other.count && ", "return own.count > other.count+1 || "}},
 	},
 	{
-		name: "T6-zone-weights", guard: test{"internal/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
+		name: "T6-zone-weights", guard: test{"internal/replica/clustertime", "TestCheckResultOnEachSideOfAPartitionBetweenUnequalZones"}, expected: `Not equal`,
 		edits: []edit{{clockSampleFile, "1 / float64(zoneSizes[member.Zone])", "float64(len(zoneSizes)) / float64(len(members))"}},
 	},
 	{
-		name: "T6-drift", guard: test{"internal/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
+		name: "T6-drift", guard: test{"internal/replica/clustertime", "TestPartitionKeepsAVerifiedClockAndDriftEndsIt"}, expected: `Not equal`,
 		edits: []edit{{clockCheckFile, "t.isVerified, c.nextCheckAt = false, ", "c.nextCheckAt = "}, {clockCheckFile, "t.acceptedOffset, t.verifiedOffset, t.heldCorrection = p.findRefutingOffset(), 0, 0", ""}},
 	},
 	{
-		name: "T6-grant-needs-agreement", guard: test{"internal/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,
+		name: "T6-grant-needs-agreement", guard: test{"internal/replica/lease", "TestRequestOfAnUndetectedWrongClockIsRefused"}, expected: `is not less than`,
 		edits: []edit{skipGrantClockCheck},
 	},
 	{
@@ -49,11 +49,11 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{clockPollFile, "a.stableDuration >= holdoverDuration", "true"}},
 	},
 	{
-		name: "time-holdover-ends", guard: test{"internal/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `expected: 1h0m0s\s+actual  : 0s`,
+		name: "time-holdover-ends", guard: test{"internal/replica/clustertime", "TestCommonStepIsFollowedOnlyAfterTheHoldover"}, expected: `expected: 1h0m0s\s+actual  : 0s`,
 		edits: []edit{{clockPollFile, "a.stableDuration >= holdoverDuration", "false"}},
 	},
 	{
-		name: "time-common-step", guard: test{"internal/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `Should be zero, but was -1m`,
+		name: "time-common-step", guard: test{"internal/replica/clustertime", "TestNodeWhoseMonotonicClockStoppedFollowsItsWallClock"}, expected: `Should be zero, but was -1m`,
 		edits: []edit{{clockCheckFile, "	if p.isWallEstablished() {", "	if t.acceptedOffset != 0 { return t.acceptedOffset }\n	if p.isWallEstablished() {"}},
 	},
 	{
@@ -61,42 +61,42 @@ var clockSafeguards = []safeguard{
 		edits: []edit{{clockPollFile, " && p.isSoleVoter", ""}},
 	},
 	{
-		name: "time-whole-cluster", guard: test{"internal/clustertime", "TestMinorityOfWrongClocksIsNeverFollowed"}, expected: `wrong time|should have 23 item\(s\), but has (1?\d|2[0-2])\s`,
+		name: "time-whole-cluster", guard: test{"internal/replica/clustertime", "TestMinorityOfWrongClocksIsNeverFollowed"}, expected: `wrong time|should have 23 item\(s\), but has (1?\d|2[0-2])\s`,
 		edits: []edit{{clockSampleFile, "s.nodes = append(s.nodes, sampledNode", "s.isPartial, zoneSizes[member.Zone] = false, sampleSize/s.zoneCount\n		s.nodes = append(s.nodes, sampledNode"}},
 	},
 	{
-		name: "time-contradiction", guard: test{"internal/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
+		name: "time-contradiction", guard: test{"internal/replica/clustertime", "TestRestartedMajorityWaitsForTheHoldoverIfOneNodeHasAnotherTime"}, expected: `wrong time`,
 		edits: []edit{
 			{clockPollFile, "return p.isFinal() && following > contradicting", "return true"},
 			{clockPollFile, "following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"},
 		},
 	},
 	{
-		name: "time-contradiction-tie", guard: test{"internal/clustertime", "TestStartedNodeNeedsMoreFollowingThanContradictingNodes"}, expected: `in a tie`,
+		name: "time-contradiction-tie", guard: test{"internal/replica/clustertime", "TestStartedNodeNeedsMoreFollowingThanContradictingNodes"}, expected: `in a tie`,
 		edits: []edit{{clockPollFile, "return p.isFinal() && following > contradicting", "return true"}},
 	},
 	{
-		name: "time-contradiction-memory", guard: test{"internal/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
+		name: "time-contradiction-memory", guard: test{"internal/replica/clustertime", "TestStartedNodesRememberThatTheirClockWasContested"}, expected: `wrong time`,
 		edits: []edit{{clockPollFile, "following == 0 && p.wasContested(p.offset, p.maxSkew)", "false"}},
 	},
 	{
-		name: "time-contradiction-relay", guard: test{"internal/clustertime", "TestContestReachesAStartedNodeThatHearsNoRunningOne"}, expected: `wrong time`,
+		name: "time-contradiction-relay", guard: test{"internal/replica/clustertime", "TestContestReachesAStartedNodeThatHearsNoRunningOne"}, expected: `wrong time`,
 		edits: []edit{{clockPollFile, "return a.isContested && ", "return false && "}},
 	},
 	{
-		name: "time-grant-limit", guard: test{"internal/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
+		name: "time-grant-limit", guard: test{"internal/replica/lease", "TestRequestFarAheadOfTheClusterTimeIsRefused"}, expected: `is not less than`,
 		edits: []edit{skipGrantLimit},
 	},
 	{
 		name: "time-sole-voter", guard: test{"test/knownfailures", "TestSoleVoterOfTwoNodesServesAfterARestartWithoutItsPeer"}, expected: `clock_skew`,
-		edits: []edit{{"internal/store/heartbeats.go", "SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)"}},
+		edits: []edit{{"internal/replica/store/heartbeats.go", "SetSoleVoter(hasSoleVoter)", "SetSoleVoter(false)"}},
 	},
 	{
 		name: "time-minimum", guard: inSimulation("TestClusterThatIsAheadOfItsClocksStaysUsable/at_a_restart"), expected: `expected success: .* put .* after=\d+ -> unavailable`,
 		edits: []edit{{clusterClockFile, "c.cover(t, maxGranted, now)", ""}},
 	},
 	{
-		name: "time-minimum-spreads", guard: test{"internal/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `Should be false`,
+		name: "time-minimum-spreads", guard: test{"internal/replica/clustertime", "TestCeilingFarAheadOnOneNodeAdvancesEveryNodeUntilTheClocksCatchUp"}, expected: `Should be false`,
 		edits: []edit{{clusterClockFile, "c.adoptMinimum(t, time.Duration(message.Minimum), now)", ""}},
 	},
 	{
@@ -105,10 +105,10 @@ var clockSafeguards = []safeguard{
 	},
 	{
 		name: "T4-premature-floor", guard: inSimulation("TestSlowLinkMovesNoTimestampBeyondTheBound"), expected: `is not less than "1.75s"`,
-		edits: []edit{{"internal/lease/heartbeat.go", "lead > s.maxClockSkew+ceilingWindow*3/2", "false"}},
+		edits: []edit{{"internal/replica/lease/heartbeat.go", "lead > s.maxClockSkew+ceilingWindow*3/2", "false"}},
 	},
 	{
-		name: "fix-added-round-trips", guard: test{"internal/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `is not less than`,
-		edits: []edit{{"internal/lease/heartbeat.go", "max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)"}},
+		name: "fix-added-round-trips", guard: test{"internal/replica/lease", "TestSuccessiveFloorsDoNotAddUpRoundTrips"}, expected: `is not less than`,
+		edits: []edit{{"internal/replica/lease/heartbeat.go", "max(ceiling.Add(roundTrip), minimum)", "max(ceiling, minimum).Add(roundTrip)"}},
 	},
 }

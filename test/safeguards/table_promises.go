@@ -5,27 +5,27 @@ var promiseSafeguards = []safeguard{
 	{
 		name: "ceiling-check", guard: inSimulation("TestIsolatedLeaderServesNoReadAboveItsCeiling"), expected: wrongRead,
 		edits: []edit{
-			{"internal/shard/ceiling.go", "isBlocked := timestamp > s.getTimestampLimit()", "isBlocked := false"},
-			{"internal/shard/invariants.go", " || mutation.Timestamp > ceiling", ""},
+			{"internal/replica/shard/ceiling.go", "isBlocked := timestamp > s.getTimestampLimit()", "isBlocked := false"},
+			{"internal/replica/shard/invariants.go", " || mutation.Timestamp > ceiling", ""},
 		},
 	},
 	{
 		name: "floor", guard: inSimulation("TestWriteIsStampedAboveAnEarlierRead/failover"), expected: wrongRead,
-		edits: []edit{{"internal/consensus/leader.go", ", m.binding.getVoteFloor())", ")"}},
+		edits: []edit{{"internal/replica/consensus/leader.go", ", m.binding.getVoteFloor())", ")"}},
 	},
 	{
 		name: "pending-write-wait", guard: inSimulation("TestReadWaitsForAPendingWrite"), expected: wrongRead,
-		edits: []edit{{"internal/shard/read.go", "r.findAwaitedProposal(&read); awaited != nil", "r.findAwaitedProposal(&read); false"}},
+		edits: []edit{{"internal/replica/shard/read.go", "r.findAwaitedProposal(&read); awaited != nil", "r.findAwaitedProposal(&read); false"}},
 	},
 	{
 		name: "sync-before-acknowledgement", guard: inSimulation("TestUnsyncedWriteIsNotAcknowledged"), expected: lostWrite,
-		edits: []edit{{"internal/consensus/cycle.go", "waiting.sequence > m.host.Conditions().SyncedSequence", "false"}},
+		edits: []edit{{"internal/replica/consensus/cycle.go", "waiting.sequence > m.host.Conditions().SyncedSequence", "false"}},
 	},
 	{
 		name: "session-timestamp", guard: inSimulation("TestSessionTimestampOrdersOperationsAcrossShards"), expected: belowSession,
 		edits: []edit{
-			{"internal/shard/ceiling.go", "max(call.Request.After, call.Request.FirstAttempt)", "call.Request.FirstAttempt"},
-			{"internal/shard/read.go", ", given+1)", ")"},
+			{"internal/replica/shard/ceiling.go", "max(call.Request.After, call.Request.FirstAttempt)", "call.Request.FirstAttempt"},
+			{"internal/replica/shard/read.go", ", given+1)", ")"},
 		},
 	},
 	{
@@ -34,11 +34,11 @@ var promiseSafeguards = []safeguard{
 	},
 	{
 		name: "tenant-fence", guard: inSimulation("TestWriteWithStaleNameCacheReachesTheSuccessor"), expected: `cleanup violated: a put succeeded`,
-		edits: []edit{{"internal/shard/write.go", "case fence != nil:", "case false:"}, {invariantsFile, "d.fences[tenant] != nil", "false"}},
+		edits: []edit{{"internal/replica/shard/write.go", "case fence != nil:", "case false:"}, {invariantsFile, "d.fences[tenant] != nil", "false"}},
 	},
 	{
 		name: "tenant-delete-id", guard: inSimulation("TestLateTenantDeleteKeepsTheSuccessor"), expected: `cleanup violated: a tenant was not found`,
-		edits: []edit{{"internal/catalog/deletion.go", "var isMarked bool", `var isMarked bool
+		edits: []edit{{"internal/cluster/catalog/deletion.go", "var isMarked bool", `var isMarked bool
 			if current, _, _ := c.ResolveTenant(ctx, name, 0, 0); current != nil {
 				id = keyspace.TenantID(current.Id)
 			}`}},
@@ -46,21 +46,21 @@ var promiseSafeguards = []safeguard{
 	{
 		name: "watermark-check", guard: inSimulation("TestReadBelowTheWatermarkIsRefused"), expected: wrongRead,
 		edits: []edit{
-			{"internal/shard/read.go", "case read.isRefused():", "case false:"},
+			{"internal/replica/shard/read.go", "case read.isRefused():", "case false:"},
 			watermarkRecheck,
 		},
 	},
 	{
 		name: "tombstone-order", guard: inSimulation("TestSweptTombstoneExposesNoOlderVersion"), expected: wrongRead,
-		edits: []edit{{"internal/mvcc/sweep.go", "return s.deleteRemainingEntries(iterator)", "return s.deleteKey(iterator.Key(), 0)"}},
+		edits: []edit{{"internal/storage/mvcc/sweep.go", "return s.deleteRemainingEntries(iterator)", "return s.deleteKey(iterator.Key(), 0)"}},
 	},
 	{
 		name: "retry-deduplication", guard: inSimulation("TestRetryAfterALostResponseReturnsTheFirstTimestamp"),
 		expected: `durability violated.*its write also has timestamp`,
-		edits:    []edit{{"internal/shard/duplicate.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater", "true"}},
+		edits:    []edit{{"internal/replica/shard/duplicate.go", "request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater", "true"}},
 	},
 	{
 		name: "old-disk-detection", guard: inSimulation("TestRolledBackDiskDoesNotHideAnAcknowledgedWrite"), expected: wrongRead,
-		edits: []edit{{"internal/lease/runs.go", "return run.BootId == witness.BootId", "return true"}, skipRecovery},
+		edits: []edit{{"internal/replica/lease/runs.go", "return run.BootId == witness.BootId", "return true"}, skipRecovery},
 	},
 }

@@ -1,9 +1,9 @@
 package main
 
 const (
-	recoveryFile       = "internal/consensus/recovery.go"
-	recoveryAnswerFile = "internal/consensus/recovery_answer.go"
-	recoveryBoundFile  = "internal/consensus/recovery_bound.go"
+	recoveryFile       = "internal/replica/consensus/recovery.go"
+	recoveryAnswerFile = "internal/replica/consensus/recovery_answer.go"
+	recoveryBoundFile  = "internal/replica/consensus/recovery_bound.go"
 )
 
 // These match the output of a protocol script.
@@ -23,7 +23,7 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R1-no-acknowledgement", guard: inSimulation("TestDeposedLeaderDoesNotCountACopiedDisk"), expected: `(durability|exact-reads) violated`,
-		edits: []edit{{"internal/consensus/member.go", "case !m.activate() ||", "case !m.activate() && m.host.Conditions().WaitsForLeases ||"}},
+		edits: []edit{{"internal/replica/consensus/member.go", "case !m.activate() ||", "case !m.activate() && m.host.Conditions().WaitsForLeases ||"}},
 	},
 	{
 		name: "R2-sole-voter", guard: inScript("sole_voter"), expected: lostEntry,
@@ -31,7 +31,7 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R2-entry-bound", guard: inScript("rolled_back_voter"), expected: lostEntry,
-		edits: []edit{{"internal/consensus/election.go", "m.recovery.isCoveredBy(last)", "true"}},
+		edits: []edit{{"internal/replica/consensus/election.go", "m.recovery.isCoveredBy(last)", "true"}},
 	},
 	{
 		name: "R2-term", guard: inScript("double_vote"), expected: `invariant violated: n1 and n3 both led term`,
@@ -97,11 +97,11 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R3-follower-read", guard: inSimulation("TestUnconfirmedCopyAnswersNoFollowerRead"), expected: `the unconfirmed copy answered`,
-		edits: []edit{{"internal/shard/submit.go", " && r.Member.IsConfirmed()", ""}},
+		edits: []edit{{"internal/replica/shard/submit.go", " && r.Member.IsConfirmed()", ""}},
 	},
 	{
 		name: "R4-no-message", guard: inScript("checkpoint_excludes_messages"), expected: `n1: leader term=6 last=6/13 applied=13`,
-		edits: []edit{{"internal/consensus/peers.go", "return p.host.Conditions().Peers.IsExcluded(node)", "return false"}},
+		edits: []edit{{"internal/replica/consensus/peers.go", "return p.host.Conditions().Peers.IsExcluded(node)", "return false"}},
 	},
 	{
 		name: "R4-same-runs", guard: inScript("checkpoint_restarted_peer"), expected: earlyActivation,
@@ -129,6 +129,6 @@ var restartSafeguards = []safeguard{
 	},
 	{
 		name: "R5-recorded-run", guard: inScript("recorded_run"), expected: lostEntry,
-		edits: []edit{{"internal/consensus/member_runs.go", "return !history.Includes(recorded)", "return false"}},
+		edits: []edit{{"internal/replica/consensus/member_runs.go", "return !history.Includes(recorded)", "return false"}},
 	},
 }

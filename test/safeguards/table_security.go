@@ -1,32 +1,32 @@
 package main
 
-// acceptedRevokedToken is a message of the tests in internal/auth.
+// acceptedRevokedToken is a message of the tests in internal/security/auth.
 const acceptedRevokedToken = `expected: "un\w+"\s+actual  : "ok"`
 
 // securitySafeguards guard the promises of docs/security.md.
 var securitySafeguards = []safeguard{
 	{
 		name: "snapshot-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
-		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsReadAllToken && !stored.IsFromReadAllToken", "false"}},
+		edits: []edit{{"internal/cluster/catalog/snapshots.go", "origin.IsReadAllToken && !stored.IsFromReadAllToken", "false"}},
 	},
 	{
 		name: "snapshot-tenant-role", guard: test{"test/security", "TestReadAllTokenSharesSnapshotsOnlyWithItsRole"}, expected: "released by another role",
-		edits: []edit{{"internal/catalog/snapshots.go", "origin.IsTenantToken && !stored.IsFromTenantToken", "false"}},
+		edits: []edit{{"internal/cluster/catalog/snapshots.go", "origin.IsTenantToken && !stored.IsFromTenantToken", "false"}},
 	},
 	{
-		name: "revocation-from-peers", guard: test{"internal/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", "a.replicator.pullFromNeighbors(ctx)", "false"}},
+		name: "revocation-from-peers", guard: test{"internal/security/auth", "TestCutOffNodePullsFromAnyOneNeighbor"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/security/auth/authenticator.go", "a.replicator.pullFromNeighbors(ctx)", "false"}},
 	},
 	{
-		name: "revocation-after-restart", guard: test{"internal/auth", "TestRestartedNodeWaitsForItsLastRevocation"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", " && a.revocation.canEnforceRevocations()", ""}},
+		name: "revocation-after-restart", guard: test{"internal/security/auth", "TestRestartedNodeWaitsForItsLastRevocation"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/security/auth/authenticator.go", " && a.revocation.canEnforceRevocations()", ""}},
 	},
 	{
-		name: "revoked-ids-after-restart", guard: test{"internal/auth", "TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", "a.revocation.isRevokedInStorage(principal.token.Id)", "false"}},
+		name: "revoked-ids-after-restart", guard: test{"internal/security/auth", "TestRestartedNodeBesideAnOutdatedLogRefusesOnlyRevokedTokens"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/security/auth/authenticator.go", "a.revocation.isRevokedInStorage(principal.token.Id)", "false"}},
 	},
 	{
-		name: "tokens-on-isolated-node", guard: test{"internal/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,
-		edits: []edit{{"internal/auth/authenticator.go", "a.replicator.hasLostAllNeighbors()", "false"}},
+		name: "tokens-on-isolated-node", guard: test{"internal/security/auth", "TestIsolatedNodeRefusesTokensUntilOneNeighborAnswers"}, expected: acceptedRevokedToken,
+		edits: []edit{{"internal/security/auth/authenticator.go", "a.replicator.hasLostAllNeighbors()", "false"}},
 	},
 }

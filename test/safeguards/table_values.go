@@ -1,13 +1,13 @@
 package main
 
 const (
-	relocateFile     = "internal/mvcc/relocate.go"
-	valueSegmentFile = "internal/valuefile/segment.go"
-	logValuesFile    = "internal/raftlog/values.go"
+	relocateFile     = "internal/storage/mvcc/relocate.go"
+	valueSegmentFile = "internal/storage/valuefile/segment.go"
+	logValuesFile    = "internal/storage/raftlog/values.go"
 	lostValueError   = `value file is corrupt`
 )
 
-var cleanerPowerLossTest = test{"internal/mvcc", "TestCleanerSurvivesPowerLossAtEveryFileOperation"}
+var cleanerPowerLossTest = test{"internal/storage/mvcc", "TestCleanerSurvivesPowerLossAtEveryFileOperation"}
 
 // valueSafeguards keep each value to which the engine has a pointer (G7).
 var valueSafeguards = []safeguard{
@@ -18,52 +18,52 @@ var valueSafeguards = []safeguard{
 	{
 		name: "cleaner-sync", guard: cleanerPowerLossTest, expected: lostValueError,
 		edits: []edit{
-			{"internal/valuefile/writer.go", "output.Sync(), ", ""},
-			{"internal/valuefile/writer.go", "vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})", "output"},
+			{"internal/storage/valuefile/writer.go", "output.Sync(), ", ""},
+			{"internal/storage/valuefile/writer.go", "vfs.NewSyncingFile(output, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})", "output"},
 		},
 	},
 	{
-		name: "cleaner-copies-live-values", guard: test{"internal/sim", "TestPowerLossAtEachStepOfTheCleaner"}, expected: lostValueError,
+		name: "cleaner-copies-live-values", guard: test{"internal/testing/sim", "TestPowerLossAtEachStepOfTheCleaner"}, expected: lostValueError,
 		edits: []edit{{relocateFile, "err == nil && current == next.from", "err == nil && current != next.from"}},
 	},
 	{
-		name: "cleaner-resumes-scan", guard: test{"internal/mvcc", "TestCleanerScansEachKeyOnceAcrossViews"}, expected: `missed or repeated a pointer`,
-		edits: []edit{{"internal/mvcc/cleaner.go", "remaining.start = bytes.Clone(key)", "remaining.start = appendPrefixEnd(nil, prefix)"}},
+		name: "cleaner-resumes-scan", guard: test{"internal/storage/mvcc", "TestCleanerScansEachKeyOnceAcrossViews"}, expected: `missed or repeated a pointer`,
+		edits: []edit{{"internal/storage/mvcc/cleaner.go", "remaining.start = bytes.Clone(key)", "remaining.start = appendPrefixEnd(nil, prefix)"}},
 	},
 	{
-		name: "cleaner-rechecks-pointers", guard: test{"internal/mvcc", "TestCleanerDoesNotRestoreARemovedVersion"}, expected: `removed values have returned`,
+		name: "cleaner-rechecks-pointers", guard: test{"internal/storage/mvcc", "TestCleanerDoesNotRestoreARemovedVersion"}, expected: `removed values have returned`,
 		edits: []edit{{relocateFile, "if err := iterator.Error(); err != nil", "if err := batch.Set(next.key, next.to.AppendTo(nil), nil); err != nil"}},
 	},
 	{
-		name: "cleaner-excludes-removals", guard: test{"internal/mvcc", "TestRemovalsAndPointerReplacementsExcludeEachOther"}, expected: `did not wait`,
+		name: "cleaner-excludes-removals", guard: test{"internal/storage/mvcc", "TestRemovalsAndPointerReplacementsExcludeEachOther"}, expected: `did not wait`,
 		edits: []edit{{relocateFile, "e.removalMutex.Lock()\n\tdefer e.removalMutex.Unlock()", ""}},
 	},
 	{
-		name: "cleaner-waits-for-readers", guard: test{"internal/mvcc", "TestOpenReaderKeepsRetiredFiles"}, expected: lostValueError,
-		edits: []edit{{"internal/valuefile/retire.go", "min(oldestPin, epoch)", "max(oldestPin, epoch)"}},
+		name: "cleaner-waits-for-readers", guard: test{"internal/storage/mvcc", "TestOpenReaderKeepsRetiredFiles"}, expected: lostValueError,
+		edits: []edit{{"internal/storage/valuefile/retire.go", "min(oldestPin, epoch)", "max(oldestPin, epoch)"}},
 	},
 	{
-		name: "cleaner-waits-for-exports", guard: test{"internal/mvcc", "TestExportKeepsTheValueFilesOfItsView"}, expected: lostValueError,
-		edits: []edit{{"internal/valuefile/retire.go", " && f.narrowedPinCount == 0", ""}},
+		name: "cleaner-waits-for-exports", guard: test{"internal/storage/mvcc", "TestExportKeepsTheValueFilesOfItsView"}, expected: lostValueError,
+		edits: []edit{{"internal/storage/valuefile/retire.go", " && f.narrowedPinCount == 0", ""}},
 	},
 	{
-		name: "cleaner-skips-held-files", guard: test{"internal/mvcc", "TestUncommittedPointersHoldTheirFiles"}, expected: lostValueError,
-		edits: []edit{{"internal/valuefile/store.go", "f.holdCount.Load() == 0 && ", ""}},
+		name: "cleaner-skips-held-files", guard: test{"internal/storage/mvcc", "TestUncommittedPointersHoldTheirFiles"}, expected: lostValueError,
+		edits: []edit{{"internal/storage/valuefile/store.go", "f.holdCount.Load() == 0 && ", ""}},
 	},
 	{
-		name: "value-in-open-segment", guard: test{"internal/mvcc", "TestUncommittedPointersHoldTheirFiles/dropped_segment"}, expected: lostValueError,
+		name: "value-in-open-segment", guard: test{"internal/storage/mvcc", "TestUncommittedPointersHoldTheirFiles/dropped_segment"}, expected: lostValueError,
 		edits: []edit{{valueSegmentFile, "s.isClosed = true", ""}},
 	},
 	{
-		name: "value-in-synced-frame", guard: test{"internal/mvcc", "TestValueThatTheLogHasNotSyncedIsCopied"}, expected: lostValueError,
+		name: "value-in-synced-frame", guard: test{"internal/storage/mvcc", "TestValueThatTheLogHasNotSyncedIsCopied"}, expected: lostValueError,
 		edits: []edit{{logValuesFile, " || stored.getEnd() > position(g.log.syncedPosition.Load())", ""}},
 	},
 	{
-		name: "value-in-linked-segment", guard: test{"internal/mvcc", "TestLogDoesNotOverwriteALinkedSegment/running"}, expected: lostValueError,
+		name: "value-in-linked-segment", guard: test{"internal/storage/mvcc", "TestLogDoesNotOverwriteALinkedSegment/running"}, expected: lostValueError,
 		edits: []edit{{valueSegmentFile, "return s.link != nil", "return false"}},
 	},
 	{
-		name: "value-in-recovered-segment", guard: test{"internal/mvcc", "TestLogDoesNotOverwriteALinkedSegment/restarted"}, expected: lostValueError,
+		name: "value-in-recovered-segment", guard: test{"internal/storage/mvcc", "TestLogDoesNotOverwriteALinkedSegment/restarted"}, expected: lostValueError,
 		edits: []edit{{logValuesFile, "l.valueFiles.HasEarlierLinks()", "false"}},
 	},
 }

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/certs"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 func (f *fixture) connectWithFiles(caFile, tokenFile string) *client.Client {

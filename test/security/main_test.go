@@ -20,13 +20,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/batchconn"
-	"github.com/driftproof/driftproof/internal/certs"
-	"github.com/driftproof/driftproof/internal/framing/framingtest"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/rpc/framing/framingtest"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/security/certs"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -24,9 +24,9 @@ import (
 
 	_ "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/transport"
+	"github.com/driftproof/driftproof/internal/rpc/transport"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

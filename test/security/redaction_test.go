@@ -12,7 +12,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 func TestErrorsQuoteNoMisplacedToken(t *testing.T) {

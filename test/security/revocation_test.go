@@ -13,10 +13,10 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/auth"
-	"github.com/driftproof/driftproof/internal/faults"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/security/auth"
+	"github.com/driftproof/driftproof/internal/testing/faults"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // splitByCatalog returns the nodes with a replica of the catalog, the leader last, and the other nodes.

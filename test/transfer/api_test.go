@@ -14,7 +14,7 @@ import (
 
 	pb "github.com/driftproof/driftproof/api/driftproof/v1"
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 func getHTTP(t *testing.T, node *localcluster.Node, format string, arguments ...any) (status int, body string) {

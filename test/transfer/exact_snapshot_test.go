@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/apijson"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/server/apijson"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 func (f *fixture) createExactSnapshot() (snapshot apijson.Snapshot) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/bulk"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 // runExportAll checks each file against the export of its tenant, and returns the manifest and the paths in it.

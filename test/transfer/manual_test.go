@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/localcluster"
-	"github.com/driftproof/driftproof/internal/localcluster/clustertest"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/localcluster/clustertest"
 )
 
 // stepWrapper numbers a procedure's commands. Step FAILED_STEP fails, after it has taken effect if IS_APPLIED is true.

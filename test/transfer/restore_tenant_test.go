@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/bulk"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/tools/backup"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 func TestRestoreOfOneTenant(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftproof/driftproof/client"
-	"github.com/driftproof/driftproof/internal/bulk"
-	"github.com/driftproof/driftproof/internal/knownissue"
-	"github.com/driftproof/driftproof/internal/localcluster"
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
+	"github.com/driftproof/driftproof/internal/tools/bulk"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
 )
 
 func TestExportSinceDetectsARollback(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

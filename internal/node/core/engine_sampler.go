@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
 )
 
 // engineSampleTimeout bounds the wait for Pebble's metrics, which block during a write of its manifest, and so on a stalled disk.

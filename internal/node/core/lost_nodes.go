@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/membership"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/membership"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

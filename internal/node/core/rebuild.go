@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/lease"
-	"github.com/driftproof/driftproof/internal/membership"
-	"github.com/driftproof/driftproof/internal/rebuild"
+	"github.com/driftproof/driftproof/internal/cluster/membership"
+	"github.com/driftproof/driftproof/internal/cluster/rebuild"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

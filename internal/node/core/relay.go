@@ -3,9 +3,9 @@ package core
 import (
 	"errors"
 
-	"github.com/driftproof/driftproof/internal/keyspace"
-	"github.com/driftproof/driftproof/internal/lease"
-	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/consensus"
-	"github.com/driftproof/driftproof/internal/lease"
-	"github.com/driftproof/driftproof/internal/membership"
-	"github.com/driftproof/driftproof/internal/mvcc"
+	"github.com/driftproof/driftproof/internal/cluster/membership"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/driftproof/driftproof/internal/clusterversion"
-	"github.com/driftproof/driftproof/internal/lease"
-	"github.com/driftproof/driftproof/internal/membership"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/cluster/membership"
+	"github.com/driftproof/driftproof/internal/replica/lease"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

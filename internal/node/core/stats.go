@@ -3,9 +3,9 @@ package core
 import (
 	"time"
 
-	"github.com/driftproof/driftproof/internal/hlc"
-	"github.com/driftproof/driftproof/internal/node/datadir"
-	"github.com/driftproof/driftproof/internal/store"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/replica/store"
+	"github.com/driftproof/driftproof/internal/storage/datadir"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

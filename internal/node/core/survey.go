@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/controller"
-	"github.com/driftproof/driftproof/internal/task"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/controller"
 	"github.com/driftproof/driftproof/internal/wire"
 )
 

@@ -1,8 +1,8 @@
 package core
 
 import (
-	"github.com/driftproof/driftproof/internal/node/datadir"
-	"github.com/driftproof/driftproof/internal/router"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/storage/datadir"
 )
 
 // Caller returns the caller of single requests to the nodes of this node's cluster.

@@ -3,7 +3,7 @@ package core
 import (
 	"fmt"
 
-	"github.com/driftproof/driftproof/internal/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
 )
 
 // GetVersionGate returns the gate for the commands and formats of each cluster version.

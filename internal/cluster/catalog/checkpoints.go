@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// UpdateCheckpoint returns the node's checkpoint after request, which is empty if it has never stored one (R4).
+// A delayed request changes nothing, nor does one from a disk that lacks the stored checkpoint's sync.
+func (c *Catalog) UpdateCheckpoint(ctx context.Context, request *wire.CheckpointRequest) (*wire.Checkpoint, error) {
+	key := makeIDKey(checkpointPrefix, request.NodeId)
+	var stored *wire.Checkpoint
+	_, err := c.submit(ctx, 0, func(t *transaction) error {
+		stored, _ = getRecord[wire.Checkpoint](t, key)
+		if witness := stored.GetWitness(); witness.GetSequence() == request.ExpectedSequence &&
+			request.Checkpoint.GetWitness().GetSequence() > request.ExpectedSequence && lease.RunHistory(request.Runs).Includes(witness) {
+			stored = request.Checkpoint
+			t.put(key, stored)
+		}
+		return nil
+	}, key)
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(stored, &wire.Checkpoint{}), nil
+}

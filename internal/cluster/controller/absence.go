@@ -1,0 +1,106 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// storeLostNodes commits the IDs that a node has reported as lost.
+func (s *session) storeLostNodes(ctx context.Context, ids []uint64) error {
+	for _, id := range ids {
+		if !s.cluster.canBecomeLost(keyspace.NodeID(id)) {
+			continue
+		}
+		stored, err := s.catalog.MarkNodeLost(ctx, keyspace.NodeID(id))
+		if err != nil {
+			return err
+		}
+		s.cluster.mergeNode(stored, s.config.Runtime.Now())
+	}
+	return nil
+}
+
+func (c *cluster) canBecomeLost(id keyspace.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.nodesByID[id]
+	return entry != nil && !entry.isLost
+}
+
+// updateInactivity records a change of entry.isInactive, which sends wire.AbsentNodes to every node.
+func (c *cluster) updateInactivity(entry *nodeEntry) {
+	id := keyspace.NodeID(entry.node.Id)
+	if isInactive := entry.isRetired || (entry.silentFor >= c.repairDelay && c.replicaCounts[id] == 0); isInactive != entry.isInactive {
+		entry.isInactive = isInactive
+		c.feed.nodeChanges.record(id)
+		entry.inactivitySequence = c.feed.nodeChanges.sequence
+	}
+}
+
+// isRetirementKnown reports whether most live nodes have acknowledged a wire.AbsentNodes with the retired node.
+// A node that still counts it may fail its clock check, and learns better only from a controller or from one of those.
+func (c *cluster) isRetirementKnown(retired *nodeEntry, now time.Time) bool {
+	c.updateInactivity(retired)
+	liveCount, informedCount := 0, 0
+	for _, entry := range c.nodes {
+		if entry.isLive(now) {
+			liveCount++
+			if version := entry.report.DirectoryVersion; version.GetEpoch() == c.feed.epoch && version.GetNodeSequence() >= retired.inactivitySequence {
+				informedCount++
+			}
+		}
+	}
+	return 2*informedCount > liveCount
+}
+
+func (c *cluster) listAbsentNodes() *wire.AbsentNodes {
+	absent := &wire.AbsentNodes{ClusterId: c.id, Epoch: c.feed.epoch, NodeSequence: c.feed.nodeChanges.sequence}
+	for _, entry := range c.nodes {
+		if entry.isLost {
+			absent.LostNodeIds = append(absent.LostNodeIds, entry.node.Id)
+		} else if entry.isInactive {
+			absent.InactiveNodeIds = append(absent.InactiveNodeIds, entry.node.Id)
+		}
+	}
+	return absent
+}
+
+// listSilences returns the silences and the filling that a later controller should continue.
+func (c *cluster) listSilences() *wire.NodeSilences {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stored := &wire.NodeSilences{}
+	for _, entry := range c.nodes {
+		if !entry.isRetired && entry.silentFor >= c.getSteadyReportInterval() {
+			stored.Silences = append(stored.Silences, &wire.NodeSilences_Silence{NodeId: entry.node.Id, DurationNs: int64(entry.silentFor)})
+		}
+		if !entry.isRetired && entry.isFilling {
+			stored.FillingNodeIds = append(stored.FillingNodeIds, entry.node.Id)
+		}
+	}
+	return stored
+}
+
+func (a *Agent) applyAbsentNodes(absent *wire.AbsentNodes) {
+	if absent != nil && a.config.OnAbsentNodes != nil {
+		a.storedLostIDs = absent.LostNodeIds
+		a.config.OnAbsentNodes(absent)
+	}
+}
+
+// listUnstoredLostNodes returns the IDs that this node knows to be lost, and the catalog may not.
+func (a *Agent) listUnstoredLostNodes() (ids []uint64) {
+	if a.config.GetAbsentNodes == nil {
+		return nil
+	}
+	for _, id := range a.config.GetAbsentNodes().GetLostNodeIds() {
+		if _, isStored := slices.BinarySearch(a.storedLostIDs, id); !isStored {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

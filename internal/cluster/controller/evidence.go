@@ -1,0 +1,182 @@
+package controller
+
+// Reports are up to seconds old, and an operator stops or empties the next node as soon as the status permits it.
+// A status therefore asks every live node after the request has arrived. Concurrent requests share one round.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/replica/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// leaderRetryInterval separates the requests to the nodes of a shard that is changing its leader.
+	leaderRetryInterval = 50 * time.Millisecond
+	// maxRoundSpacing bounds the time between the starts of two rounds, which is reportSpacing for each node.
+	maxRoundSpacing = time.Second
+)
+
+// evidence holds the answers of one round. A nil *evidence stands for the last reports alone.
+type evidence struct {
+	answers map[keyspace.NodeID]*wire.NodeReplication
+	led     wire.LedShards
+}
+
+func (e *evidence) getAnswer(node keyspace.NodeID) *wire.NodeReplication {
+	if e == nil {
+		return nil
+	}
+	return e.answers[node]
+}
+
+func (e *evidence) getLeaderView(shard *shardEntry) *wire.ShardReplication {
+	if e == nil {
+		return nil
+	}
+	return e.led[shard.route.Shard.ID()]
+}
+
+// canGrant reports whether node has answered, and has not ruled itself out.
+func (e *evidence) canGrant(node keyspace.NodeID) bool {
+	return e == nil || e.answers[node].GetCanGrant() || e.answers[node].GetIsUnsupported()
+}
+
+// hasSilentVoter reports whether node receives no frames from another voter of the shard. Those two cannot elect a leader together.
+func (e *evidence) hasSilentVoter(node keyspace.NodeID, descriptor *wire.Descriptor) bool {
+	return slices.ContainsFunc(e.getAnswer(node).GetSilentNodeIds(), func(id uint64) bool { return descriptor.FindByNode(keyspace.NodeID(id)).IsVoter() })
+}
+
+// reliesOnReports reports whether the shard's last known leader cannot give its view.
+func (e *evidence) reliesOnReports(shard *shardEntry) bool {
+	return e == nil || e.answers[keyspace.NodeID(shard.route.LeaderNodeId)].GetIsUnsupported()
+}
+
+// findServingLeader returns the node that serves the shard, or 0. A leader that has not answered in time is judged by its reports.
+func (c *cluster) findServingLeader(shard *shardEntry, found *evidence, now time.Time) uint64 {
+	switch view, reported := found.getLeaderView(shard), shard.route.LeaderNodeId; {
+	case view != nil && !view.IsCeilingExhausted:
+		return view.Route.LeaderNodeId
+	case view == nil && c.isServing(shard, now) && (found.reliesOnReports(shard) || found.getAnswer(keyspace.NodeID(reported)) == nil):
+		return reported
+	}
+	return 0
+}
+
+// isVoterCounted reports whether the voter's node has answered, and its leader has found it current.
+func (c *cluster) isVoterCounted(shard *shardEntry, node keyspace.NodeID, found *evidence, now time.Time) bool {
+	entry := c.nodesByID[node]
+	if !entry.isLive(now) || !found.canGrant(node) {
+		return false
+	}
+	if view := found.getLeaderView(shard); view != nil {
+		return view.IsCurrent(node)
+	}
+	return found.reliesOnReports(shard) && entry.report.ClockHealthy && !entry.report.CatchingUp && !entry.report.Metrics.GetLogStalled()
+}
+
+func (c *cluster) listLiveNodes(now time.Time) (nodes []keyspace.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range c.nodes {
+		if entry.isLive(now) {
+			nodes = append(nodes, keyspace.NodeID(entry.node.Id))
+		}
+	}
+	return nodes
+}
+
+// mergeAnswers adds the answers of nodes to found, and learns their routes. It returns the nodes to ask again:
+// those of the shards that have a majority but no known leader, and those of a shard whose split has left a gap.
+func (c *cluster) mergeAnswers(found *evidence, nodes []keyspace.NodeID, answers []*wire.NodeReplication, now time.Time) []keyspace.NodeID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, answer := range answers {
+		if answer != nil {
+			found.answers[nodes[index]] = answer
+		}
+		found.led.Add(answer)
+		for _, led := range answer.GetLedShards() {
+			c.mergeRoute(led.GetRoute(), false, now)
+		}
+	}
+	canGrant := func(replica *wire.Replica) bool { return found.canGrant(replica.Node()) }
+	retried := map[keyspace.NodeID]bool{}
+	for index, shard := range c.shards {
+		descriptor := shard.route.Shard
+		isLeaderKnown := found.getLeaderView(shard) != nil || (found.reliesOnReports(shard) && c.isServing(shard, now))
+		if (!isLeaderKnown || c.shards.hasGapAfter(index)) && descriptor.HasQuorum(canGrant) {
+			for _, replica := range descriptor.Replicas {
+				if canGrant(replica) {
+					retried[replica.Node()] = true
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(retried))
+}
+
+// evidenceCollector schedules the rounds. The task of a round's first request runs it.
+type evidenceCollector struct {
+	mutex sync.Mutex
+	// next has not begun, or is nil. It begins no earlier than nextAt.
+	next   *evidenceRound
+	nextAt time.Time
+}
+
+type evidenceRound struct {
+	// found is written before finished is set.
+	found    *evidence
+	finished task.Signal
+}
+
+// awaitEvidence returns the result of a round that began after the call.
+func (s *session) awaitEvidence(ctx context.Context) (*evidence, error) {
+	collector, runtime := &s.evidence, s.config.Runtime
+	collector.mutex.Lock()
+	isFirst := collector.next == nil
+	if isFirst {
+		collector.next = &evidenceRound{finished: runtime.NewSignal()}
+	}
+	round, delay := collector.next, collector.nextAt.Sub(runtime.Now())
+	collector.mutex.Unlock()
+	if isFirst {
+		// Other requests share the round, so it outlasts ctx.
+		if delay > 0 {
+			_ = runtime.Sleep(context.Background(), delay)
+		}
+		nodes := s.cluster.listLiveNodes(runtime.Now())
+		collector.mutex.Lock()
+		collector.next, collector.nextAt = nil, runtime.Now().Add(min(time.Duration(len(nodes))*reportSpacing, maxRoundSpacing))
+		collector.mutex.Unlock()
+		round.found = s.collectEvidence(nodes)
+		round.finished.Set()
+	}
+	if err := round.finished.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return round.found, nil
+}
+
+func (s *session) collectEvidence(nodes []keyspace.NodeID) *evidence {
+	runtime := s.config.Runtime
+	ctx, cancel := runtime.WithTimeout(context.Background(), store.ReplicationTimeout)
+	defer cancel()
+	found := &evidence{answers: map[keyspace.NodeID]*wire.NodeReplication{}, led: wire.LedShards{}}
+	for {
+		answers := make([]*wire.NodeReplication, len(nodes))
+		task.RunParallel(runtime, len(nodes), len(nodes), func(index int) {
+			answers[index], _ = s.config.Store.GetReplication(ctx, nodes[index], 0) // The voters of a node that does not answer count as missing.
+		})
+		nodes = s.cluster.mergeAnswers(found, nodes, answers, runtime.Now())
+		if len(nodes) == 0 || runtime.Sleep(ctx, leaderRetryInterval) != nil {
+			return found
+		}
+	}
+}

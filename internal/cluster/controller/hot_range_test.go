@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+)
+
+// runTimedModel returns the longest overload and the copied share of the written bytes, after the warm-up.
+func runTimedModel(t *testing.T, workload modelWorkload, warmup, duration time.Duration) (longestOverload time.Duration, copiedShare float64) {
+	m := newTimedModel(t, workload)
+	m.run(warmup)
+	totals := m.run(duration)
+	copiedShare = totals.copiedBytes / (totals.requestCount * modelWriteShare * modelValueBytes)
+	t.Logf("%.4f%% refused, overloaded for up to %v, copies of %.0f%% of the written bytes, %d shards",
+		100*totals.refusedCount/totals.requestCount, totals.longestOverload, 100*copiedShare, len(m.shards)-1)
+	return totals.longestOverload, copiedShare
+}
+
+// The range is the largest tenant of parcel, on 600 nodes at 44% of their capacity. The rate of its last shard rises by 256 each second.
+func TestPlacementKeepsUpWithADriftingRange(t *testing.T) {
+	const keyCount, meanAge, insertRate, recentRate, otherRate = 36e6, 370e3, 1440, 66e3, 732e3
+	workload := modelWorkload{zoneSize: 200, shardCount: 4000, nodeCapacity: 3000, keyCount: keyCount, insertRate: insertRate}
+	workload.computeRateBelow = func(number, seconds float64) float64 {
+		age := math.Floor(keyCount+insertRate*seconds) - number
+		if age < 0 {
+			return otherRate + recentRate + insertRate
+		}
+		return otherRate*min(1, number/keyCount) + recentRate*math.Exp(-age/meanAge)
+	}
+	longestOverload, copiedShare := runTimedModel(t, workload, 20*time.Second, time.Minute)
+	require.Less(t, longestOverload, 5*time.Second)
+	require.Less(t, copiedShare, 0.15)
+}
+
+// The range takes a third more than one replica set can serve, and a third of the cluster's capacity. Its shard is ten times its size.
+func TestJumpingRangeIsRelievedWithinSeconds(t *testing.T) {
+	const keyCount, hotKeyCount, rate, jumpInterval = 3.2e6, 20e3, 40e3, 15 * time.Second
+	workload := modelWorkload{zoneSize: 4, shardCount: 16, nodeCapacity: 10_000, keyCount: keyCount}
+	workload.computeRateBelow = func(number, seconds float64) float64 {
+		start := rand.New(rand.NewPCG(1, uint64(seconds/jumpInterval.Seconds()))).Float64() * (keyCount - hotKeyCount)
+		return rate * min(1, max(0, number-start)/hotKeyCount)
+	}
+	longestOverload, copiedShare := runTimedModel(t, workload, jumpInterval, 8*jumpInterval)
+	require.Less(t, longestOverload, 9*time.Second)
+	require.Less(t, copiedShare, 1.6)
+}
+
+// The range takes 1.6 times what the two live nodes of its shard can serve.
+func TestHotRangeIsRelievedWhileAZoneIsDown(t *testing.T) {
+	const keyCount, hotKeyCount, rate = 3.2e6, 20e3, 40e3
+	m := newTimedModel(t, modelWorkload{
+		zoneSize: 4, shardCount: 16, nodeCapacity: 10_000, keyCount: keyCount,
+		computeRateBelow: func(number, _ float64) float64 { return rate * min(1, max(0, number-keyCount/3)/hotKeyCount) },
+	})
+	m.stopZone(m.nodes[0].agent.config.Node.Zone)
+	totals := m.run(DefaultRepairDelay - time.Second)
+	require.NotZero(t, totals.refusedCount)
+	require.Zero(t, totals.copiedBytes, "bytes copied before the repair delay")
+	require.Less(t, m.run(time.Minute).longestOverload, 15*time.Second)
+	require.Zero(t, m.run(time.Minute).refusedCount)
+	for _, shard := range m.shards[1:] {
+		zones := map[string]bool{}
+		for _, replica := range shard.route.Shard.Replicas {
+			zones[m.nodes[replica.NodeId-1].agent.config.Node.Zone] = true
+			require.False(t, m.nodes[replica.NodeId-1].isDown && replica.ReplicaId > 3, "a dead node got a new replica")
+		}
+		require.Len(t, zones, 3)
+	}
+}
+
+func TestPartsLocateTheHotRange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	makeKey := func(number int) keyspace.Key { return keyspace.MakeKey(1, fmt.Appendf(nil, "%06d", number)) }
+	measureLoad := func(drawNumber func(index int) int) *shardLoad {
+		samples := make([]keyspace.Key, 256)
+		for index := range samples {
+			samples[index] = makeKey(drawNumber(index))
+		}
+		return &shardLoad{rate: 1000, parts: divideSpan(keyspace.TenantSpan(1), samples, &scriptedEngine{sizes: []uint64{900, 80, 700}})}
+	}
+	narrow := measureLoad(func(index int) int { return 5000 + index%16 })
+	require.Equal(t, makeKey(5000), narrow.findColdEndKey(0))
+	require.Nil(t, narrow.findColdEndKey(900))
+	_, remainder := narrow.divideAt(makeKey(5000))
+	require.Equal(t, makeKey(5015), remainder.findColdEndKey(0))
+	hot, _ := remainder.divideAt(makeKey(5015))
+	require.EqualValues(t, 80, hot.sizeBytes)
+	require.InDelta(t, 1000*15/16, hot.rate, 1)
+	require.Equal(t, makeKey(5007), hot.findMiddleKey())
+
+	drifting := measureLoad(func(index int) int { return []int{random.IntN(1000), 1000 + index}[index%2] })
+	_, newest := drifting.divideAt(makeKey(1127))
+	require.InDelta(t, 500, newest.rate, 1)
+	require.Nil(t, measureLoad(func(index int) int { return index%2*1000 + index }).parts, "the head and the tail of a queue")
+}
+
+func TestHotRangeMovesToNodesWithoutADataShardWhileAZoneIsDown(t *testing.T) {
+	const keyCount, rate = 20e3, 30e3
+	m := newTimedModel(t, modelWorkload{
+		zoneSize: 3, shardCount: 1, nodeCapacity: 10_000, keyCount: keyCount,
+		computeRateBelow: func(number, _ float64) float64 { return rate * min(1, number/keyCount) },
+	})
+	m.stopZone(m.nodes[0].agent.config.Node.Zone)
+	require.NotZero(t, m.run(DefaultRepairDelay+time.Minute).refusedCount)
+	require.Zero(t, m.run(time.Minute).refusedCount)
+	copysets := map[uint64][]uint64{}
+	for _, shard := range m.shards[1:] {
+		var liveNodes []uint64
+		for _, replica := range shard.route.Shard.Replicas {
+			if !m.nodes[replica.NodeId-1].isDown {
+				liveNodes = append(liveNodes, replica.NodeId)
+			}
+		}
+		for _, id := range liveNodes {
+			if previous := copysets[id]; previous != nil {
+				require.ElementsMatch(t, previous, liveNodes, "node %d is in two copysets", id)
+			}
+			copysets[id] = liveNodes
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// planInterval separates planning passes, except in a busy period.
+	planInterval = time.Second
+	// planSpacing is the least interval for each shard, about ten times what it costs a pass.
+	planSpacing = 25 * time.Microsecond
+	// pendingTimeout is how long an action is assumed to succeed, and so also the delay before a failed one is repeated.
+	pendingTimeout = 5 * time.Second
+	// idlePlanInterval separates planning passes while nothing changes.
+	idlePlanInterval = 5 * time.Second
+	// utilizationPeriod is that of a node's average.
+	utilizationPeriod = time.Second
+)
+
+// placer runs the planner on a cluster: it decides when a pass is due, builds its input and records its actions. It does no I/O.
+type placer struct {
+	cluster          *cluster
+	lastInitialShard keyspace.ShardID
+	// The last pass saw plannedNodes. One task uses these.
+	plannedNodes []nodeView
+	plannedAt    time.Time
+	// additions holds the time of each request that may be unresolved. The cluster's mutex guards it.
+	additions map[addition]time.Time
+}
+
+// planPass returns the actions to execute, which then count as pending.
+func (p *placer) planPass(now time.Time, elapsed time.Duration) []action {
+	input, isDue := p.preparePass(now, elapsed)
+	if !isDue {
+		return nil
+	}
+	actions := planActions(input)
+	p.recordFilling(input.nodes)
+	p.markPending(actions, now)
+	return actions
+}
+
+func (p *placer) getPlanInterval(now time.Time) time.Duration {
+	c := p.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Before(c.busyUntil) {
+		return min(max(busyInterval, time.Duration(len(c.shards))*planSpacing), planInterval)
+	}
+	return planInterval
+}
+
+func (p *placer) markPending(actions []action, now time.Time) {
+	c := p.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, planned := range actions {
+		entry := c.shardsByID[planned.descriptor.ID()]
+		if entry == nil {
+			continue
+		}
+		entry.pending, entry.pendingUntil, entry.destination = planned, now.Add(pendingTimeout), planned.destination
+		if planned.startsCooldown {
+			entry.movedAt = now
+		}
+		switch planned.operation {
+		case wire.Operation_OPERATION_CHANGE_REPLICAS:
+			if p.additions == nil {
+				p.additions = map[addition]time.Time{}
+			}
+			p.additions[addition{shard: planned.descriptor.ID(), generation: planned.descriptor.Generation, node: planned.add}] = now
+		case wire.Operation_OPERATION_TRANSFER_LEADER:
+			entry.transferredAt = now
+		case wire.Operation_OPERATION_MERGE:
+			// An aborted merge is repeated only after Policy.MergeDelay.
+			entry.activeAt = now
+			if right := c.shardsByID[planned.other]; right != nil {
+				right.activeAt = now
+			}
+			for _, replica := range planned.descriptor.Replicas {
+				c.nodesByID[replica.Node()].mergedAt = now
+			}
+		}
+		c.busyUntil, c.hasChanged = now.Add(busyPeriod), true
+	}
+}
+
+// preparePass adds elapsed to each node's silence or health, and returns the planner's input unless the pass can be skipped.
+func (p *placer) preparePass(now time.Time, elapsed time.Duration) (input planInput, isDue bool) {
+	c := p.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	liveCount := 0
+	for _, entry := range c.nodes {
+		if entry.isLive(now) {
+			entry.healthyFor += elapsed
+			entry.utilization.addSample(estimateUtilization(entry.report.Metrics), min(1, float64(elapsed)/float64(utilizationPeriod)))
+			liveCount++
+		} else {
+			entry.silentFor, entry.healthyFor, entry.utilization = min(entry.silentFor+elapsed, max(c.repairDelay, startTimeout)), 0, utilization{}
+		}
+		c.updateInactivity(entry)
+	}
+	nodes := p.buildNodeViews(now)
+	if !c.hasChanged && slices.Equal(nodes, p.plannedNodes) && now.Sub(p.plannedAt) < idlePlanInterval {
+		return planInput{}, false
+	}
+	var totalRate float64
+	for _, shard := range c.shards {
+		if shard.route.Shard.ID() != keyspace.CatalogShard {
+			totalRate += shard.load.rate
+		}
+	}
+	c.meanRate = totalRate / float64(max(liveCount, 1))
+	c.hasChanged, p.plannedNodes, p.plannedAt = false, nodes, now
+	measured := maps.Clone(c.nodesByID)
+	for _, node := range nodes {
+		if node.state == nodeDead {
+			delete(measured, node.id)
+		}
+	}
+	for _, shard := range c.shards {
+		if shard.load.rate > c.policy.getColdRate(c.meanRate) {
+			shard.activeAt = now
+		}
+		shard.history.observeNodes(measureReplicaSet(shard.route.Shard, measured, c.meanRate), now)
+		shard.isPresplit = shard.isPresplit && shard.load.rate < c.policy.getLowLoadRate() && shard.load.sizeBytes <= c.policy.getCheapCopyBytes()
+		if shard.destination != nil && p.isMoveOver(shard, now) {
+			shard.destination = nil
+		}
+	}
+	return p.buildInput(nodes, now), true
+}
+
+// recordFilling takes the nodes of a planInput that planActions has updated.
+func (p *placer) recordFilling(nodes []nodeView) {
+	p.cluster.mutex.Lock()
+	defer p.cluster.mutex.Unlock()
+	for _, node := range nodes {
+		p.cluster.nodesByID[node.id].isFilling = node.isFilling
+	}
+}
+
+// isMoveOver reports whether the shard has reached its destination, or one of those nodes is no longer fit.
+func (p *placer) isMoveOver(shard *shardEntry, now time.Time) bool {
+	hasArrived := true
+	for _, id := range shard.destination {
+		view, isVoter := p.buildNodeView(p.cluster.nodesByID[id], now), shard.route.Shard.FindByNode(id).IsVoter()
+		if isRetained := isVoter && view.state == nodeDead; !isRetained && (!view.isActive() || view.isDiskFull) {
+			return true
+		}
+		hasArrived = hasArrived && isVoter
+	}
+	if hasArrived {
+		shard.transferredAt = time.Time{}
+	}
+	return hasArrived
+}

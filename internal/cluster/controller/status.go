@@ -1,0 +1,125 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxAffectedShards bounds wire.NodeStatus.AffectedShardIds.
+const maxAffectedShards = 64
+
+// getFirstReportsTimeout is how long after its start a controller still expects the first report of a live node.
+func (c *cluster) getFirstReportsTimeout() time.Duration { return c.getSteadyReportInterval() * 3 / 2 }
+
+// isListed is false for a node that is retired permanently and holds no replica.
+func (c *cluster) isListed(entry *nodeEntry) bool {
+	return !entry.isRetired || entry.isDisplaced || c.replicaCounts[keyspace.NodeID(entry.node.Id)] > 0
+}
+
+// isAwaitingReports reports whether a status would show a node as not live only because this controller is new.
+func (c *cluster) isAwaitingReports(now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return now.Sub(c.startedAt) < c.getFirstReportsTimeout() &&
+		slices.ContainsFunc(c.nodes, func(entry *nodeEntry) bool { return !entry.isRetired && entry.report == nil })
+}
+
+// getStatus is buildStatus from the last reports alone.
+func (c *cluster) getStatus(now time.Time) *wire.ClusterStatus { return c.buildStatus(nil, now) }
+
+// countUnavailableShards is the count of getStatus without the shards whose handoverUntil is after now.
+// Two leaders report independently, so the reports show a handover as a period without a leader.
+func (c *cluster) countUnavailableShards(now time.Time) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := uint64(c.shards.countGaps())
+	for _, shard := range c.shards {
+		if !c.isServing(shard, now) && !now.Before(shard.handoverUntil) {
+			count++
+		}
+	}
+	return count
+}
+
+// buildStatus counts a shard as unavailable, and a replica as missing, unless found shows otherwise.
+// A gap in the directory is at least one unavailable shard.
+func (c *cluster) buildStatus(found *evidence, now time.Time) *wire.ClusterStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status := &wire.ClusterStatus{ClusterId: c.id, ShardCount: uint64(len(c.shards) - 1), SafePoint: c.safePoint.GetTimestamp()}
+	status.UnavailableShardCount, status.RecoveryWaits = uint64(c.shards.countGaps()), c.listRecoveryWaits(now)
+	leaderCounts, affectedShards := map[uint64]uint64{}, map[uint64][]uint64{}
+	for _, shard := range c.shards {
+		for _, replica := range shard.route.Shard.Replicas {
+			if id := replica.NodeId; !c.nodesByID[replica.Node()].isLive(now) && len(affectedShards[id]) < maxAffectedShards {
+				affectedShards[id] = append(affectedShards[id], shard.route.Shard.ShardId)
+			}
+		}
+		if leader := c.findServingLeader(shard, found, now); leader != 0 {
+			leaderCounts[leader]++
+		} else {
+			status.UnavailableShardCount++
+		}
+		if c.isUnderReplicated(shard, found, now) {
+			status.UnderReplicatedShardCount++
+		}
+	}
+	for _, entry := range c.nodes {
+		if c.isListed(entry) {
+			status.Nodes = append(status.Nodes, &wire.NodeStatus{
+				Node: entry.node, Live: entry.isLive(now), Retired: entry.isRetired, Mode: entry.mode, Health: describeNodeHealth(entry, found, now),
+				ClockOffsetMs: entry.report.GetClockOffsetMs(), ClockHealthy: entry.report.GetClockHealthy(), ClusterVersion: entry.report.GetClusterVersion(),
+				ReplicaCount: uint64(c.replicaCounts[keyspace.NodeID(entry.node.Id)]), LeaderCount: leaderCounts[entry.node.Id],
+				AffectedShardIds: affectedShards[entry.node.Id],
+			})
+		}
+	}
+	return status
+}
+
+// isUnderReplicated reports whether a voter does not count, two cannot reach each other, or the shard will keep too few.
+// A dead replica counts against the shard until it is removed: before that, another may still need a majority of the old configuration.
+func (c *cluster) isUnderReplicated(shard *shardEntry, found *evidence, now time.Time) bool {
+	descriptor, lastingCount := cmp.Or(found.getLeaderView(shard).GetRoute().GetShard(), shard.route.Shard), 0
+	for _, replica := range descriptor.Replicas {
+		switch {
+		case replica.IsVoter() && (!c.isVoterCounted(shard, replica.Node(), found, now) || found.hasSilentVoter(replica.Node(), descriptor)):
+			return true
+		case replica.Role == wire.Role_ROLE_DEPARTING && !c.nodesByID[replica.Node()].isLive(now):
+			return true
+		case replica.IsLastingVoter():
+			lastingCount++
+		}
+	}
+	return lastingCount < c.getExpectedVoterCount(descriptor)
+}
+
+// getDirectory returns the nodes, and in key order the route and the load of the catalog or of every shard.
+// A route names no leader that is down.
+func (c *cluster) getDirectory(includesDataShards bool, now time.Time) (directory *wire.Directory, loads []*wire.ShardLoad) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	directory = &wire.Directory{ClusterId: c.id}
+	for _, entry := range c.nodes {
+		if c.isListed(entry) {
+			directory.Nodes = append(directory.Nodes, entry.node)
+		}
+	}
+	shards := c.shards
+	if !includesDataShards {
+		shards = shards[:1]
+	}
+	for _, shard := range shards {
+		route := shard.route
+		if !c.nodesByID[keyspace.NodeID(route.LeaderNodeId)].isLive(now) {
+			route = &wire.Route{Shard: route.Shard}
+		}
+		directory.Routes = append(directory.Routes, route)
+		loads = append(loads, &wire.ShardLoad{RequestRate: shard.load.rate, SizeBytes: new(shard.load.sizeBytes)})
+	}
+	return directory, loads
+}

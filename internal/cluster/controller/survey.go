@@ -1,0 +1,129 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Survey is the cluster as one node has found it by asking every other one. It needs no catalog.
+type Survey struct {
+	cluster *cluster
+	takenAt time.Time
+}
+
+// InspectionPager divides a node's answers to surveys into pages.
+type InspectionPager struct {
+	pager wire.ReplicaPager[inspectedReplica]
+}
+
+type inspectedReplica struct {
+	*wire.Route
+	isServing bool
+}
+
+// AddStoreState completes a node's answer to a survey, with the page of replicas at cursor.
+func (p *InspectionPager) AddStoreState(report *wire.NodeReport, store Store, cursor *wire.ReplicaCursor, drawID func() uint64) (err error) {
+	offset, isHealthy := store.ClockStatus()
+	replicas := store.ListReplicas()
+	report.ClockOffsetMs, report.ClockHealthy, report.WaitingReplicas = offset.Milliseconds(), isHealthy, listWaitingReplicas(replicas)
+	page := make([]inspectedReplica, len(replicas))
+	for index, replica := range replicas {
+		page[index] = inspectedReplica{Route: replica.Route, isServing: replica.IsLeader && replica.IsServing}
+	}
+	page, report.NextCursor, err = p.pager.SelectPage(cursor, page, drawID)
+	for _, replica := range page {
+		if replica.isServing {
+			report.Serving = append(report.Serving, &wire.ShardReport{Route: replica.Route})
+		} else {
+			report.Unconfirmed = append(report.Unconfirmed, replica.Shard)
+		}
+	}
+	return err
+}
+
+// NewSurvey takes the address book, and for each of its nodes the answer or nil.
+func NewSurvey(clusterID string, nodes []*wire.Node, reports []*wire.NodeReport, now time.Time) *Survey {
+	stored, isLost := storedState{clusterID: clusterID}, map[uint64]bool{}
+	evidence := &lossEvidence{held: wire.HeldDescriptors{}, isDeclared: map[uint64]bool{}}
+	for _, report := range reports {
+		for _, id := range report.GetLostNodeIds() {
+			isLost[id] = true
+		}
+		for _, id := range report.ListDeclaredIDs() {
+			evidence.isDeclared[id] = true
+		}
+	}
+	for _, node := range nodes {
+		stored.nodes = append(stored.nodes, &wire.NodeRecord{Node: node, Retired: isLost[node.Id], Lost: isLost[node.Id]})
+	}
+	c := newCluster(Config{}, stored, now)
+	for index, report := range reports {
+		if report != nil {
+			c.recordReport(c.nodesByID[keyspace.NodeID(nodes[index].Id)], report, now)
+			for _, descriptor := range report.Unconfirmed {
+				c.mergeDescriptor(descriptor, now)
+			}
+			held := slices.Clone(report.Unconfirmed)
+			for _, served := range report.Serving {
+				held = append(held, served.GetRoute().GetShard())
+			}
+			evidence.held[nodes[index].Id] = held
+		}
+	}
+	evidence.hasGaps, c.lossEvidence = c.shards.countGaps() > 0, evidence
+	return &Survey{cluster: c, takenAt: now}
+}
+
+// AddDirectory adds the descriptors that are newer than those of the nodes that have answered.
+func (s *Survey) AddDirectory(directory *wire.Directory) {
+	for _, route := range directory.GetRoutes() {
+		s.cluster.mergeDescriptor(route.Shard, s.takenAt)
+	}
+}
+
+// lossEvidence is what a survey knows in addition to a controller.
+type lossEvidence struct {
+	held wire.HeldDescriptors
+	// isDeclared holds the nodes that are lost, or that a reserved declaration names.
+	isDeclared map[uint64]bool
+	// hasGaps is set if no node that has answered holds some key.
+	hasGaps bool
+}
+
+// canCount reports whether member, on a live node, counts toward the majority of shard. e is nil in a controller.
+func (e *lossEvidence) canCount(shard *wire.Descriptor, member *wire.Replica) bool {
+	return e == nil || (!e.isDeclared[member.NodeId] && e.held.Find(shard, member) != nil)
+}
+
+// GetStatus returns nil unless the catalog is unavailable and some shard waits after a restart.
+func (s *Survey) GetStatus() *wire.ClusterStatus {
+	c := s.cluster
+	status := c.getStatus(s.takenAt)
+	if shard := c.shardsByID[keyspace.CatalogShard]; len(status.RecoveryWaits) == 0 || (shard != nil && c.isServing(shard, s.takenAt)) {
+		return nil
+	}
+	status.CatalogUnavailable, status.Health = true, &wire.ClusterHealth{
+		Warnings: []string{"the catalog is unavailable: this status holds only the nodes and shards, as one node has found them"},
+	}
+	status.Health.UnavailableShards, _, _ = c.listNotableShards(nil, s.takenAt)
+	AssessHealth(status)
+	return status
+}
+
+// CheckLoss returns an error unless each of ids is lost already, or is silent and is not needed for any shard's majority.
+func (s *Survey) CheckLoss(ids []uint64) error {
+	findBlocker := s.cluster.newLossCheck(s.takenAt)
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		entry := s.cluster.nodesByID[keyspace.NodeID(id)]
+		if entry == nil && s.cluster.replicaCounts[keyspace.NodeID(id)] == 0 {
+			return wire.InvalidArgumentf("no node has ID %d", id)
+		}
+		if blocker := findBlocker(keyspace.NodeID(id)); blocker != "" && (entry == nil || !entry.isLost) {
+			return wire.Errorf(wire.Code_CODE_CONDITION_FAILED, "node %d cannot be declared lost, because %s", id, blocker)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,328 @@
+package controller
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/cluster/catalog/catalogtest"
+	"github.com/driftproof/driftproof/internal/replica/store"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	modelStep = 100 * time.Millisecond
+	// A quarter of the requests write a version of modelValueBytes, which stays for modelRetentionSeconds.
+	modelValueBytes, modelWriteShare, modelRetentionSeconds = 1024, 0.25, 20
+	// A request costs its leader three times as much as each follower.
+	modelLeaderCost, modelFollowerCost = 0.6, 0.2
+	// A node's copies share modelCopyRate, in bytes a second. Each takes as long as modelCopyOverheadBytes more would.
+	modelCopyRate, modelCopyOverheadBytes = 32 << 20, 4 << 20
+)
+
+// modelWorkload is a load on keys that are numbered in key order.
+type modelWorkload struct {
+	zoneSize, shardCount int
+	// nodeCapacity is the requests a second, for each node, that a replica set with even leaders can serve.
+	nodeCapacity float64
+	// The initial shards hold equal parts of keyCount keys. The last one gets insertRate more each second.
+	keyCount, insertRate float64
+	// computeRateBelow returns the requests a second for the keys below number.
+	computeRateBelow func(number, seconds float64) float64
+}
+
+// timedModel runs the production meters, reports and planner against nodes that refuse their excess load, and copies that take time.
+type timedModel struct {
+	modelWorkload
+	task.Runtime
+	t          *testing.T
+	random     *rand.Rand
+	cluster    *cluster
+	placer     placer
+	nodes      []*modelNode
+	shards     []*modelShard
+	elapsed    time.Duration
+	lastPassAt time.Duration
+	modelTotals
+}
+
+// modelTotals describes one call of run.
+type modelTotals struct {
+	requestCount, refusedCount, copiedBytes float64
+	overloadedFor, longestOverload          time.Duration
+}
+
+type modelShard struct {
+	route              *wire.Route
+	start, end         float64
+	rate, requestCount float64
+	// change is the membership change whose copy has remainingBytes left.
+	change         action
+	remainingBytes float64
+}
+
+// modelNode is the Store and the Engine of its agent.
+type modelNode struct {
+	Store
+	Engine
+	model            *timedModel
+	agent            *Agent
+	led              []*modelShard
+	stats            store.Stats
+	cost             float64
+	copyCount        int
+	cpuTime          time.Duration
+	reportAt, newsAt time.Duration
+	isDown           bool
+}
+
+func newTimedModel(t *testing.T, workload modelWorkload) *timedModel {
+	plan := makePlan(t, workload.shardCount, workload.zoneSize, workload.zoneSize, workload.zoneSize)
+	m := &timedModel{modelWorkload: workload, t: t, random: rand.New(rand.NewPCG(1, 2)), cluster: loadPlan(plan, 1)}
+	m.placer = placer{cluster: m.cluster, lastInitialShard: math.MaxUint64} // The model has no merges.
+	for _, member := range plan.Nodes {
+		node := &modelNode{model: m}
+		node.agent = NewAgent(AgentConfig{Node: member, Store: node, Engine: node, Runtime: m,
+			ReadCPUTime: func() (time.Duration, time.Duration) { return node.cpuTime, node.cpuTime }})
+		m.nodes = append(m.nodes, node)
+	}
+	for _, descriptor := range plan.Shards {
+		m.addShard(descriptor, descriptor.Replicas[0].NodeId)
+	}
+	return m
+}
+
+func (m *timedModel) Now() time.Time { return startTime.Add(m.elapsed) }
+
+func (m *timedModel) makeKey(number int) keyspace.Key {
+	prefix := uint64(min(number+1, int(m.keyCount))) * m.computePrefixStep()
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, prefix), uint32(number))
+}
+
+func (m *timedModel) computePrefixStep() uint64 { return math.MaxUint64 / uint64(m.keyCount+1) }
+
+// decodeBound returns the number of the first key at or after a bound of a span.
+func (m *timedModel) decodeBound(key keyspace.Key) float64 {
+	switch {
+	case len(key) == 0:
+		return math.MaxInt32
+	case len(key.UserKey()) == 0:
+		return float64((max(binary.BigEndian.Uint64(key), 1) - 1) / m.computePrefixStep())
+	default:
+		return float64(binary.BigEndian.Uint32(key.UserKey()))
+	}
+}
+
+func (m *timedModel) addShard(descriptor *wire.Descriptor, leader uint64) {
+	shard := &modelShard{route: &wire.Route{LeaderNodeId: leader, Term: 1}}
+	m.setRoute(shard, descriptor, leader)
+	m.shards = append(m.shards, shard)
+}
+
+func (m *timedModel) setRoute(shard *modelShard, descriptor *wire.Descriptor, leader uint64) {
+	route := &wire.Route{Shard: descriptor, LeaderNodeId: leader, Term: shard.route.Term}
+	if leader != shard.route.LeaderNodeId {
+		route.Term++
+	}
+	shard.route = route
+	shard.start, shard.end = m.decodeBound(descriptor.StartKey), m.decodeBound(descriptor.EndKey)
+}
+
+// stopZone also holds the elections that follow.
+func (m *timedModel) stopZone(zone string) {
+	for _, node := range m.nodes {
+		node.isDown = node.agent.config.Node.Zone == zone
+	}
+	for index, shard := range m.shards {
+		live := slices.DeleteFunc(slices.Clone(shard.route.Shard.Replicas), func(replica *wire.Replica) bool { return m.nodes[replica.NodeId-1].isDown })
+		if m.nodes[shard.route.LeaderNodeId-1].isDown {
+			m.setRoute(shard, shard.route.Shard, live[index%len(live)].NodeId)
+		}
+	}
+}
+
+func (m *timedModel) run(duration time.Duration) modelTotals {
+	m.modelTotals = modelTotals{}
+	for range duration / modelStep {
+		m.elapsed += modelStep
+		m.serveRequests()
+		for index, node := range m.nodes {
+			if (m.elapsed+time.Duration(index)*modelStep)%measureInterval == 0 {
+				node.agent.meter.measureShards()
+			}
+			node.reportIfDue()
+		}
+		m.continueCopies()
+		if elapsed := m.elapsed - m.lastPassAt; elapsed >= m.placer.getPlanInterval(m.Now()) {
+			m.lastPassAt = m.elapsed
+			for _, planned := range m.placer.planPass(m.Now(), elapsed) {
+				m.applyAction(planned)
+			}
+		}
+	}
+	return m.modelTotals
+}
+
+func (m *timedModel) serveRequests() {
+	for _, node := range m.nodes {
+		node.cost, node.copyCount, node.led = 0, 0, node.led[:0]
+	}
+	for _, shard := range m.shards {
+		shard.rate = m.computeRateBelow(shard.end, m.elapsed.Seconds()) - m.computeRateBelow(shard.start, m.elapsed.Seconds())
+		for _, replica := range shard.route.Shard.Replicas {
+			m.nodes[replica.NodeId-1].cost += modelFollowerCost * shard.rate
+		}
+		leader := m.nodes[shard.route.LeaderNodeId-1]
+		leader.cost, leader.led = leader.cost+(modelLeaderCost-modelFollowerCost)*shard.rate, append(leader.led, shard)
+		if shard.remainingBytes > 0 {
+			leader.copyCount++
+		}
+	}
+	previousRefusedCount := m.refusedCount
+	for _, node := range m.nodes {
+		node.cpuTime += time.Duration(min(1, node.cost/m.nodeCapacity) * float64(modelStep))
+		for _, shard := range node.led {
+			count := shard.rate * modelStep.Seconds()
+			refusedCount := count * max(0, 1-m.nodeCapacity/node.cost)
+			shard.requestCount += count - refusedCount
+			node.stats.Requests += uint64(count)
+			node.stats.OverloadedRequests += uint64(refusedCount)
+			m.requestCount, m.refusedCount = m.requestCount+count, m.refusedCount+refusedCount
+		}
+	}
+	if m.overloadedFor += modelStep; m.refusedCount == previousRefusedCount {
+		m.overloadedFor = 0
+	}
+	m.longestOverload = max(m.longestOverload, m.overloadedFor)
+}
+
+func (m *timedModel) applyAction(planned action) {
+	shard := m.shards[planned.descriptor.ShardId-1]
+	descriptor, leader := shard.route.Shard, shard.route.LeaderNodeId
+	switch {
+	case planned.operation == wire.Operation_OPERATION_TRANSFER_LEADER:
+		if descriptor.FindByNode(planned.add).IsVoter() {
+			m.setRoute(shard, descriptor, uint64(planned.add))
+		}
+		return
+	case planned.descriptor.Generation != descriptor.Generation:
+	case planned.operation == wire.Operation_OPERATION_SPLIT:
+		planned.other = keyspace.ShardID(len(m.shards) + 1)
+		left, right := splitDescriptor(descriptor, planned.splitKey, uint64(planned.other))
+		m.setRoute(shard, left, leader)
+		m.addShard(right, leader)
+		m.cluster.learnSplit(planned, m.Now())
+	case planned.operation == wire.Operation_OPERATION_CHANGE_REPLICAS:
+		next := descriptor.CloneVT()
+		catalogtest.ChangeReplicas(next, planned.add, 0)
+		learner := next.FindByNode(planned.add)
+		learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_LEARNER, uint64(planned.remove)
+		m.setRoute(shard, next, leader)
+		sizeBytes := m.computeSize(shard.start, shard.end)
+		shard.change, shard.remainingBytes, m.copiedBytes = planned, sizeBytes+modelCopyOverheadBytes, m.copiedBytes+sizeBytes
+	}
+	m.cluster.learnRoute(shard.route, m.Now())
+}
+
+func (m *timedModel) continueCopies() {
+	for _, shard := range m.shards {
+		if shard.remainingBytes <= 0 {
+			continue
+		}
+		leader := shard.route.LeaderNodeId
+		if shard.remainingBytes -= modelCopyRate * modelStep.Seconds() / float64(m.nodes[leader-1].copyCount); shard.remainingBytes <= 0 {
+			next := shard.route.Shard.CloneVT()
+			catalogtest.ChangeReplicas(next, 0, shard.change.remove)
+			learner := next.FindByNode(shard.change.add)
+			learner.Role, learner.ReplacesNodeId = wire.Role_ROLE_VOTER, 0
+			if leader == uint64(shard.change.remove) {
+				leader = learner.NodeId
+			}
+			m.setRoute(shard, next, leader)
+		}
+	}
+}
+
+func (m *timedModel) computeSize(start, end float64) float64 {
+	now := m.elapsed.Seconds()
+	versionCount := max(0, min(end, m.keyCount+m.insertRate*now)-start)
+	for seconds := now; seconds > max(0, now-modelRetentionSeconds); seconds-- {
+		versionCount += modelWriteShare * (m.computeRateBelow(end, seconds) - m.computeRateBelow(start, seconds))
+	}
+	return versionCount * modelValueBytes
+}
+
+// reportIfDue has the timing of Agent.Run.
+func (n *modelNode) reportIfDue() {
+	m, agent := n.model, n.agent
+	if m.elapsed >= n.newsAt && m.cluster.getMinReportInterval() > steadyReportInterval {
+		if n.newsAt += newsInterval; agent.hasPlacementChange() {
+			n.reportAt = m.elapsed
+		}
+	}
+	if m.elapsed < n.reportAt || n.isDown {
+		return
+	}
+	agent.sequence++
+	report := &wire.NodeReport{
+		Node: agent.config.Node, Sequence: agent.sequence, BaseSequence: agent.baseSequence, ClockHealthy: true, DirectoryVersion: agent.directoryVersion,
+		Metrics: agent.sampler.getMetrics(&agent.config, nil, nil),
+	}
+	agent.addServedShards(report, n.ListReplicas())
+	response, err := m.cluster.applyReport(report, m.Now())
+	require.NoError(m.t, err)
+	agent.acknowledgeReport(report)
+	agent.directoryVersion = response.DirectoryVersion
+	agent.meter.setThresholds(splitThresholds{rate: response.SplitRate})
+	interval := time.Duration(response.IntervalMs) * time.Millisecond
+	n.reportAt, n.newsAt = m.elapsed+interval-time.Duration(m.random.Int64N(int64(interval/8))), m.elapsed+newsInterval
+}
+
+func (n *modelNode) Stats() store.Stats { return n.stats }
+
+func (n *modelNode) ListReplicas() (replicas []store.ReplicaStatus) {
+	for _, shard := range n.led {
+		replicas = append(replicas, store.ReplicaStatus{Route: shard.route, IsLeader: true, IsServing: true, RequestCount: uint64(shard.requestCount)})
+	}
+	return replicas
+}
+
+// SampleKeys draws from 64 intervals of equal rate. It omits the shards that are too cold to split.
+func (n *modelNode) SampleKeys(id keyspace.ShardID) []keyspace.Key {
+	m, shard := n.model, n.model.shards[id-1]
+	if shard.rate < DefaultBusyRate/2 {
+		return nil
+	}
+	var bounds [65]int
+	samples, seconds := make([]keyspace.Key, 256), m.elapsed.Seconds()
+	for index := range bounds {
+		rate := m.computeRateBelow(shard.start, seconds) + shard.rate*min(0.999, max(0.001, float64(index)/64))
+		bounds[index] = int(shard.start) + sort.Search(int(shard.end-shard.start), func(offset int) bool {
+			return m.computeRateBelow(shard.start+float64(offset+1), seconds) > rate
+		})
+	}
+	for index := range samples {
+		interval := m.random.IntN(64)
+		samples[index] = m.makeKey(bounds[interval] + m.random.IntN(bounds[interval+1]-bounds[interval]+1))
+	}
+	// The inserts arrive in key order.
+	newestKey, insertedCount := m.makeKey(int(m.keyCount+m.insertRate*seconds)), 256*store.KeySampleInterval*m.insertRate/shard.rate
+	for index, sample := range samples {
+		if slices.Equal(sample, newestKey) {
+			samples[index] = m.makeKey(int(m.keyCount + m.insertRate*seconds - insertedCount*float64(len(samples)-index)/256))
+		}
+	}
+	return samples
+}
+
+func (n *modelNode) EstimateSize(span keyspace.Span) (uint64, error) {
+	return uint64(n.model.computeSize(n.model.decodeBound(span.Start), n.model.decodeBound(span.End))), nil
+}

@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
+)
+
+func TestUnavailableCountOmitsAHandoverUntilItsDeadline(t *testing.T) {
+	const handoverTimeout = handoverReportCount * steadyReportInterval
+	for name, isIncremental := range map[string]bool{"complete reports": false, "incremental reports": true} {
+		t.Run(name, func(t *testing.T) {
+			plan := makePlan(t, 6, 1, 1, 1)
+			c, reports := loadPlan(plan, 1), makeReports(plan)
+			require.EqualValues(t, len(plan.Shards), c.countUnavailableShards(startTime))
+			sendReports(t, c, startTime, reports...)
+			leader := reports[1]
+			stoppedID := leader.Serving[0].Route.Shard.ShardId
+			leader.Serving = leader.Serving[1:]
+			countAfterReports := func(elapsed time.Duration) uint64 {
+				if isIncremental {
+					leader.BaseSequence, leader.StoppedShardIds = leader.Sequence, []uint64{stoppedID}
+				}
+				sendReports(t, c, startTime.Add(elapsed), reports...)
+				return c.countUnavailableShards(startTime.Add(elapsed))
+			}
+			require.Zero(t, countAfterReports(0))
+			require.Zero(t, countAfterReports(handoverTimeout-time.Millisecond))
+			require.EqualValues(t, 1, countAfterReports(handoverTimeout))
+			require.EqualValues(t, len(plan.Shards), c.countUnavailableShards(startTime.Add(2*handoverTimeout)), "no node is live")
+		})
+	}
+}
+
+func TestShardThatLosesEachLeaderAtOnceIsCountedAsUnavailable(t *testing.T) {
+	plan := makePlan(t, 6, 1, 1, 1)
+	c, reports := loadPlan(plan, 1), makeReports(plan)
+	leader, served := reports[1], reports[1].Serving
+	var maxCount uint64
+	for second := range 60 {
+		if leader.Serving = served[1:]; second%4 == 0 {
+			leader.Serving = served
+		}
+		now := startTime.Add(time.Duration(second) * time.Second)
+		sendReports(t, c, now, reports...)
+		maxCount = max(maxCount, c.countUnavailableShards(now))
+	}
+	require.EqualValues(knownissue.ExpectFailure(t), 1, maxCount)
+}

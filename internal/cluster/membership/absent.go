@@ -1,0 +1,113 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A node ID is lost once an operator, or the node that has quarantined its data, has declared it so. The set of
+// lost IDs only grows, so copies merge by union in any order. It spreads by every announcement, which needs no
+// catalog, and by the reports to the controller. A node that waits for a peer keeps exchanging, and so learns it.
+
+// IsLost reports whether this node has durably recorded that node is permanently lost. It takes no lock, and does not allocate.
+func (m *Member) IsLost(node keyspace.NodeID) bool {
+	return containsID(m.config.Storage.GetAbsentNodes().GetLostNodeIds(), uint64(node))
+}
+
+// ListActiveNodes returns the address book in ID order, without the nodes that are lost, displaced at their address,
+// or dead and without replicas. It includes this node once it has an ID. The caller must not modify the elements.
+func (m *Member) ListActiveNodes() []*wire.Node {
+	self, absent := m.config.Storage.Identity().NodeId, m.config.Storage.GetAbsentNodes()
+	return slices.DeleteFunc(m.config.Router.ListNodes(), func(node *wire.Node) bool {
+		return node.Id != self &&
+			(node.Address == m.config.Address || containsID(absent.GetLostNodeIds(), node.Id) || containsID(absent.GetInactiveNodeIds(), node.Id))
+	})
+}
+
+// AddLostNodes makes Run store ids as lost and pass them on. It does not block.
+func (m *Member) AddLostNodes(ids []uint64) {
+	m.mutex.Lock()
+	hasNewID := slices.ContainsFunc(ids, func(id uint64) bool { return !containsID(m.lostIDs, id) })
+	if hasNewID {
+		m.lostIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.lostIDs, ids))))
+	}
+	m.mutex.Unlock()
+	if hasNewID {
+		m.absenceChanged.notify()
+	}
+}
+
+// LearnAbsentNodes takes the controller's record, and keeps references into it. It does not block.
+func (m *Member) LearnAbsentNodes(absent *wire.AbsentNodes) {
+	m.AddLostNodes(absent.LostNodeIds)
+	m.mutex.Lock()
+	// The controller's list holds even if its epoch is lower, as after a rollback of all disks.
+	newest := slices.MaxFunc([]*wire.AbsentNodes{absent, m.inactive}, compareAbsenceVersions)
+	m.inactive = &wire.AbsentNodes{InactiveNodeIds: absent.InactiveNodeIds, Epoch: newest.Epoch, NodeSequence: newest.NodeSequence}
+	m.mutex.Unlock()
+	m.absenceChanged.notify()
+}
+
+// mergeInactiveNodes takes the inactive IDs of a peer's record if that is newer. A node that still counts them
+// may be unable to verify its clock, and the catalog may need that node before a controller can tell it.
+func (m *Member) mergeInactiveNodes(absent *wire.AbsentNodes) {
+	m.mutex.Lock()
+	isNewer := compareAbsenceVersions(absent, m.inactive) > 0
+	if isNewer {
+		m.inactive = absent
+	}
+	m.mutex.Unlock()
+	if isNewer {
+		m.absenceChanged.notify()
+	}
+}
+
+func (m *Member) getInactiveNodes() *wire.AbsentNodes {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.inactive
+}
+
+// AnnounceAbsentNodes runs one round of exchanges. A decommissioned node calls it before it exits, because the controller may fail before it tells the others.
+func (m *Member) AnnounceAbsentNodes(ctx context.Context) { m.refreshAddresses(ctx, false) }
+
+func compareAbsenceVersions(a, b *wire.AbsentNodes) int {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNodeSequence(), b.GetNodeSequence()))
+}
+
+// saveAbsentNodes stores each change of the two sets, until ctx is done or the disk fails.
+func (m *Member) saveAbsentNodes(ctx context.Context) error {
+	for storage := m.config.Storage; ; {
+		m.mutex.Lock()
+		current := &wire.AbsentNodes{
+			ClusterId: storage.Identity().ClusterId, LostNodeIds: m.lostIDs,
+			InactiveNodeIds: m.inactive.GetInactiveNodeIds(), Epoch: m.inactive.GetEpoch(), NodeSequence: m.inactive.GetNodeSequence(),
+		}
+		m.mutex.Unlock()
+		addedIDs := slices.DeleteFunc(slices.Clone(current.LostNodeIds), func(id uint64) bool { return m.IsLost(keyspace.NodeID(id)) })
+		saved := storage.GetAbsentNodes()
+		if len(addedIDs) > 0 || !slices.Equal(current.InactiveNodeIds, saved.GetInactiveNodeIds()) || compareAbsenceVersions(current, saved) != 0 {
+			if err := storage.SaveAbsentNodes(current); err != nil {
+				return fmt.Errorf("save the IDs of the absent nodes: %w", err)
+			}
+		}
+		if len(addedIDs) > 0 {
+			m.config.Logger.Info("recorded nodes as lost", "lost_node_ids", addedIDs)
+			m.RequestRefresh()
+		}
+		if err := m.absenceChanged.wait(ctx, time.Hour); err != nil {
+			return err
+		}
+	}
+}
+
+func containsID(sorted []uint64, id uint64) bool {
+	_, isFound := slices.BinarySearch(sorted, id)
+	return isFound
+}

@@ -1,0 +1,219 @@
+// Package membership gives a node its cluster and its ID, and keeps its address book current.
+//
+// Nodes exchange announcements. An uninitialized node polls its seeds until Init creates a cluster or
+// an initialized node answers. It then adopts the bootstrap plan if its own disk token is in it, and
+// otherwise asks the controller for a new ID. A wiped disk has a new token, so it never inherits its
+// predecessor's ID or replicas (S3). A member exchanges at start, when a peer is unreachable, and
+// periodically in a cluster of two.
+//
+// The router's cache is the address book; this package feeds it and persists it. The package is
+// deterministic: see package task.
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	exchangeTimeout = time.Second
+	// maxConcurrentExchanges bounds the exchanges of one round that are in flight.
+	maxConcurrentExchanges = 32
+	// sampleSize is how many random addresses a round adds to the seeds.
+	sampleSize = 3
+	// warningInterval separates two warnings with the same message.
+	warningInterval = 10 * time.Second
+)
+
+// Exchanger delivers an announcement to the Member at address and returns the result of its HandleExchange.
+type Exchanger interface {
+	Exchange(ctx context.Context, address string, request *wire.Announcement) (*wire.Announcement, error)
+}
+
+// Storage is the durable state: the methods of datadir.Directory.
+type Storage interface {
+	Identity() *wire.Identity
+	SaveMembership(clusterID string, nodeID uint64, plan *wire.BootstrapPlan) error
+	GetClusterVersion() clusterversion.State
+	SaveClusterVersion(clusterversion.State) error
+	GetAbsentNodes() *wire.AbsentNodes
+	SaveAbsentNodes(*wire.AbsentNodes) error
+	SaveAddresses([]*wire.Node) error
+	SaveFormerAddress(string) error
+	GetAcceptedMoves() []*wire.AcceptedMove
+	SaveAcceptedMoves([]*wire.AcceptedMove) error
+	LoadAddresses() ([]*wire.Node, error)
+}
+
+// Router is the part of router.Router that holds the address book and reaches the controller.
+type Router interface {
+	Learn(*wire.Directory)
+	InterceptAddressChanges(func(*wire.Node))
+	PutNode(*wire.Node)
+	ListNodes() []*wire.Node
+	FindAddress(keyspace.NodeID) (string, bool)
+	Control(context.Context, *wire.ControlRequest) (*wire.ControlResponse, error)
+}
+
+// Config holds a Member's settings and dependencies.
+type Config struct {
+	// Address and HTTPAddress are advertised to other nodes.
+	Address, HTTPAddress, Zone string
+	// BuildName is wire.Build.Name.
+	BuildName string
+	// Seeds are the --join addresses. They may include this node.
+	Seeds     []string
+	Storage   Storage
+	Router    Router
+	Exchanger Exchanger
+	Runtime   task.Runtime
+	Logger    *slog.Logger
+	// MakePeerRecord returns the node's runs and witnesses, or nil while its store is not open.
+	MakePeerRecord func() *wire.PeerRecord
+}
+
+// Member is one node's side of the protocol. One task calls Discover and then Join; the other methods
+// are safe for concurrent use.
+type Member struct {
+	config Config
+	// pollRequested interrupts the pause of Discover, and later that of Run.
+	pollRequested notifier
+	// discovered is set once the cluster ID is durable and the router has it.
+	discovered task.Signal
+	// absenceChanged is notified after a change of lostIDs or inactive.
+	absenceChanged notifier
+	// isStandalone is set if ownAddresses contains every seed.
+	isStandalone atomic.Bool
+	// isConfirmedSmall is set permanently by confirmClusterSize.
+	isConfirmedSmall atomic.Bool
+	// isFoundSmall is set no later than isConfirmedSmall, and does not need an open store.
+	isFoundSmall atomic.Bool
+	// moveQueued is notified after a change of pendingMoves, pendingRun, pendingRefusal or pendingExit.
+	moveQueued notifier
+	// pendingRun awaits verifyMoves. It is from an admitted peer whose last sync is not stored.
+	pendingRun atomic.Pointer[wire.Announcement]
+	// pendingExit is an error of checkPeerWitness, which verifyMoves returns.
+	pendingExit atomic.Pointer[error]
+	// pendingRefusal awaits verifyMoves. It is from a peer that has refused this run, and knows its ID at another address.
+	pendingRefusal atomic.Pointer[wire.Announcement]
+
+	mutex sync.Mutex
+	// isInitializing is set while Init runs.
+	isInitializing bool
+	// decision is the cluster that this node belongs to. It is set at most once, and Discover persists it.
+	decision *decision
+	// contacts holds the addresses that the uninitialized node has exchanged with.
+	contacts addressSet
+	// initiators holds the addresses that have called the uninitialized node from Init. Any of them may have put it in a plan.
+	initiators addressSet
+	// priorityAddresses are added to the next round.
+	priorityAddresses addressSet
+	// ownAddresses holds the addresses at which this node has reached itself.
+	ownAddresses addressSet
+	// pendingMoves await verifyMoves.
+	pendingMoves []move
+	// lookupCounts counts the calls of ResolveAddress since the last round.
+	lookupCounts map[keyspace.NodeID]int
+	// lostIDs, and the inactive IDs and version of inactive, are the next wire.AbsentNodes to be stored. Both are immutable.
+	lostIDs  []uint64
+	inactive *wire.AbsentNodes
+	// joinRefusal is the error of the last attempt of Join if only an operator can remove its cause, and otherwise nil.
+	joinRefusal error
+	// isRefreshDue is set if the next iteration of Run must exchange.
+	isRefreshDue bool
+	warnedAt     map[string]time.Time
+
+	// savedNodes is the address book on disk. It belongs to Discover, and then to Run.
+	savedNodes []*wire.Node
+}
+
+// New returns a Member, and loads the saved address book into the router.
+func New(config Config) *Member {
+	m := &Member{
+		config:         config,
+		pollRequested:  notifier{runtime: config.Runtime},
+		absenceChanged: notifier{runtime: config.Runtime},
+		moveQueued:     notifier{runtime: config.Runtime},
+		lostIDs:        config.Storage.GetAbsentNodes().GetLostNodeIds(),
+		inactive:       config.Storage.GetAbsentNodes(),
+		discovered:     config.Runtime.NewSignal(),
+		lookupCounts:   make(map[keyspace.NodeID]int),
+		warnedAt:       make(map[string]time.Time),
+		isRefreshDue:   true,
+	}
+	m.addOwnAddress(config.Address)
+	config.Router.InterceptAddressChanges(func(node *wire.Node) { m.queueMove(move{keyspace.NodeID(node.Id), node.Address}) })
+	if identity := config.Storage.Identity(); identity.ClusterId != "" {
+		var err error
+		if m.savedNodes, err = config.Storage.LoadAddresses(); err != nil {
+			config.Logger.Warn("ignoring the saved address book", "error", err)
+		}
+		m.learnIdentity(m.applyAcceptedMoves(m.savedNodes))
+	}
+	return m
+}
+
+// DescribeSelf returns this node's current record.
+func (m *Member) DescribeSelf() *wire.Node { return m.describeIdentity(m.config.Storage.Identity()) }
+
+func (m *Member) describeIdentity(identity *wire.Identity) *wire.Node {
+	return &wire.Node{
+		Id:          identity.NodeId,
+		Address:     m.config.Address,
+		HttpAddress: m.config.HTTPAddress,
+		Zone:        m.config.Zone,
+		DiskToken:   identity.DiskToken,
+		StartCount:  identity.StartCount,
+		Build:       wire.DescribeBuild(m.config.BuildName),
+	}
+}
+
+// learnIdentity gives the router nodes and everything that the durable identity holds.
+func (m *Member) learnIdentity(nodes []*wire.Node) {
+	identity := m.config.Storage.Identity()
+	directory := &wire.Directory{ClusterId: identity.ClusterId, Nodes: nodes}
+	// A founder that the saved address book lacks has been retired.
+	if identity.Plan != nil && len(m.savedNodes) == 0 {
+		directory.Nodes = slices.Concat(nodes, identity.Plan.GetNodes())
+	}
+	for _, shard := range identity.Plan.GetShards() {
+		directory.Routes = append(directory.Routes, &wire.Route{Shard: shard})
+	}
+	m.config.Router.PutNode(m.describeIdentity(identity))
+	m.config.Router.Learn(directory)
+}
+
+// warn logs message, at most once in warningInterval.
+func (m *Member) warn(message string, attributes ...any) {
+	now := m.config.Runtime.Now()
+	m.mutex.Lock()
+	last, hasWarned := m.warnedAt[message]
+	isDue := !hasWarned || now.Sub(last) >= warningInterval
+	if isDue {
+		m.warnedAt[message] = now
+	}
+	m.mutex.Unlock()
+	if isDue {
+		m.config.Logger.Warn(message, attributes...)
+	}
+}
+
+func containsToken(nodes []*wire.Node, token string) bool { return findByToken(nodes, token) != nil }
+
+func findByToken(nodes []*wire.Node, token string) *wire.Node {
+	for _, node := range nodes {
+		if node.GetDiskToken() == token {
+			return node
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// GetCatalogInfo returns the cluster's ID and its highest tenant ID.
+func (s *Session) GetCatalogInfo(ctx context.Context, at OptionalTimestamp) (*wire.CatalogInfo, error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{
+		Operation: &wire.ControlRequest_GetCatalogInfo{GetCatalogInfo: &wire.GetCatalogInfoRequest{At: uint64(at.Encode())}},
+	})
+	return response.GetCatalogInfo(), err
+}
+
+// CommitRestoreStep commits step above every write that the session has made.
+func (s *Session) CommitRestoreStep(ctx context.Context, step *wire.RestoreRequest) error {
+	_, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_Restore{Restore: step}})
+	return err
+}
+
+// ChangeTenantReservation commits request above every write that the session has made.
+func (s *Session) ChangeTenantReservation(ctx context.Context, request *wire.TenantReservationRequest) (TenantInfo, error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_TenantReservation{TenantReservation: request}})
+	return decodeTenant(response.GetTenant()), err
+}
+
+// PublishReservedTenant gives id its name above every write that the session has made. hasLimit is wire.Tenant.HasRestoredLimit.
+func (s *Session) PublishReservedTenant(ctx context.Context, id keyspace.TenantID, name string, rateLimit float64) (info TenantInfo, hasLimit bool, err error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_TenantReservation{
+		TenantReservation: &wire.TenantReservationRequest{TenantId: uint64(id), Name: name, RateLimit: rateLimit},
+	}})
+	return decodeTenant(response.GetTenant()), response.GetTenant().GetHasRestoredLimit(), err
+}
+
+// SplitScan returns queries that cover the pinned tenant in key order, one for each of its shards in the cached directory.
+func (t *Tenant) SplitScan() []ScanQuery {
+	parts := t.session.db.router.SplitByShard(keyspace.TenantSpan(t.pinnedID))
+	queries := make([]ScanQuery, len(parts))
+	for index, part := range parts[1:] {
+		queries[index].End, queries[index+1].Start = part.Start.UserKey(), part.Start.UserKey()
+	}
+	return queries
+}

@@ -1,0 +1,24 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// GetSettings returns the retention and the tenants' rate limits.
+func (s *Session) GetSettings(ctx context.Context) (*wire.Settings, error) {
+	response, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_GetSettings{GetSettings: &wire.GetSettingsRequest{}}})
+	return response.GetSettings(), err
+}
+
+// ChangeSettings commits one change. Each node learns it with its next report.
+func (s *Session) ChangeSettings(ctx context.Context, change *wire.ChangeSettingsRequest) error {
+	_, err := s.callController(ctx, &wire.ControlRequest{Operation: &wire.ControlRequest_ChangeSettings{ChangeSettings: change}})
+	return err
+}
+
+// GetStatusWithHistory is Status with the traffic of the last minutes.
+func (s *Session) GetStatusWithHistory(ctx context.Context) (*wire.ClusterStatus, error) {
+	return s.getStatus(ctx, &wire.GetStatusRequest{IncludeHistory: true})
+}

@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// quorumGrant is the highest ceiling and lease that a majority of bound voters has granted.
+type quorumGrant struct {
+	// The values are for peers and the applied descriptor, unless peers is nil. They are never carried
+	// over to another configuration: grants bind only elections one membership step away, and the
+	// high-water mark in each step's entry binds the later ones (B6).
+	peers      *lease.Snapshot
+	ceiling    hlc.Timestamp
+	leaseUntil time.Duration
+}
+
+// GetCeiling returns the highest timestamp that a majority of bound voters has durably granted (T2).
+func (l *Leader) GetCeiling() hlc.Timestamp { return l.getQuorumGrant().ceiling }
+
+// HasLease reports whether no other member can have become leader by the start of this cycle.
+func (l *Leader) HasLease() bool { return l.member.now() < l.getQuorumGrant().leaseUntil }
+
+// findGrant returns the grant of member's node if it counts for this shard (B2).
+func (l *Leader) findGrant(member *wire.Replica) (lease.Grant, bool) {
+	m := l.member
+	if member.ID() == m.id {
+		return lease.Grant{LeaseUntil: math.MaxInt64, Ceiling: m.host.Conditions().Peers.MaxGranted}, true
+	}
+	if grant := m.getPeer(member.Node()).Grant; grant.Epoch != 0 && grant.Epoch == l.getFollower(member.ID()).boundEpoch {
+		return grant, true
+	}
+	return lease.Grant{}, false
+}
+
+func (l *Leader) getQuorumGrant() *quorumGrant {
+	s, peers := &l.quorumGrant, l.member.host.Conditions().Peers
+	if s.peers == peers {
+		return s
+	}
+	*s = quorumGrant{peers: peers}
+	for _, member := range l.member.state.Shard.Replicas {
+		candidate, _ := l.findGrant(member)
+		if candidate.Ceiling > s.ceiling && l.hasGrantQuorum(func(grant lease.Grant) bool { return grant.Ceiling >= candidate.Ceiling }) {
+			s.ceiling = candidate.Ceiling
+		}
+		if candidate.LeaseUntil > s.leaseUntil && l.hasGrantQuorum(func(grant lease.Grant) bool { return grant.LeaseUntil >= candidate.LeaseUntil }) {
+			s.leaseUntil = candidate.LeaseUntil
+		}
+	}
+	return s
+}
+
+func (l *Leader) hasGrantQuorum(predicate func(lease.Grant) bool) bool {
+	return l.member.state.Shard.HasQuorum(func(member *wire.Replica) bool {
+		grant, isBound := l.findGrant(member)
+		return isBound && predicate(grant)
+	})
+}
+
+// hasQuorum reports whether a majority is alive, bound and accepts the leader's clock.
+func (l *Leader) hasQuorum() bool {
+	m := l.member
+	return m.state.Shard.HasQuorum(func(member *wire.Replica) bool {
+		_, isBound := l.findGrant(member)
+		return isBound && m.IsAlive(member) && m.AgreesWithClock(member)
+	})
+}

@@ -1,0 +1,67 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// preciseEstimateWidth is the round trip below which a sample always replaces the previous one.
+	preciseEstimateWidth = 100 * time.Millisecond
+	// estimateLifetime is how long a silent peer's clock still counts.
+	estimateLifetime = 5 * time.Second
+)
+
+// measure uses that the peer read its clock after it had held the echoed heartbeat, and before now.
+func (p *peerState) measure(heartbeat *wire.Heartbeat, now hlc.Reading) {
+	roundTrip := max(now.Monotonic-time.Duration(heartbeat.EchoMonotonic+heartbeat.EchoAge), 0)
+	// A slow sample counts only if the previous one was slow too, so a pause does not. The heartbeats
+	// that queued up during it arrive together or echo the same one, and are one sample.
+	isNew := heartbeat.EchoMonotonic != p.lastEcho && now.Monotonic-p.sampledAt >= HeartbeatInterval*3/4
+	p.lastRoundTrip = min(p.lastRoundTrip, roundTrip)
+	if isNew || roundTrip < p.roundTrip {
+		p.roundTrip += (min(p.lastRoundTrip, maxRoundTrip) - p.roundTrip) / 4
+	}
+	p.lastEcho = heartbeat.EchoMonotonic
+	if isNew {
+		p.lastRoundTrip, p.sampledAt = roundTrip, now.Monotonic
+	}
+	p.delays.link.Observe(roundTrip, now.Monotonic)
+	sample := hlc.EstimateOffset(time.Duration(heartbeat.Wall), roundTrip, now)
+	contradicts := sample.Low > p.clock.High || sample.High < p.clock.Low
+	if !p.hasClock || contradicts || roundTrip <= max(p.clock.High-p.clock.Low, preciseEstimateWidth) {
+		p.clock, p.hasClock = sample, true
+	}
+}
+
+func (p *Peer) hasRecentClock(now hlc.Reading) bool {
+	return p.hasClock && now.Monotonic-p.HeartbeatAt < estimateLifetime
+}
+
+// AgreesWithClock reports whether node's clock was recently measured and is within the bound of now.
+func (s *Snapshot) AgreesWithClock(node keyspace.NodeID, now hlc.Reading) bool {
+	peer := s.GetPeer(node)
+	return peer.hasRecentClock(now) && peer.clock.Admits(now.Offset(), s.maxClockSkew)
+}
+
+// HaveAgreeingClocks is AgreesWithClock for the clocks of two peers.
+func (s *Snapshot) HaveAgreeingClocks(first, second keyspace.NodeID, now hlc.Reading) bool {
+	a, b := s.GetPeer(first), s.GetPeer(second)
+	return a.hasRecentClock(now) && b.hasRecentClock(now) && max(a.clock.Low-b.clock.High, b.clock.Low-a.clock.High) <= s.maxClockSkew
+}
+
+// EstimateClockOffset returns how far the local clock is ahead of the median of its own and its peers' clocks.
+func (s *Snapshot) EstimateClockOffset(now hlc.Reading) time.Duration {
+	offsets := []time.Duration{0}
+	for index := range s.peers {
+		if peer := &s.peers[index]; peer.hasRecentClock(now) {
+			offsets = append(offsets, now.Offset()-peer.clock.Low-(peer.clock.High-peer.clock.Low)/2)
+		}
+	}
+	slices.Sort(offsets)
+	return (offsets[(len(offsets)-1)/2] + offsets[len(offsets)/2]) / 2
+}

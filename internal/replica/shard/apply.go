@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/storage/valuefile"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// applyEntries adds committed entries and the resulting state to the host's batch.
+func (r *Replica) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if err := r.applyEntry(entry); err != nil {
+			r.host.Fail(fmt.Errorf("shard %d, entry %d: %w", r.state.Shard.ShardId, entry.GetIndex(), err))
+			return
+		}
+		r.state.AppliedIndex, r.state.AppliedTerm = entry.GetIndex(), entry.GetTerm()
+		if r.state.Shard.HasRemoved(r.Member.ID()) {
+			break
+		}
+	}
+	r.host.Batch().PutState(r.state)
+}
+
+// decodeEntry fills command, which shares memory with entry. change is nil unless the entry changes the members.
+func decodeEntry(entry *raftpb.Entry, command *wire.Command) (change *raftpb.ConfChangeV2, err error) {
+	data := entry.Data
+	switch entry.GetType() {
+	case raftpb.EntryNormal:
+	case raftpb.EntryConfChangeV2:
+		change = &raftpb.ConfChangeV2{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return nil, err
+		}
+		data = change.Context
+	default:
+		return nil, fmt.Errorf("entry type %s is not supported", entry.GetType())
+	}
+	return change, command.UnmarshalVTUnsafe(data)
+}
+
+// DecodeNewDescriptor returns nil unless entry changes the members.
+func DecodeNewDescriptor(entry *raftpb.Entry) (*wire.Descriptor, error) {
+	var command wire.Command
+	_, err := decodeEntry(entry, &command)
+	return command.NewDescriptor, err
+}
+
+func (r *Replica) applyEntry(entry *raftpb.Entry) error {
+	if len(entry.Data) == 0 {
+		return nil
+	}
+	var command wire.Command
+	change, err := decodeEntry(entry, &command)
+	if err != nil {
+		return err
+	}
+	if err := checkCommand(&command, change != nil, r.state); err != nil {
+		return err
+	}
+	if l := r.leader; l != nil && entry.GetTerm() == l.Term {
+		if err := l.recordApplied(&command); err != nil {
+			return err
+		}
+	}
+	location := r.log.LocateData(entry)
+	for _, mutation := range command.Mutations {
+		if err := r.applyMutation(mutation, command.Ceiling, location.LocatePart(entry.Data, mutation.Value)); err != nil {
+			return err
+		}
+	}
+	r.state.Stamp = max(r.state.Stamp, command.Stamp)
+	if command.Fence != nil {
+		r.applyFence(command.Fence)
+	}
+	if command.Generation == r.state.Shard.Generation {
+		r.applyWatermark(command.Watermark, command.HoldChange)
+		if command.Reshape != nil {
+			if command.Reshape.Created != nil {
+				r.recordSplit(entry)
+			}
+			r.applyReshape(command.Reshape.CloneVT())
+		} else if change != nil {
+			r.state.Shard, r.state.SplitOffShardId = command.NewDescriptor.CloneVT(), 0
+			r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, command.MemberRuns)
+			r.Member.ApplyConfChange(change)
+		}
+	}
+	return nil
+}
+
+func (d *shardData) applyMutation(mutation *wire.Mutation, ceiling uint64, location valuefile.Location) error {
+	if err := d.checkMutation(mutation, ceiling); err != nil {
+		return err
+	}
+	d.state.Stamp = mutation.Timestamp
+	d.recordGarbage(mutation.Timestamp)
+	batch, shard, tenant := d.host.Batch(), d.state.Shard.ID(), keyspace.TenantID(mutation.TenantId)
+	var request keyspace.RequestID
+	copy(request[:], mutation.RequestId)
+	if mutation.RecordRetry {
+		batch.PutRetryRecord(shard, tenant, mutation.Key, request, makeRetryRecord(mutation))
+	}
+	if mutation.StoresVersion() {
+		batch.PutLoggedVersion(shard, tenant, mutation.Key, makeVersion(mutation), request, location)
+	}
+	return nil
+}
+
+func makeVersion(mutation *wire.Mutation) mvcc.Version {
+	return mvcc.Version{
+		Timestamp: hlc.Timestamp(mutation.Timestamp),
+		Deleted:   mutation.Kind == wire.MutationKind_MUTATION_KIND_DELETE,
+		Value:     mutation.Value,
+	}
+}
+
+func (d *shardData) putFence(fence *wire.Fence) {
+	d.recordFence(fence)
+	d.host.Batch().PutFence(d.state.Shard.ID(), fence)
+}
+
+func (d *shardData) applyFence(fence *wire.Fence) {
+	d.putFence(fence)
+	// The purge of an empty lifetime is repeated at the watermark, because a replica of cluster version 2 skips this one.
+	if isPurgeable(fence, d.state.Watermark, d.holds) || hasEmptyLifetime(fence) {
+		d.host.Batch().PurgeTenant(d.view.Span, keyspace.TenantID(fence.TenantId))
+	} else if isDeletedAt(fence, d.state.Watermark) {
+		d.updateHeldFences()
+	}
+}
+
+func (d *shardData) applyWatermark(watermark uint64, change *wire.HoldChange) {
+	if previous, previousHolds := d.state.Watermark, d.holds; watermark > previous || change != nil {
+		d.applyHoldChange(change)
+		d.state.Watermark = max(previous, watermark)
+		d.view.watermark.Store(d.state.Watermark)
+		d.purgeTenants(previous, previousHolds)
+	}
+}
+
+// purgeTenants removes the tenants that have become purgeable since the shard had previousWatermark and previousHolds (N4).
+func (d *shardData) purgeTenants(previousWatermark uint64, previousHolds mvcc.Holds) {
+	var passed []keyspace.TenantID
+	for tenant, fence := range d.fences {
+		if !isPurgeable(fence, previousWatermark, previousHolds) && isPurgeable(fence, d.state.Watermark, d.holds) {
+			passed = append(passed, tenant)
+		}
+	}
+	slices.Sort(passed)
+	for _, tenant := range passed {
+		d.host.Batch().PurgeTenant(d.view.Span, tenant)
+	}
+	d.updateHeldFences()
+}

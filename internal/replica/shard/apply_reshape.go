@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// applyReshape takes a reshape that shares no memory with its entry.
+func (r *Replica) applyReshape(reshape *wire.Reshape) {
+	batch, stamp := r.host.Batch(), hlc.Timestamp(r.state.Stamp)
+	previous := r.view
+	r.state.Shard, r.state.Merge = reshape.Shard, reshape.Merge
+	r.view = newView(r.state, r.holds)
+	r.view.checksumFloor.Store(previous.checksumFloor.Load())
+	// Reads and sweeps in progress are dropped unless the step changes neither the span nor its owner (G4).
+	if reshape.Created != nil || reshape.Absorbed != nil || previous.IsFrozen != r.view.IsFrozen {
+		previous.invalidate()
+	} else {
+		r.view = previous
+	}
+	r.merge = mergeProgress{}
+	r.recordGarbage(r.state.Stamp)
+	switch {
+	case reshape.Created != nil:
+		r.applySplit(reshape.Created)
+		r.load.reset()
+	case reshape.Absorbed != nil:
+		r.absorb(previous.Span, reshape.Absorbed, reshape.AbsorbedFences, mvcc.DecodeHolds(reshape.AbsorbedHolds))
+		batch.MergeShard(r.state.Shard.ID(), reshape.Absorbed.Shard, stamp)
+		r.state.MemberRuns = consensus.MergeMemberRuns(r.state.Shard, r.state.MemberRuns, reshape.Absorbed.MemberRuns)
+		r.Member.ObserveMerge()
+		r.host.AbsorbReplica(reshape.Absorbed.Shard)
+	}
+	if l := r.leader; l != nil {
+		l.ScheduleSync()
+		l.evaluator.cacheOwner = r.host.Cache().newOwner()
+		l.groups.restrictTo(r.view.Span)
+		l.evaluator.retryHighWater = l.HighWater // The absorbed shard may have taken retries.
+	}
+}
+
+// applySplit creates the right half, which inherits the stamp, the watermark, and the fences and holds of its span (S1).
+func (d *shardData) applySplit(created *wire.Descriptor) {
+	batch := d.host.Batch()
+	right := mvcc.StoredShard{State: consensus.NewState(created), Fences: d.listFences(created.Span())}
+	right.State.Stamp, right.State.Watermark = d.state.Stamp, d.state.Watermark
+	right.State.MemberRuns = d.state.MemberRuns
+	right.State.SafePointVersion, right.Holds = d.state.SafePointVersion, d.holds.SelectSpan(created.Span())
+	batch.PutState(right.State)
+	batch.AddHolds(created.ID(), right.Holds)
+	for _, fence := range right.Fences {
+		batch.PutFence(created.ID(), fence)
+	}
+	batch.SplitShard(d.state.Shard.ID(), created, hlc.Timestamp(d.state.Stamp))
+	d.host.CreateReplica(right)
+	d.state.SplitOffShardId = created.ShardId
+}
+
+// absorb takes the higher watermark, the fences of both shards, and the holds that the right shard got by its freeze.
+func (d *shardData) absorb(leftSpan keyspace.Span, right *wire.ShardState, rightFences []*wire.Fence, rightHolds mvcc.Holds) {
+	lowerWatermark, previousHolds := min(d.state.Watermark, right.Watermark), mvcc.MakeHolds(slices.Concat(d.holds, rightHolds))
+	d.replaceHolds(rightHolds, leftSpan)
+	d.state.SafePointVersion = max(d.state.SafePointVersion, right.SafePointVersion)
+	d.state.Watermark = max(d.state.Watermark, right.Watermark)
+	d.view.watermark.Store(d.state.Watermark)
+	// One tenant can have keys on both sides of the boundary, and so two fences.
+	boundary := right.Shard.Span().Start
+	var shared []*wire.Fence
+	isShared := func(tenant keyspace.TenantID) bool { return tenant == boundary.Tenant() && len(boundary.UserKey()) > 0 }
+	if fence := d.fences[boundary.Tenant()]; fence != nil && isShared(boundary.Tenant()) {
+		shared = append(shared, fence)
+	}
+	for _, fence := range rightFences {
+		if isShared(keyspace.TenantID(fence.TenantId)) {
+			shared = append(shared, fence)
+		} else {
+			d.putFence(fence)
+		}
+	}
+	// A fence must be above all of its tenant's writes in the shard. An unfenced side took writes up to the stamp.
+	if len(shared) > 0 {
+		fence := &wire.Fence{TenantId: shared[0].TenantId, Timestamp: d.state.Stamp}
+		if len(shared) == 2 {
+			fence.Timestamp, fence.DeletedAt = max(shared[0].Timestamp, shared[1].Timestamp), max(shared[0].DeletedAt, shared[1].DeletedAt)
+			fence.CreatedAt = max(shared[0].CreatedAt, shared[1].CreatedAt)
+		}
+		d.applyFence(fence)
+	}
+	d.purgeTenants(lowerWatermark, previousHolds)
+}

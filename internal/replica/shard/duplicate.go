@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// answerDuplicate returns the response to a write whose request ID already has a result on its key, or nil (T11).
+func (e *evaluator) answerDuplicate(call *Call) (*wire.Response, error) {
+	record, isFound, err := e.findEarlierAttempt(call)
+	// At or below the watermark, the sweep may or may not have removed the record and its version (G5).
+	if err != nil || !isFound || record.Timestamp <= hlc.Timestamp(e.state.Watermark) {
+		return nil, err
+	}
+	if call.Request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
+		return e.repeatBatchResult(call, record)
+	}
+	response := &wire.Response{}
+	switch isRepeat, err := e.hasSameContent(call, record); {
+	case err != nil:
+		return nil, err
+	case !isRepeat:
+		response = wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT,
+			"the idempotency key was already used on this key at timestamp %s, for another operation, value or condition; each write needs its own",
+			record.Timestamp)
+	case record.ConditionFailed:
+		response = wire.Refusef(wire.Code_CODE_CONDITION_FAILED,
+			"the condition failed at timestamp %s, in an earlier attempt of this request", record.Timestamp)
+	}
+	response.Timestamp = uint64(record.Timestamp)
+	return response, nil
+}
+
+// findEarlierAttempt looks for the result of another write with call's key and request ID.
+func (e *evaluator) findEarlierAttempt(call *Call) (mvcc.RetryRecord, bool, error) {
+	request := call.Request
+	// Any other attempt is a retry, and was stamped above FirstAttempt. Without such a retry there is nothing to read.
+	if request.IsFirstAttempt && hlc.Timestamp(request.FirstAttempt) >= e.retryHighWater {
+		return mvcc.RetryRecord{}, false, nil
+	}
+	for write := range e.pending.visitWrites(call.tenant(), request.Key) {
+		if bytes.Equal(write.mutation.RequestId, request.RequestId) {
+			return makeRetryRecord(&write.mutation), true, nil
+		}
+	}
+	return e.host.Reader().FindRequest(call.tenant(), request.Key, keyspace.RequestID(request.RequestId), hlc.Timestamp(request.FirstAttempt))
+}
+
+func makeRetryRecord(mutation *wire.Mutation) mvcc.RetryRecord {
+	return mvcc.RetryRecord{
+		Timestamp:       hlc.Timestamp(mutation.Timestamp),
+		ConditionFailed: mutation.Kind == wire.MutationKind_MUTATION_KIND_REJECTED,
+		ContentHash:     mutation.ContentHash,
+	}
+}
+
+// hasSameContent reports whether the result in record, which is above the watermark, is true of call.
+// After a failure that needs the same write. After a success it needs the same operation and value, and a condition that held.
+func (e *evaluator) hasSameContent(call *Call, record mvcc.RetryRecord) (bool, error) {
+	request := call.Request
+	if record.ConditionFailed {
+		return record.ContentHash == 0 || record.ContentHash == hashContent(request), nil
+	}
+	if hasHeld, err := e.hasConditionHeld(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp, record.Timestamp); !hasHeld {
+		return false, err
+	}
+	version, isPut, err := e.findVersion(call.tenant(), request.Key, record.Timestamp)
+	if request.Operation == wire.Operation_OPERATION_DELETE {
+		return !isPut, err
+	}
+	return isPut && bytes.Equal(version.Value, request.Value), err
+}
+
+// hasConditionHeld evaluates a condition as a write at writtenAt did. writtenAt is above the watermark, so the state before it is readable.
+func (e *evaluator) hasConditionHeld(tenant keyspace.TenantID, key []byte, condition wire.Condition, expected uint64, writtenAt hlc.Timestamp) (bool, error) {
+	if condition == wire.Condition_CONDITION_NONE {
+		return true, nil
+	}
+	version, err := e.findVersionAt(tenant, key, writtenAt-1)
+	return err == nil && evaluateCondition(condition, expected, version) == nil, err
+}
+
+// hashContent returns a nonzero hash of a write's operation, condition and value. It is stored, so it must not change.
+func hashContent(request *wire.Request) uint64 {
+	fields := binary.BigEndian.AppendUint64([]byte{byte(request.Operation), byte(request.Condition)}, request.ExpectedTimestamp)
+	return max(xxhash.Sum64(binary.BigEndian.AppendUint64(fields, xxhash.Sum64(request.Value))), 1)
+}

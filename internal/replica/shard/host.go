@@ -1,0 +1,103 @@
+// Package shard is one replica of one shard: it stamps writes, admits reads and
+// applies committed commands. Package consensus decides who leads.
+//
+// A Replica is a state machine for one task at a time. It starts no goroutine
+// and takes time, randomness, storage and messaging from its Host. The host runs
+// it in cycles: any number of Submit, Member.Step and Tick calls; Advance; a commit of
+// the engine batch that Advance filled; then Finish.
+//
+// # Why timestamps never go backwards
+//
+// A leader keeps HighWater, the highest timestamp that it has issued or read
+// at. A write is stamped above it in the same step that appends it (T1), so log
+// order is timestamp order. That alone would let a new leader write below a
+// read that its predecessor answered, because reads leave no trace in the log.
+// So a leader uses no timestamp above the ceiling that a majority has durably
+// granted (T2), and its successor starts above that ceiling (T4). consensus.Promise
+// describes how the ceiling reaches the successor without a log entry.
+package shard
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/clusterversion"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Host is the node as one replica sees it.
+type Host interface {
+	consensus.Host
+	// SendSnapshot starts a transfer after this cycle's commit, and later calls ReportSnapshot.
+	SendSnapshot(from *Replica, to *wire.Replica)
+	// Batch returns the engine batch of this cycle.
+	Batch() *mvcc.Batch
+	// Reader returns a view that holds every batch of earlier cycles.
+	Reader() *mvcc.Reader
+	// Cache returns the cache that the replica shares with the others of its cycle.
+	Cache() *Cache
+	// StartRead executes read on another task.
+	StartRead(read Read)
+	// DemandCeiling reports a timestamp that a leader has used or, if isBlocked, waits for.
+	DemandCeiling(timestamp hlc.Timestamp, isBlocked bool)
+	// GetWatermarkLimit returns the highest watermark that the catalog permits for span.
+	GetWatermarkLimit(span keyspace.Span) hlc.Timestamp
+	// GetWatermarkBound returns a timestamp that no replica's watermark for span is above. It may be hlc.Max.
+	// No replica has released one of the returned holds.
+	GetWatermarkBound(span keyspace.Span) (hlc.Timestamp, mvcc.Holds)
+	// ListHolds returns span's holds and their safe point's version, which is not older than that of an earlier GetWatermarkLimit.
+	ListHolds(span keyspace.Span) (holds mvcc.Holds, safePointVersion uint64)
+	// GetSafePointVersion returns the version that ListHolds would.
+	GetSafePointVersion() uint64
+	// Redirect answers a call whose key is not in the replica's span.
+	Redirect(call *Call)
+	// FindDescriptor returns the descriptor of this node's replica of a shard, or nil.
+	FindDescriptor(shard keyspace.ShardID) *wire.Descriptor
+	// GetEstablishment returns what this node knows about a shard that a split created.
+	GetEstablishment(shard keyspace.ShardID) Establishment
+	// CreateReplica opens the right half of a split after this cycle's commit.
+	CreateReplica(stored mvcc.StoredShard)
+	// AbsorbReplica drops the right shard of a merge, but not its data, after this cycle's commit.
+	AbsorbReplica(right *wire.Descriptor)
+	// QueryMergeOutcome calls ObserveLock on this node's replica of right, and then ObserveMergeOutcome on left.
+	QueryMergeOutcome(left *Status, right *wire.Descriptor)
+	// FlushEngine makes all earlier cycles durable, and later calls ReportFlush.
+	FlushEngine(replica *Replica)
+}
+
+// Config is shared by all replicas of a node.
+type Config struct {
+	consensus.Config
+	MaxClockSkew time.Duration
+	GCInterval   time.Duration
+	VersionGate  clusterversion.Gate
+}
+
+// Call is one request on its way through a replica.
+type Call struct {
+	Request *wire.Request
+	// Deadline is on the monotonic clock.
+	Deadline time.Duration
+	// Respond is called exactly once, on any task.
+	Respond func(*Call, *wire.Response)
+
+	// firstClock is the clock when the call was first stamped, or 0.
+	firstClock hlc.Timestamp
+	// parkedUntil limits the wait for an election; it is 0 before the first wait.
+	parkedUntil time.Duration
+	isFinished  bool
+}
+
+// Finish answers the call, unless it has been answered already.
+func (c *Call) Finish(response *wire.Response) {
+	if !c.isFinished {
+		c.isFinished = true
+		response.Id = c.Request.Id
+		c.Respond(c, response)
+	}
+}
+
+func (c *Call) tenant() keyspace.TenantID { return keyspace.TenantID(c.Request.TenantId) }

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Every replica checks a command again before it applies it, and stops the node rather than store a wrong result.
+
+func hasUnknownFields(message proto.Message) bool {
+	return len(message.ProtoReflect().GetUnknown()) > 0
+}
+
+// checkCommand checks all of command but its mutations against state, which precedes it.
+func checkCommand(command *wire.Command, isConfChange bool, state *wire.ShardState) error {
+	next, generation := command.NewDescriptor, state.Shard.Generation
+	if command.Reshape != nil {
+		next = command.Reshape.Shard
+	}
+	switch stamp := max(state.Stamp, command.Stamp); {
+	case (command.Fence != nil && hasUnknownFields(command.Fence)) || (next != nil && (hasUnknownFields(command.Reshape) || hasUnknownFields(next))):
+		return errors.New("the command's fence, reshape or descriptor has a field that this build does not know")
+	case hasUnknownFields(command):
+		return errors.New("the command has a field that this build does not know")
+	case isConfChange != (command.NewDescriptor != nil):
+		return errors.New("the entry's type and its command disagree on whether the members change")
+	case command.Watermark > stamp || command.Fence.GetTimestamp() > stamp:
+		return fmt.Errorf("watermark %d or fence timestamp %d is above the stamp %d (G2, N2)", command.Watermark, command.Fence.GetTimestamp(), stamp)
+	case state.Merge.IsFrozen() && (len(command.Mutations) > 0 || command.Fence != nil):
+		return errors.New("the command writes to a frozen shard (S2)")
+	case next == nil || command.Generation != generation:
+	case next.ShardId != state.Shard.ShardId || next.Generation < generation:
+		return fmt.Errorf("the command replaces generation %d by generation %d of shard %d", generation, next.Generation, next.ShardId)
+	case state.Merge.GetPhase() == wire.MergePhase_MERGE_PHASE_SEALED:
+		return errors.New("the command changes a sealed shard (S2)")
+	case command.Reshape.GetCreated() != nil:
+		return command.Reshape.Created.Span().Start.CheckBoundary()
+	}
+	return nil
+}
+
+// checkMutation requires that the state includes the earlier mutations of the command.
+func (d *shardData) checkMutation(mutation *wire.Mutation, ceiling uint64) error {
+	tenant, stamp := keyspace.TenantID(mutation.TenantId), d.state.Stamp
+	switch isOrdered := mutation.Timestamp > stamp || (mutation.ContinuesTransaction && mutation.Timestamp == stamp); {
+	case mutation.Kind < wire.MutationKind_MUTATION_KIND_PUT || mutation.Kind > wire.MutationKind_MUTATION_KIND_BATCH_RESULT || hasUnknownFields(mutation):
+		return fmt.Errorf("a mutation of kind %d has a kind or a field that this build does not know", mutation.Kind)
+	case !isOrdered || mutation.Timestamp > ceiling:
+		return fmt.Errorf("timestamp %d is not above the applied stamp %d and at most the ceiling %d", mutation.Timestamp, stamp, ceiling)
+	case !d.view.Span.Contains(tenant, mutation.Key):
+		return fmt.Errorf("the write at timestamp %d is outside the shard's span (S1)", mutation.Timestamp)
+	case d.fences[tenant] != nil:
+		return fmt.Errorf("the write at timestamp %d follows the fence of tenant %d (N2)", mutation.Timestamp, tenant)
+	}
+	return nil
+}

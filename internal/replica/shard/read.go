@@ -1,0 +1,225 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// maxPendingRounds bounds the quorum round trips in flight. Reads that arrive meanwhile share the next one.
+const maxPendingRounds = 2
+
+// maxReadRewind is how far below the clock a current read may move to avoid waiting for a write.
+const maxReadRewind = 100 * time.Millisecond
+
+// readRound confirms leadership for the current reads that arrived before it started (T8).
+type readRound struct {
+	id    uint64
+	calls []*Call
+	// commitIndex is 0 until a majority has answered.
+	commitIndex uint64
+}
+
+// readQueue holds reads that have no timestamp yet.
+type readQueue struct {
+	unconfirmed []*Call
+	rounds      []*readRound
+	lastRoundID uint64
+	// admissible holds reads that arrived under a lease, or whose round is complete and applied.
+	admissible []*Call
+}
+
+func isRead(operation wire.Operation) bool {
+	switch operation {
+	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_HISTORY,
+		wire.Operation_OPERATION_READ_TIMESTAMP:
+		return true
+	default:
+		return false
+	}
+}
+
+func (q *readQueue) needsRound() bool {
+	return len(q.unconfirmed) > 0 && len(q.rounds) < maxPendingRounds
+}
+
+func (l *leadership) startReadRound() {
+	if !l.needsRound() {
+		return
+	}
+	l.lastRoundID++
+	l.rounds = append(l.rounds, &readRound{id: l.lastRoundID, calls: l.unconfirmed})
+	l.unconfirmed = nil
+	l.RequestReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.Term), l.lastRoundID))
+}
+
+func (l *leadership) confirmReads(states []raft.ReadState) {
+	for _, state := range states {
+		term, id := binary.BigEndian.Uint64(state.RequestCtx), binary.BigEndian.Uint64(state.RequestCtx[8:])
+		for _, round := range l.rounds {
+			if term == l.Term && round.id == id {
+				round.commitIndex = state.Index
+			}
+		}
+	}
+}
+
+// admitReads runs only while the engine holds everything that state describes.
+func (r *Replica) admitReads() {
+	l := r.leader
+	if !l.isServing() || !r.host.Conditions().IsClockHealthy() || r.isPaused() {
+		return
+	}
+	for len(l.rounds) > 0 && l.rounds[0].commitIndex != 0 && l.rounds[0].commitIndex <= r.state.AppliedIndex {
+		l.admissible = append(l.admissible, l.rounds[0].calls...)
+		l.rounds = slices.Delete(l.rounds, 0, 1)
+	}
+	for _, call := range l.admissible {
+		r.admitRead(call)
+	}
+	l.admissible = slices.Delete(l.admissible, 0, len(l.admissible))
+}
+
+// admitRead fixes the read's timestamp, so that no later write lands at or below it, and waits for earlier ones (T3).
+func (r *Replica) admitRead(call *Call) {
+	l, request := r.leader, call.Request
+	if !r.holdsKey(call) {
+		r.host.Redirect(call)
+		return
+	}
+	given, timestamp := hlc.Timestamp(request.At), hlc.Timestamp(request.At)
+	if request.At == 0 {
+		given = hlc.Timestamp(request.After)
+		timestamp = max(l.stamper.readClockFor(call), l.HighWater, given+1)
+	}
+	if !l.stamper.acquire(call, given, timestamp) {
+		return
+	}
+	read := r.newRead(call, timestamp)
+	if awaited := r.findAwaitedProposal(&read); awaited != nil {
+		awaited.reads = append(awaited.reads, read)
+	} else {
+		r.startRead(read)
+	}
+}
+
+// newRead fixes the view with the timestamp, so a reshape that follows invalidates the read.
+func (d *shardData) newRead(call *Call, timestamp hlc.Timestamp) Read {
+	return Read{Call: call, Timestamp: timestamp, view: d.view}
+}
+
+// findAwaitedProposal returns the newest proposal that could change read's
+// result, or nil. It may lower a current read's timestamp to avoid the wait.
+func (r *Replica) findAwaitedProposal(read *Read) *proposal {
+	l, request := r.leader, read.Call.Request
+	if len(l.proposals) == 0 || read.Timestamp <= hlc.Timestamp(r.state.Stamp) {
+		return nil
+	}
+	switch request.Operation {
+	case wire.Operation_OPERATION_READ_TIMESTAMP:
+		return nil
+	case wire.Operation_OPERATION_SCAN:
+		return l.proposals[len(l.proposals)-1]
+	}
+	awaited := l.findPendingFence(read.Call.tenant())
+	for write := range l.visitWrites(read.Call.tenant(), request.Key) {
+		switch written := hlc.Timestamp(write.mutation.Timestamp); {
+		case written > read.Timestamp:
+		case request.At == 0 && written-1 > hlc.Timestamp(request.After) && l.HasAppliedCommitIndex() &&
+			written >= r.readClock().Add(-maxReadRewind):
+			// The write was not committed when the read began, so the read may precede it.
+			read.Timestamp = written - 1
+		case awaited != nil && awaited.command.Sequence > write.proposal.command.Sequence:
+			return awaited
+		default:
+			return write.proposal
+		}
+	}
+	return awaited
+}
+
+func isReplicaRead(request *wire.Request) bool {
+	return request.Operation == wire.Operation_OPERATION_CHECKSUM || (request.AllowFollower && request.At != 0 && isRead(request.Operation))
+}
+
+// submitReplicaRead serves a read that any replica can answer once it has applied a stamp at or above it (T10).
+func (r *Replica) submitReplicaRead(call *Call) {
+	read := r.newRead(call, hlc.Timestamp(call.Request.At))
+	isChecksum := call.Request.Operation == wire.Operation_OPERATION_CHECKSUM
+	// Only a leader with a lease knows the shard's watermark; others need a bound on it, above or below.
+	// A checksum is about this replica alone.
+	knowsWatermark := isChecksum || read.isRefused() || r.isPermittedEverywhere(read) || (r.leader.isServing() && r.leader.HasLease())
+	if call.Request.Operation == wire.Operation_OPERATION_HISTORY && !read.isRefused() {
+		// A history also depends on the watermark's value.
+		if r.leader == nil {
+			read.watermarkBound, _ = r.host.GetWatermarkBound(keyspace.TenantSpan(call.tenant()))
+		} else {
+			knowsWatermark = r.leader.isServing() && r.leader.HasLease()
+		}
+	}
+	switch at := call.Request.At; {
+	case at <= r.state.Stamp && !r.view.IsFrozen && knowsWatermark:
+		r.startRead(read)
+	case r.leader != nil:
+		r.leader.writes = append(r.leader.writes, call)
+	case !isChecksum:
+		r.redirect(call)
+	case r.now() < call.Deadline:
+		r.parked = append(r.parked, call)
+	default:
+		call.Finish(wire.Refusef(wire.Code_CODE_UNAVAILABLE,
+			"the replica of shard %d on node %d has applied timestamp %d, which is below %d", r.state.Shard.ShardId, r.config.Node, r.state.Stamp, at))
+	}
+}
+
+// startRead hands a read whose timestamp is final to the host.
+func (r *Replica) startRead(read Read) {
+	call := read.Call
+	fence := r.fences[call.tenant()]
+	r.cleanup.isWatched = r.cleanup.isWatched || call.Request.At != 0 || call.Request.Operation != wire.Operation_OPERATION_GET
+	switch operation := call.Request.Operation; {
+	case read.view != r.view:
+		r.host.Redirect(call)
+	case operation == wire.Operation_OPERATION_READ_TIMESTAMP:
+		call.Finish(&wire.Response{Timestamp: uint64(read.Timestamp), Watermark: r.state.Watermark, Route: r.makeRoute()})
+	// The fence precedes the watermark, which does not apply to a successor of the same name (N3).
+	case fence != nil && fence.Timestamp <= uint64(read.Timestamp) && !call.Request.Resolved && operation != wire.Operation_OPERATION_CHECKSUM:
+		call.Finish(describeFence(fence))
+	case fence != nil && hasEmptyLifetime(fence) && operation != wire.Operation_OPERATION_CHECKSUM:
+		call.Finish(describeFence(fence))
+	case read.isRefused():
+		call.Finish(read.describeWatermark(read.view.watermark.Load(), read.view.getHolds()))
+	case r.leader != nil && r.cleanup.precedesDueWatermark(read):
+		r.cleanup.isAwaited = !r.leader.hasPendingWatermark()
+		r.leader.stamper.blocked = append(r.leader.stamper.blocked, blockedCall{call: call, awaitsWatermark: true})
+	case operation == wire.Operation_OPERATION_CHECKSUM:
+		read.route, read.fences = r.makeRoute(), r.listFences(read.view.Span)
+		r.host.StartRead(read)
+	case operation == wire.Operation_OPERATION_GET && r.leader.isServing():
+		r.startCachedGet(read)
+	default:
+		if operation == wire.Operation_OPERATION_SCAN && (call.Request.At == 0 || call.Request.Reverse) {
+			read.route = r.makeRoute() // Shows whether this shard alone made the timestamp fresh (T9), and holds the end of the scan.
+		}
+		r.host.StartRead(read)
+	}
+}
+
+func (r *Replica) startCachedGet(read Read) {
+	cache, owner, tenant, key := r.host.Cache(), r.leader.evaluator.cacheOwner, read.Call.tenant(), read.Call.Request.Key
+	if version, isCached := cache.get(owner, tenant, key, read.Timestamp); isCached {
+		read.Call.Finish(read.describeVersion(version))
+		return
+	}
+	// Only a read at or above the applied stamp is sure to see the newest version.
+	if read.Timestamp >= hlc.Timestamp(r.state.Stamp) {
+		read.cache, read.reservation = cache, cache.reserve(owner, hashKey(tenant, key), tenant, key)
+	}
+	r.host.StartRead(read)
+}

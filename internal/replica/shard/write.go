@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// proposeWrites evaluates queued writes against the engine and the pending
+// proposals (T12), and appends them as one entry. Followers apply it without reading.
+func (r *Replica) proposeWrites() {
+	l := r.leader
+	for len(l.writes) > 0 && l.hasCapacity() && !r.isPaused() {
+		l.promoteLightTenants()
+		p := &proposal{}
+		isDiskFull := r.isAnyDiskFull()
+		count := 0
+		for _, call := range l.writes {
+			if p.byteCount >= maxProposalBytes || count >= maxProposalWrites || p.command.Fence != nil || p.changesDescriptor() {
+				break
+			}
+			count++
+			if err := r.evaluate(call, p, isDiskFull); err != nil {
+				call.Finish(wire.ErrorResponse(err))
+				r.host.Fail(err)
+			}
+		}
+		l.writes = slices.Delete(l.writes, 0, count)
+		if len(p.results) > 0 || len(p.reads) > 0 {
+			p.command.Ceiling = uint64(r.leader.GetCeiling())
+			l.propose(p)
+		}
+	}
+}
+
+// promoteLightTenants keeps one tenant's backlog from delaying the others in the shard. Each tenant's writes stay in order.
+func (l *leadership) promoteLightTenants() {
+	if len(l.writes) <= 2*fairShareWrites {
+		return
+	}
+	counts := map[keyspace.TenantID]int{}
+	var deferred []*Call
+	l.writes = slices.DeleteFunc(l.writes, func(call *Call) bool {
+		counts[call.tenant()]++
+		if counts[call.tenant()] > fairShareWrites {
+			deferred = append(deferred, call)
+			return true
+		}
+		return false
+	})
+	l.writes = append(l.writes, deferred...)
+}
+
+// evaluate adds call's effect and result to p, or blocks or refuses it. An error is the engine's.
+func (r *Replica) evaluate(call *Call, p *proposal, isDiskFull bool) error {
+	l, request := r.leader, call.Request
+	switch {
+	case !r.holdsKey(call):
+		r.host.Redirect(call)
+		return nil
+	case dependsOnSplitOffShard(call) && r.awaitsSplitOffShard():
+		l.stamper.blocked = append(l.stamper.blocked, blockedCall{call: call, awaitsSplitOffShard: true})
+		return nil
+	case isDescriptorChange(request.Operation):
+		r.evaluateDescriptorChange(call, p)
+		return nil
+	case isReplicaRead(request):
+		// The entry's stamp lets followers answer the next read at this timestamp.
+		if at := hlc.Timestamp(request.At); l.stamper.acquire(call, at, at) {
+			p.reads = append(p.reads, r.newRead(call, at))
+		}
+		return nil
+	}
+	timestamp, ok := l.stamper.issueTimestamp(call)
+	if !ok {
+		return nil
+	}
+	switch request.Operation {
+	case wire.Operation_OPERATION_TRANSACTION:
+		return l.evaluator.evaluateTransaction(call, p, timestamp)
+	case wire.Operation_OPERATION_FENCE:
+		r.evaluateFence(call, p, timestamp)
+	default:
+		return r.evaluateWrite(call, p, timestamp, isDiskFull)
+	}
+	return nil
+}
+
+func isDescriptorChange(operation wire.Operation) bool {
+	return operation == wire.Operation_OPERATION_CHANGE_REPLICAS || operation == wire.Operation_OPERATION_SPLIT || operation == wire.Operation_OPERATION_MERGE
+}
+
+func (r *Replica) evaluateDescriptorChange(call *Call, p *proposal) {
+	err := keyspace.MakeKey(call.tenant(), call.Request.Key).CheckBoundary()
+	if err != nil && call.Request.Operation == wire.Operation_OPERATION_SPLIT {
+		call.Finish(wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
+	} else if problem := r.leader.reshaper.evaluateChange(call, p); problem != "" {
+		response := wire.Refusef(wire.Code_CODE_CONDITION_FAILED, "cannot change shard %d: %s", r.state.Shard.ShardId, problem)
+		response.Route = r.makeRoute()
+		call.Finish(response)
+	}
+}
+
+// evaluateWrite checks duplicates, then fences, then the condition (T12).
+func (r *Replica) evaluateWrite(call *Call, p *proposal, timestamp hlc.Timestamp, isDiskFull bool) error {
+	l, request := r.leader, call.Request
+	duplicate, err := l.evaluator.answerDuplicate(call)
+	fence := l.evaluator.findFence(call.tenant())
+	switch {
+	case err != nil:
+		return err
+	case fence != nil && request.ChecksFenceFirst:
+		p.addResult(call, describeFence(fence))
+		return nil
+	case duplicate != nil:
+		p.addResult(call, duplicate)
+		return nil
+	case request.FirstAttempt < r.state.Watermark:
+		call.Finish(&wire.Response{Code: wire.Code_CODE_STALE_ATTEMPT, Timestamp: uint64(timestamp)})
+		return nil
+	case fence != nil:
+		p.addResult(call, describeFence(fence))
+		return nil
+	case isDiskFull && measurePuts(request) > 0 && call.tenant() != keyspace.CatalogTenant:
+		call.Finish(wire.Refusef(wire.Code_CODE_DISK_FULL,
+			"the disk of a replica of shard %d is nearly full; reads and deletes still work", r.state.Shard.ShardId))
+		return nil
+	case call.tenant().HasGroups() && !l.admitToGroup(call, timestamp):
+		return nil
+	case request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH:
+		return l.evaluator.evaluateAtomicBatch(call, p, timestamp)
+	}
+	refusal, err := l.evaluator.checkCondition(call.tenant(), request.Key, request.Condition, request.ExpectedTimestamp)
+	if err != nil {
+		return err
+	}
+	write := newPendingWrite(request.Operation, call.tenant(), request.Key, request.Value, timestamp)
+	write.mutation.RequestId, write.mutation.RecordRetry = request.RequestId, !request.IsFirstAttempt
+	response := refusal
+	if refusal == nil {
+		response = &wire.Response{}
+	} else {
+		// Recording a retry's refusal keeps a delayed earlier attempt from succeeding afterwards.
+		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_REJECTED, nil
+		write.mutation.ContentHash = hashContent(request)
+	}
+	if !request.IsFirstAttempt {
+		l.evaluator.retryHighWater = timestamp
+	}
+	if refusal == nil || !request.IsFirstAttempt {
+		l.addWrite(p, write)
+	}
+	response.Timestamp = uint64(timestamp)
+	p.addResult(call, response)
+	return nil
+}
+
+func newPendingWrite(operation wire.Operation, tenant keyspace.TenantID, key, value []byte, timestamp hlc.Timestamp) *pendingWrite {
+	write := &pendingWrite{mutation: wire.Mutation{TenantId: uint64(tenant), Key: key, Value: value, Timestamp: uint64(timestamp)}}
+	if operation == wire.Operation_OPERATION_DELETE {
+		write.mutation.Kind, write.mutation.Value = wire.MutationKind_MUTATION_KIND_DELETE, nil
+	}
+	return write
+}
+
+// evaluateFence keeps the timestamp of an existing fence, so repeating the request changes nothing (N2).
+func (r *Replica) evaluateFence(call *Call, p *proposal, timestamp hlc.Timestamp) {
+	fence := &wire.Fence{TenantId: call.Request.TenantId, Timestamp: uint64(timestamp), DeletedAt: call.Request.DeletedAt, CreatedAt: call.Request.Since}
+	if existing := r.leader.evaluator.findFence(call.tenant()); existing != nil {
+		fence.Timestamp, fence.DeletedAt = existing.Timestamp, max(existing.DeletedAt, fence.DeletedAt)
+		fence.CreatedAt = max(existing.CreatedAt, fence.CreatedAt)
+	}
+	p.command.Fence = fence
+	p.addResult(call, &wire.Response{Timestamp: fence.Timestamp, Route: r.makeRoute()})
+}
+
+func describeFence(fence *wire.Fence) *wire.Response {
+	response := wire.Refusef(wire.Code_CODE_TENANT_NOT_FOUND, "the tenant with ID %d has been deleted", fence.TenantId)
+	response.Timestamp = fence.Timestamp
+	return response
+}
+
+// isAnyDiskFull includes live followers, which would otherwise be filled until they stop.
+func (r *Replica) isAnyDiskFull() bool {
+	conditions := r.host.Conditions()
+	return conditions.IsDiskFull || slices.ContainsFunc(r.state.Shard.Replicas, func(member *wire.Replica) bool {
+		if member.ID() == r.Member.ID() || !member.IsVoter() {
+			return false
+		}
+		peer := conditions.Peers.GetPeer(member.Node())
+		return peer.DiskFull && peer.IsAlive()
+	})
+}

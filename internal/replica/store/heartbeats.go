@@ -1,0 +1,119 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+type heartbeatKind int
+
+const (
+	heartbeatPeriodic heartbeatKind = iota
+	// heartbeatRequest sets wire.Heartbeat.WantsReply.
+	heartbeatRequest
+	// heartbeatReply sets wire.Heartbeat.IsReply.
+	heartbeatReply
+)
+
+// heartbeats exchanges the node's heartbeats, which renew ceilings and leases and carry its state.
+type heartbeats struct {
+	store *Store
+	// renewal asks the peers for a higher ceiling ahead of the timer.
+	renewal *task.Trigger
+	// awaitsCeiling is set while a request is blocked on the ceiling.
+	awaitsCeiling atomic.Bool
+}
+
+func newHeartbeats(store *Store) *heartbeats {
+	h := &heartbeats{store: store}
+	h.renewal = task.NewTrigger(store.tasks, func() { h.sendHeartbeats(heartbeatRequest) })
+	return h
+}
+
+func (h *heartbeats) receiveHeartbeat(from keyspace.NodeID, origin lease.Origin, body []byte, now hlc.Reading) error {
+	s := h.store
+	var heartbeat wire.Heartbeat
+	if err := heartbeat.UnmarshalVT(body); err != nil {
+		return err
+	}
+	origin.Runs = heartbeat.Runs
+	if !s.admitFrame(from, origin, now) {
+		return nil
+	}
+	reaction := s.peers.ReceiveHeartbeat(from, origin.Boot, &heartbeat, now)
+	s.ticker.recordHeartbeat(heartbeat.IsBusy, now.Monotonic)
+	if reaction.NeedsSync {
+		s.syncer.requestRecord()
+	}
+	// A node that shares no shard with the sender, as far as it knows, sends it no heartbeats of its own.
+	if _, isPeer := slices.BinarySearch(s.registry.getPeerNodes(), from); reaction.IsFirst || (!isPeer && !heartbeat.IsReply) {
+		h.sendHeartbeat(from, heartbeatReply)
+	}
+	h.retryBlockedCalls()
+	return nil
+}
+
+func (h *heartbeats) retryBlockedCalls() {
+	if h.awaitsCeiling.Swap(false) {
+		h.store.tickWorkers()
+	}
+}
+
+// sendHeartbeats also syncs the log, which persists the peer record and probes the disk.
+func (h *heartbeats) sendHeartbeats(kind heartbeatKind) {
+	s := h.store
+	nodes, hasSoleVoter := s.registry.updatePeerNodes(s.config.Node)
+	for _, node := range nodes {
+		h.sendHeartbeat(node, kind)
+	}
+	s.config.Clock.SetSoleVoter(hasSoleVoter)
+	if hasSoleVoter {
+		s.peers.GrantToSelf(s.config.Clock.Read())
+	}
+	s.syncer.requestRecord()
+}
+
+func (h *heartbeats) sendHeartbeat(to keyspace.NodeID, kind heartbeatKind) {
+	if heartbeat := h.makeHeartbeat(to, kind); heartbeat != nil {
+		h.store.counters.heartbeats.Add(1)
+		h.store.sendUrgent(to, frameHeartbeat, heartbeat)
+	}
+}
+
+// newMessagesFrame returns a frame with room for bodyBytes, and with a heartbeat if one is due.
+func (h *heartbeats) newMessagesFrame(to keyspace.NodeID, bodyBytes int) []byte {
+	s := h.store
+	var heartbeat []byte
+	if s.peers.RecordMessages(to, s.config.Clock.Read()) {
+		heartbeat = wire.Marshal(h.makeHeartbeat(to, heartbeatReply))
+	}
+	return appendBytes(s.newFrame(frameMessages, len(heartbeat)+bodyBytes), heartbeat)
+}
+
+// makeHeartbeat returns nil while the node must stay silent.
+func (h *heartbeats) makeHeartbeat(to keyspace.NodeID, kind heartbeatKind) *wire.Heartbeat {
+	s := h.store
+	now := s.config.Clock.Read()
+	// A stalled worker can neither serve nor release its shards. Silence lets the peers elect other leaders.
+	if s.ctx.Err() != nil || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isStalled(now) }) {
+		return nil
+	}
+	heartbeat := s.peers.MakeHeartbeat(to, now)
+	s.ticker.recordHeartbeat(heartbeat.IsBusy, now.Monotonic)
+	heartbeat.IsReply, heartbeat.WantsReply = kind == heartbeatReply, kind == heartbeatRequest
+	heartbeat.IsDraining = s.isDraining.Load()
+	heartbeat.IsCatchingUp, heartbeat.IsOverloaded = !s.hasCaughtUp.Load(), s.admission.wasOverloaded(now.Monotonic)
+	heartbeat.DiskSlow, heartbeat.DiskFull = s.syncer.isDiskSlow(now), s.config.IsDiskFull()
+	status := s.health.getStatus()
+	heartbeat.Delay, heartbeat.IsDegraded = int64(status.Delay), status.IsDegraded()
+	if len(heartbeat.Runs) > 0 && s.config.ExitToken != nil {
+		heartbeat.ExitTokenHash = lease.HashExitToken(s.config.ExitToken)
+	}
+	return heartbeat
+}

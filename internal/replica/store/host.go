@@ -1,0 +1,118 @@
+package store
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/replica/lease"
+	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file implements shard.Host on worker.
+
+// diskStallTimeout is how long one sync may take before leaders hand over.
+const diskStallTimeout = time.Second
+
+func (s *Store) readConditions() consensus.Conditions {
+	now := s.config.Clock.Read()
+	return consensus.Conditions{
+		Peers:          s.peers.Snapshot(),
+		WaitsForLeases: now.Monotonic-s.startedAt < lease.Period,
+		Now:            now,
+		SyncedSequence: s.syncer.getAcknowledgedSequence(),
+		SyncLatency:    time.Duration(s.syncer.lastLatency.Load()),
+		IsDiskStalled:  s.syncer.getSyncAge(now) > diskStallTimeout,
+		IsDegraded:     s.health.getStatus().IsDegraded(),
+		IsDraining:     s.isDraining.Load(),
+		IsDiskFull:     s.config.IsDiskFull(),
+		Checkpoint:     s.checkpointer.inherited.Load(),
+	}
+}
+
+func (w *worker) Conditions() *consensus.Conditions { return &w.conditions }
+
+func (w *worker) RandomDuration(limit time.Duration) time.Duration {
+	return task.RandomDuration(w.store.config.Runtime, limit)
+}
+
+func (w *worker) SendMessage(to keyspace.NodeID, id keyspace.ShardID, message consensus.Message) {
+	w.markBlockingBacklog(to, id, message.Raft)
+	w.outbox.add(envelope{node: to, shard: id, message: message})
+}
+
+func (w *worker) SendSnapshot(from *shard.Replica, to *wire.Replica) {
+	w.afterCommit = append(w.afterCommit, func() { w.store.startSnapshot(from, to) })
+}
+
+func (w *worker) Batch() *mvcc.Batch {
+	if w.batch == nil {
+		w.batch = w.store.config.Engine.NewBatch()
+	}
+	return w.batch
+}
+
+func (w *worker) Reader() *mvcc.Reader {
+	if w.reader == nil {
+		w.reader = w.store.config.Engine.NewReader()
+	}
+	return w.reader
+}
+
+func (w *worker) Cache() *shard.Cache { return w.cache }
+
+func (w *worker) GetWatermarkLimit(span keyspace.Span) hlc.Timestamp {
+	return w.store.safePoints.effective.Load().getLimit(span)
+}
+
+func (w *worker) ListHolds(span keyspace.Span) (holds mvcc.Holds, safePointVersion uint64) {
+	effective := w.store.safePoints.effective.Load()
+	return effective.getExactHolds(span).SelectSpan(span), effective.getVersion()
+}
+
+func (w *worker) GetSafePointVersion() uint64 {
+	return w.store.safePoints.effective.Load().getVersion()
+}
+
+func (w *worker) GetWatermarkBound(span keyspace.Span) (hlc.Timestamp, mvcc.Holds) {
+	return w.store.safePoints.getWatermarkBound(span, w.conditions.Now.Monotonic)
+}
+
+func (w *worker) DemandCeiling(timestamp hlc.Timestamp, isBlocked bool) {
+	w.demand, w.isBlocked = max(w.demand, timestamp), w.isBlocked || isBlocked
+}
+
+// publishDemand asks for a renewal at once if the regular heartbeats would not unblock this cycle's requests.
+func (w *worker) publishDemand() {
+	if w.isBlocked {
+		w.store.heartbeats.awaitsCeiling.Store(true)
+	}
+	if w.store.peers.Demand(w.demand, w.conditions.Now) && w.isBlocked {
+		w.store.heartbeats.renewal.Fire()
+	}
+	w.demand, w.isBlocked = 0, false
+}
+
+func (w *worker) Fail(err error) { w.store.fail(err) }
+
+// StartRead defers a get to the end of the cycle, so that gets share tasks.
+func (w *worker) StartRead(read shard.Read) {
+	if read.Call.Request.Operation == wire.Operation_OPERATION_GET {
+		w.gets = append(w.gets, read)
+	} else {
+		w.store.reads.startScan(read)
+	}
+}
+
+func (w *worker) startGets() {
+	w.store.reads.startGets(w.gets)
+	w.gets = nil
+}
+
+func (w *worker) IsNodeLost(node keyspace.NodeID) bool { return w.store.config.Members.IsLost(node) }
+
+func (w *worker) IsUnreplicated() bool { return w.store.config.Members.IsUnreplicated() }

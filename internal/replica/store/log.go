@@ -1,0 +1,131 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/storage/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// A disk counts as slow from diskSlowTimeout into a sync. That is below diskStallTimeout, so that in a stall of all disks no leader
+// hands over to an equally stalled peer. It stays slow for diskRecoveryTimeout, or the first to recover would get every leadership.
+const diskSlowTimeout, diskRecoveryTimeout = 300 * time.Millisecond, time.Second
+
+// syncer is the only task that writes the log to disk. One pass syncs whatever all workers have appended.
+type syncer struct {
+	trigger *task.Trigger
+	// startedAt is the monotonic time, plus one, at which the pass in progress began; 0 between passes.
+	startedAt atomic.Int64
+	// tickedAt is the monotonic time of the last tick. A longer gap than maxTickGap after it is a pause of the process, and not of the disk.
+	tickedAt atomic.Int64
+	// slowUntil is diskRecoveryTimeout after the end of the last slow pass.
+	slowUntil atomic.Int64
+	// lastLatency is the duration of the last pass that wrote anything, at most diskSlowTimeout.
+	lastLatency atomic.Int64
+	// isRecordDue asks the next pass to persist the peer record.
+	isRecordDue atomic.Bool
+	// recordWaiter, when set, is released by the next pass, which persists the peer record.
+	recordWaiter atomic.Pointer[task.Signal]
+	// acknowledgedSequence <= the log's synced sequence number, and is in the boot record (R1).
+	acknowledgedSequence atomic.Uint64
+}
+
+func (s *syncer) requestRecord() {
+	s.isRecordDue.Store(true)
+	s.trigger.Fire()
+}
+
+func (s *syncer) getAcknowledgedSequence() raftlog.Sequence {
+	return raftlog.Sequence(s.acknowledgedSequence.Load())
+}
+
+func (s *syncer) getSyncAge(now hlc.Reading) time.Duration {
+	if startedAt := s.startedAt.Load(); startedAt != 0 {
+		return max(min(now.Monotonic, time.Duration(s.tickedAt.Load())+maxTickGap)-time.Duration(startedAt), 0)
+	}
+	return 0
+}
+
+// recordTick excludes a pause of the process from the age of the pass in progress.
+func (s *syncer) recordTick(now time.Duration) {
+	if startedAt, pause := s.startedAt.Load(), now-time.Duration(s.tickedAt.Load())-maxTickGap; startedAt != 0 && pause > 0 {
+		s.startedAt.CompareAndSwap(startedAt, min(startedAt+int64(pause), int64(now)+1))
+	}
+	s.tickedAt.Store(int64(now))
+}
+
+func (s *syncer) isDiskSlow(now hlc.Reading) bool {
+	return s.getSyncAge(now) > diskSlowTimeout || now.Monotonic < time.Duration(s.slowUntil.Load())
+}
+
+func (s *syncer) endPass(now hlc.Reading) {
+	if s.getSyncAge(now) > diskSlowTimeout {
+		s.slowUntil.Store(int64(now.Monotonic + diskRecoveryTimeout))
+	}
+	s.startedAt.Store(0)
+}
+
+func (s *Store) syncLog() {
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.syncer.startedAt.Store(int64(s.config.Clock.Read().Monotonic) + 1)
+	defer func() { s.syncer.endPass(s.config.Clock.Read()) }()
+	// The peer record is made last, so that it covers the floors of the boot record's spans, and whatever the waiter awaits.
+	waiter := s.syncer.recordWaiter.Swap(nil)
+	bootRecord := s.confirmations.takeRecord(s.boot)
+	var destroyed []raftlog.GroupID
+	var record *wire.PeerRecord
+	if s.syncer.isRecordDue.Swap(false) || bootRecord != nil || waiter != nil {
+		record = s.peers.MakeRecord()
+		destroyed, record.TombstoneSum = s.tombstones.takeDestroyed()
+	}
+	previous := s.config.Log.SyncedSequence()
+	sequence, err := s.syncWithRecords(record, bootRecord)
+	if !s.check(err) {
+		return
+	}
+	for _, group := range destroyed {
+		s.config.Log.RemoveGroup(group)
+	}
+	if waiter != nil {
+		(*waiter).Set()
+	}
+	if sequence > previous {
+		now := s.config.Clock.Read()
+		s.syncer.lastLatency.Store(int64(min(s.syncer.getSyncAge(now), diskSlowTimeout)))
+		s.health.observeSync(s.syncer.getSyncAge(now), now)
+	}
+	s.counters.logSyncs.Add(uint64(sequence - previous))
+	for _, w := range s.workers {
+		if w.awaitsSync.Swap(false) {
+			w.trigger.Fire()
+		}
+	}
+	if record != nil {
+		for _, node := range s.peers.MarkDurable(record) {
+			s.heartbeats.sendHeartbeat(node, heartbeatReply)
+		}
+		s.heartbeats.retryBlockedCalls()
+	}
+	s.check(s.truncator.truncateIfDue())
+}
+
+// syncWithRecords syncs the log, and then permits acknowledgements of that. A record is nil if it has not changed.
+func (s *Store) syncWithRecords(record *wire.PeerRecord, bootRecord *wire.BootRecord) (raftlog.Sequence, error) {
+	if record != nil {
+		s.config.Log.SetMetadata(wire.Marshal(record))
+	}
+	sequence, err := s.config.Log.Sync()
+	if err != nil || sequence == s.syncer.getAcknowledgedSequence() {
+		return sequence, err
+	}
+	if err := s.saveBootRecord(sequence, bootRecord); err != nil {
+		return 0, err
+	}
+	s.syncer.acknowledgedSequence.Store(uint64(sequence))
+	return sequence, nil
+}

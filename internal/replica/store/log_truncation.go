@@ -1,0 +1,90 @@
+package store
+
+import (
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/storage/raftlog"
+)
+
+const (
+	defaultLogKeepBytes = 16 << 20
+	// logRetainFactor times keepBytes is the log size up to which slow followers block truncation.
+	logRetainFactor = 64
+	// A replica whose entries are gone needs a copy of its shard, so the log that is worth keeping grows with the data.
+	// It is 1/keepDivisor of that, up to half of what slow followers can hold. See journal/fleet-peak.md.
+	keepDivisor = 32
+	// maxBlockedCount truncations in a row that were blocked cause a flush of the engine.
+	maxBlockedCount = int64(10 * time.Second / maintenanceInterval)
+)
+
+// logTruncator removes the log entries that the engine has flushed and that no live follower needs.
+type logTruncator struct {
+	log       *raftlog.Log
+	engine    *mvcc.Engine
+	registry  *registry
+	keepBytes int64
+	// dataBytes is the engine's size at the last call of scheduleTruncation.
+	dataBytes atomic.Int64
+	// dueIndexes holds the flushed index of each shard while a truncation is due, and is otherwise nil.
+	dueIndexes atomic.Pointer[map[keyspace.ShardID]uint64]
+	// blockedCount is the number of consecutive truncations that were blocked.
+	blockedCount atomic.Int64
+	// durableIndexes belongs to scheduleTruncation. Each index <= the one that the engine has flushed.
+	durableIndexes map[keyspace.ShardID]uint64
+}
+
+// scheduleTruncation reads the engine's indexes again only after the previous ones have blocked a truncation.
+func (t *logTruncator) scheduleTruncation() error {
+	if t.blockedCount.Load() > 0 {
+		current, err := t.engine.ReadDurableIndexes()
+		if err != nil {
+			return err
+		}
+		if !maps.Equal(current, t.durableIndexes) {
+			t.durableIndexes = current
+			t.blockedCount.Store(0)
+		}
+	}
+	t.dataBytes.Store(int64(t.engine.Metrics().DiskSpaceUsage()) + t.engine.GetValueFiles().Size())
+	t.dueIndexes.Store(new(t.durableIndexes))
+	return nil
+}
+
+// truncateIfDue runs on the syncer's task. It never passes what the engine has flushed (S5).
+func (t *logTruncator) truncateIfDue() error {
+	durableIndexes := t.dueIndexes.Swap(nil)
+	if durableIndexes == nil {
+		return nil
+	}
+	waitsForFollowers := t.log.Size() < logRetainFactor*t.keepBytes
+	keepBytes := logRetainFactor * t.keepBytes / 2 // The followers that are less far behind can still catch up.
+	if waitsForFollowers {
+		keepBytes = min(max(t.dataBytes.Load()/keepDivisor, t.keepBytes), keepBytes)
+	}
+	isBlocked, err := t.log.Truncate(func(group raftlog.GroupID) uint64 {
+		limit := (*durableIndexes)[group.Shard]
+		if replica := t.registry.get(group.Shard); replica != nil && waitsForFollowers {
+			limit = min(limit, replica.Member.RetainIndex())
+		}
+		return limit
+	}, keepBytes)
+	if err == nil && isBlocked {
+		t.blockedCount.Add(1)
+	} else {
+		t.blockedCount.Store(0)
+	}
+	return err
+}
+
+// flushIfBlocked flushes an idle engine. A busy one flushes often enough by itself.
+func (t *logTruncator) flushIfBlocked() error {
+	if t.blockedCount.Load() < maxBlockedCount {
+		return nil
+	}
+	t.blockedCount.Store(0)
+	return t.engine.Flush()
+}

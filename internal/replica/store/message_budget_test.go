@@ -1,0 +1,29 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+)
+
+func TestMessageBudgetDefersEntriesAndKeepsTheOrderOfEachShard(t *testing.T) {
+	var budget messageBudget
+	large := consensus.Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Data: make([]byte, maxCycleEntryBytes)}}}}
+	empty := consensus.Message{Raft: &raftpb.Message{}}
+	require.True(t, budget.admit(envelope{shard: 2, message: large}))
+	expected := []envelope{{shard: 3, message: large}, {shard: 3, message: empty}}
+	for _, received := range expected {
+		require.False(t, budget.admit(received))
+	}
+	require.True(t, budget.admit(envelope{shard: 4, message: empty}))
+	require.True(t, budget.hasDeferred())
+
+	require.Equal(t, expected, budget.beginCycle())
+	for _, received := range expected {
+		require.True(t, budget.admit(received))
+	}
+	require.False(t, budget.hasDeferred())
+}

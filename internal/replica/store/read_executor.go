@@ -1,0 +1,57 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+)
+
+const (
+	// getsPerTask amortizes an engine iterator, yet lets large batches use several cores.
+	getsPerTask = 64
+	// getTasksPerWorker exceeds 1 because a get may wait for the disk.
+	getTasksPerWorker = 8
+)
+
+// readExecutor reads the engine outside the workers. Each kind of read has its own pool, so none queues behind a longer kind.
+type readExecutor struct {
+	engine                           *mvcc.Engine
+	check                            func(error) bool
+	getPool, shortScanPool, scanPool *task.Pool
+}
+
+func newReadExecutor(s *Store) *readExecutor {
+	return &readExecutor{
+		engine:        s.config.Engine,
+		check:         s.check,
+		getPool:       task.NewPool(s.tasks, getTasksPerWorker*s.config.WorkerCount),
+		shortScanPool: task.NewPool(s.tasks, s.config.WorkerCount),
+		scanPool:      task.NewPool(s.tasks, s.config.WorkerCount),
+	}
+}
+
+// startGets keeps the slice.
+func (e *readExecutor) startGets(gets []shard.Read) {
+	for reads := range slices.Chunk(gets, getsPerTask) {
+		e.getPool.Submit(func() { e.executeReads(reads) })
+	}
+}
+
+// startScan takes any read but a get.
+func (e *readExecutor) startScan(read shard.Read) {
+	pool := e.scanPool
+	if mvcc.IsShortScan(int(read.Call.Request.Limit)) {
+		pool = e.shortScanPool
+	}
+	pool.Submit(func() { e.executeReads([]shard.Read{read}) })
+}
+
+func (e *readExecutor) executeReads(reads []shard.Read) {
+	reader := e.engine.NewReader()
+	for _, read := range reads {
+		e.check(read.Execute(reader))
+	}
+	e.check(reader.Close())
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/consensus"
+	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/storage/mvcc"
+	"github.com/driftproof/driftproof/internal/storage/raftlog"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// This file holds a node's steps in the rebuild of shards that have lost a majority (S8).
+
+// runForReplica runs action on the worker of the replica that has descriptor, and waits for it.
+func (s *Store) runForReplica(descriptor *wire.Descriptor, action func(*worker, *slot) error) error {
+	w := s.findWorker(descriptor.ID())
+	return w.runAction(func() error {
+		if slot := w.slots[descriptor.ID()]; slot != nil && slot.replica != nil && slot.replica.State().Shard.Generation == descriptor.Generation {
+			return action(w, slot)
+		}
+		return wire.Errorf(wire.Code_CODE_UNAVAILABLE, "its replica of shard %d is changing", descriptor.ShardId)
+	})
+}
+
+// ListProgress describes every replica, with the descriptors that they had at one moment.
+func (s *Store) ListProgress() (*wire.ReplicaInventory, error) {
+	inventory := &wire.ReplicaInventory{Floor: uint64(s.peers.Snapshot().MaxGranted), Excluded: s.tombstones.listExcluded()}
+	if now := s.config.Clock.Read(); !now.IsUnverified {
+		inventory.Floor = max(inventory.Floor, uint64(now.Timestamp()))
+	}
+	claims := s.claims.listOverlapping(keyspace.FullSpan())
+	// A span is a remainder before its claim ends, so this order misses none.
+	for _, remainder := range s.remainders.list() {
+		inventory.Floor, inventory.Replicas = max(inventory.Floor, remainder.Stamp+1), append(inventory.Replicas, remainder)
+	}
+	for _, owned := range claims {
+		if err := s.runForReplica(owned.descriptor, func(_ *worker, slot *slot) error {
+			progress := s.describeProgress(slot)
+			inventory.Floor, inventory.Replicas = max(inventory.Floor, progress.Stamp+1), append(inventory.Replicas, progress)
+			// No other node can confirm an only voter that has rebooted (R2).
+			if member := slot.replica.Member; slices.Contains(member.GetStatus().Recovery.GetAwaitedNodes(), s.config.Node) {
+				inventory.Excluded = append(inventory.Excluded, &wire.ExcludedReplicas{ShardId: uint64(slot.id), EndReplicaId: uint64(member.ID()) + 1})
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return inventory, nil
+}
+
+// HasHadLeader reports whether the replica has an entry from a leader of its shard. Nodes of every cluster version report that.
+func HasHadLeader(progress *wire.ReplicaProgress) bool {
+	return consensus.HasAppliedEntry(&wire.ShardState{AppliedIndex: progress.LastEntry.GetIndex()})
+}
+
+// describeProgress reads the log up to its end, or to the replica's own removal.
+func (s *Store) describeProgress(slot *slot) *wire.ReplicaProgress {
+	state := slot.replica.State()
+	last := &wire.EntryID{Index: state.AppliedIndex, Term: state.AppliedTerm}
+	progress := &wire.ReplicaProgress{Shard: state.Shard, NodeId: uint64(s.config.Node), Stamp: state.Stamp, LastEntry: last}
+	for last.Index < consensus.GetLastEntry(slot.log).Index {
+		var changed *wire.Descriptor
+		entries, err := slot.log.Entries(last.Index+1, last.Index+2, 0)
+		if err == nil {
+			changed, err = shard.DecodeNewDescriptor(entries[0])
+		}
+		if !s.check(err) || changed.HasRemoved(slot.replica.Member.ID()) {
+			break
+		}
+		last.Index, last.Term = entries[0].GetIndex(), entries[0].GetTerm()
+		progress.HasLogTail, progress.LoggedShard = true, cmp.Or(changed, progress.LoggedShard)
+	}
+	return progress
+}
+
+// CommitLog makes the replica of survivor apply its log, which must be the most advanced of its shard. If the end
+// of a joint configuration then restores a majority, the replica is part of it, so no later leader lacks these entries.
+func (s *Store) CommitLog(survivor *wire.Descriptor) error {
+	return s.runForReplica(survivor, func(w *worker, slot *slot) error {
+		w.reopenWithCommit(slot, slot.replica.State(), s.describeProgress(slot).LastEntry.Index)
+		return nil
+	})
+}
+
+// ReplaceSurvivor durably creates the shards of replacement from the replica of survivor, which is nil for one shard that is empty or takes a remainder.
+func (s *Store) ReplaceSurvivor(survivor *wire.Descriptor, replacement *wire.RebuildResult) (err error) {
+	var created []mvcc.StoredShard
+	var states []*wire.ShardState
+	for _, rebuilt := range replacement.Shards {
+		state := consensus.NewState(rebuilt.Shard)
+		state.Stamp, state.Watermark = replacement.Floor, replacement.Floor
+		for _, fence := range rebuilt.Fences {
+			fence.Timestamp = replacement.Floor
+		}
+		created, states = append(created, mvcc.StoredShard{State: state, Fences: rebuilt.Fences}), append(states, state)
+	}
+	switch {
+	case slices.ContainsFunc(states, func(state *wire.ShardState) bool { return state.Shard.FindByNode(s.config.Node) == nil }):
+		err = wire.InvalidArgumentf("a new shard has no replica on node %d", s.config.Node)
+	case survivor == nil:
+		err = s.reserveUnheldSpan(states[0], replacement.Shards[0].Survivor.GetIsRemainder())
+	default:
+		err = s.runForReplica(survivor, func(w *worker, slot *slot) error {
+			s.registry.recordDestroyed(slot.id)
+			w.closeReplica(slot)
+			slot.minReplica = mergedTombstone
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.writeRebuiltShards(survivor, created); !s.check(err) {
+		return err
+	}
+	s.claims.update(nil, states...)
+	for _, stored := range created {
+		w := s.findWorker(stored.State.Shard.ID())
+		w.post(input{action: func() {
+			w.ConfirmSpan(stored.State.Shard.Span(), 0)
+			s.check(w.openReplica(w.getSlot(stored.State.Shard.ID()), stored))
+		}})
+	}
+	return nil
+}
+
+// writeRebuiltShards takes created in key order. After a crash between its two batches, loadReplicas destroys the survivor.
+func (s *Store) writeRebuiltShards(survivor *wire.Descriptor, created []mvcc.StoredShard) error {
+	engine := s.config.Engine
+	batch := engine.NewBatch()
+	for _, stored := range created {
+		batch.PutState(stored.State)
+		for _, fence := range stored.Fences {
+			batch.PutFence(stored.State.Shard.ID(), fence)
+			if fence.DeletedAt != 0 && fence.DeletedAt <= stored.State.Watermark {
+				batch.PurgeTenant(stored.State.Shard.Span(), keyspace.TenantID(fence.TenantId))
+			}
+		}
+		batch.SplitShard(keyspace.ShardID(survivor.GetShardId()), stored.State.Shard, hlc.Timestamp(stored.State.Stamp))
+	}
+	if survivor == nil {
+		return errors.Join(batch.Commit(), engine.Flush(), s.trimRemainders(created[0].State.Shard.Span()))
+	}
+	// Newer shards on other nodes hold the rest of the survivor's span.
+	rest := survivor.Span()
+	for _, stored := range created {
+		batch.PurgeSpan(keyspace.Span{Start: rest.Start, End: stored.State.Shard.StartKey})
+		rest.Start = stored.State.Shard.EndKey
+	}
+	if len(rest.Start) > 0 {
+		batch.PurgeSpan(rest)
+	}
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	if err := engine.DestroyShard(survivor.ID(), keyspace.Span{}, mergedTombstone); err != nil {
+		return err
+	}
+	s.tombstones.recordDestroyed(raftlog.GroupID{Shard: survivor.ID(), Replica: survivor.FindByNode(s.config.Node).ID()}, mergedTombstone)
+	return nil
+}
+
+// ListLivePeerIDs returns the nodes whose heartbeats arrive, in ascending order.
+func (s *Store) ListLivePeerIDs() (ids []uint64) {
+	for _, run := range s.peers.Snapshot().ListLivePeers() {
+		ids = append(ids, run.NodeId)
+	}
+	return ids
+}

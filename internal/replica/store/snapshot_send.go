@@ -1,0 +1,94 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/replica/shard"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxSnapshotSends = 4
+	// snapshotPartTimeout is the shortest timeout of a part. It covers the last part too, which waits for the receiver's flush.
+	snapshotPartTimeout = 30 * time.Second
+	// snapshotRetryDelay keeps a refusing receiver from being asked again at once.
+	snapshotRetryDelay = 100 * time.Millisecond
+)
+
+var errSnapshotObsolete = errors.New("the sender's replica has changed, or the receiver is no longer a live member")
+
+func (s *Store) startSnapshot(from *shard.Replica, to *wire.Replica) {
+	id := from.Status().Descriptor.ID()
+	s.sendPool.Submit(func() {
+		err := s.sendSnapshot(from, to)
+		if err == nil {
+			s.counters.snapshotsSent.Add(1)
+		} else {
+			s.config.Logger.Debug("snapshot failed", "shard", id, "to_node", to.NodeId, "error", err)
+			_ = s.config.Runtime.Sleep(s.ctx, snapshotRetryDelay) // A stopped worker ignores the report.
+		}
+		s.findWorker(id).postForReplica(id, func(replica *shard.Replica) { replica.Member.ReportSnapshot(to, err == nil) })
+	})
+}
+
+// sendSnapshot streams the shard from one engine view, a chunk at a time.
+func (s *Store) sendSnapshot(from *shard.Replica, to *wire.Replica) (err error) {
+	status := from.Status()
+	isCurrent := func() bool {
+		return status.View.IsValid() && s.peers.Snapshot().GetPeer(to.Node()).IsAlive()
+	}
+	if !isCurrent() {
+		return errSnapshotObsolete
+	}
+	export, err := s.config.Engine.NewExport(status.Descriptor.ID())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, export.Close()) }()
+	state := export.Shard.State
+	if state.Shard.FindByID(to.ID()) == nil {
+		return errSnapshotObsolete
+	}
+	// The replica learned of every exported commit in its present term or an earlier one.
+	state.MinTerm = max(state.MinTerm, from.GetLoggedTerm())
+	part := &wire.SnapshotPart{TransferId: s.config.Runtime.Uint64(), Header: &wire.SnapshotHeader{
+		State: state, Fences: export.Shard.Fences, Holds: export.Shard.Holds.Encode(), FromReplicaId: uint64(from.Member.ID()), ToReplicaId: to.ReplicaId,
+	}}
+	part.Header.RequiredShardId = s.findRequiredNeighbour(state, to.Node())
+	if status.IsLeader && state.AppliedTerm == status.Term {
+		part.Header.Term = status.Term
+	}
+	for frame := []byte(nil); isCurrent(); {
+		if frame, err = s.sendSnapshotPart(to.Node(), part, frame); err != nil || part.IsLast {
+			return err
+		}
+		chunk, err := export.Next()
+		if !errors.Is(err, io.EOF) && !s.check(err) {
+			return err
+		}
+		part = &wire.SnapshotPart{TransferId: part.TransferId, PartIndex: part.PartIndex + 1, Chunk: chunk, IsLast: err != nil}
+	}
+	return errSnapshotObsolete
+}
+
+// sendSnapshotPart encodes part into buffer if it fits. It returns the buffer for the next part.
+func (s *Store) sendSnapshotPart(to keyspace.NodeID, part *wire.SnapshotPart, buffer []byte) ([]byte, error) {
+	size := part.SizeVT()
+	s.counters.snapshotBytesSent.Add(uint64(size))
+	frame := slices.Grow(append(buffer[:0], s.newFrame(frameSnapshot, 0)...), size)
+	frame = frame[:len(frame)+size]
+	if _, err := part.MarshalToSizedBufferVT(frame); err != nil {
+		return nil, err
+	}
+	startedAt := s.ReadMonotonic()
+	ctx, cancel := s.config.Runtime.WithTimeout(s.ctx, s.receiver.partTimeout.getDuration(snapshotPartTimeout, startedAt))
+	defer cancel()
+	_, err := s.config.Network.Call(ctx, to, frame)
+	now := s.ReadMonotonic()
+	s.receiver.partTimeout.recordPart(now-startedAt, now)
+	return frame, err
+}

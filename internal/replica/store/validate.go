@@ -1,0 +1,76 @@
+package store
+
+import (
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	maxTransactionBytes = 6 << 20
+	// maxBoundBytes admits the successor of the longest key as a scan bound.
+	maxBoundBytes = keyspace.MaxKeyBytes + 1
+)
+
+// validateLengths bounds the fields that a shard may keep or that admission does not count, whether or not the operation uses them.
+func validateLengths(request *wire.Request) error {
+	if length := max(len(request.Key), len(request.EndKey)); length > maxBoundBytes {
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "key or end_key has %d bytes; the limit is %d for a key, and %d for a scan bound",
+			length, keyspace.MaxKeyBytes, maxBoundBytes)
+	}
+	if length := len(request.RequestId); length > len(keyspace.RequestID{}) {
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "request_id has %d bytes; the limit is %d", length, len(keyspace.RequestID{}))
+	}
+	return nil
+}
+
+func validateRequest(request *wire.Request) error {
+	if err := validateLengths(request); err != nil {
+		return err
+	}
+	isCatalog := request.TenantId == uint64(keyspace.CatalogTenant)
+	switch request.Operation {
+	case wire.Operation_OPERATION_PUT, wire.Operation_OPERATION_DELETE, wire.Operation_OPERATION_ATOMIC_BATCH:
+		if len(request.RequestId) != len(keyspace.RequestID{}) {
+			return wire.InvalidArgumentf("request_id has %d bytes, expected %d", len(request.RequestId), len(keyspace.RequestID{}))
+		}
+		if request.At != 0 {
+			return wire.InvalidArgumentf("a write cannot set at")
+		}
+		if request.Operation == wire.Operation_OPERATION_ATOMIC_BATCH {
+			return wire.ValidateAtomicBatch(request)
+		}
+		return wire.ValidateWrite(request.Key, request.Value, request.Condition)
+	case wire.Operation_OPERATION_GET, wire.Operation_OPERATION_HISTORY:
+		return wire.ValidateKeyValue(request.Key, nil)
+	case wire.Operation_OPERATION_TRANSACTION:
+		if !isCatalog {
+			return wire.InvalidArgumentf("only the catalog takes transactions")
+		}
+		return validateTransaction(request)
+	case wire.Operation_OPERATION_FENCE:
+		if isCatalog {
+			return wire.InvalidArgumentf("the catalog cannot be fenced")
+		}
+	case wire.Operation_OPERATION_CHECKSUM:
+		if request.At == 0 {
+			return wire.InvalidArgumentf("a checksum needs at")
+		}
+	case wire.Operation_OPERATION_SPLIT, wire.Operation_OPERATION_MERGE:
+		if request.OtherShardId <= uint64(keyspace.CatalogShard) || len(request.Key) > keyspace.MaxKeyBytes {
+			return wire.InvalidArgumentf("other_shard_id %d is not a data shard, or the key has more than %d bytes",
+				request.OtherShardId, keyspace.MaxKeyBytes)
+		}
+	case wire.Operation_OPERATION_SCAN, wire.Operation_OPERATION_READ_TIMESTAMP,
+		wire.Operation_OPERATION_CHANGE_REPLICAS, wire.Operation_OPERATION_TRANSFER_LEADER:
+	default:
+		return wire.InvalidArgumentf("operation %s is not a shard operation", request.Operation)
+	}
+	return nil
+}
+
+func validateTransaction(request *wire.Request) error {
+	if size := request.SizeVT(); size > maxTransactionBytes {
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the transaction has %d bytes, and the limit is %d", size, maxTransactionBytes)
+	}
+	return wire.ValidateSteps(request.Steps)
+}

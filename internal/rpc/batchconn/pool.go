@@ -1,0 +1,158 @@
+// Package batchconn carries concurrent calls to a node in batches on one stream of package framing.
+//
+// A lone call is sent at once, and only a busy connection waits for further ones.
+// A call costs no timer and no goroutine. One watchdog for each
+// stream expires calls and detects a node that has stopped responding.
+package batchconn
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/admission/membudget"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/rpc/framing"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// Config holds a Pool's settings. The zero value is valid.
+type Config struct {
+	// Dialer opens the streams. The pool replaces its OnReceive.
+	Dialer framing.Dialer
+	// GetClusterID, unless it is nil, returns the cluster that a new stream is for, or "" for any.
+	GetClusterID func() string
+	// Calls to LocalAddress go to Local without a socket, if Local is not nil.
+	LocalAddress string
+	Local        SubmitFunction
+	// LocalBudget, unless it is nil, counts large requests to Local as a stream's handler does.
+	LocalBudget *membudget.Budget
+}
+
+// SubmitFunction starts requests and takes ownership of them. It does not block. It calls respond
+// exactly once for each, with Id copied, by the request's timeout. respond does not block.
+type SubmitFunction = func(requests []*wire.Request, respond func(*wire.Response))
+
+// connectionKey separates large requests from small ones, because a node reads no further request of a stream while one waits for memory.
+type connectionKey struct {
+	address string
+	isLarge bool
+	// isSeparate is the result of needsSeparateConnection.
+	isSeparate bool
+}
+
+type separateConnectionKey struct{}
+
+// WithSeparateConnection gives the calls under the returned context a connection that they share only with each other.
+// A stream's responses arrive in order, so on a slow link they would otherwise wait behind the caller's large ones.
+func WithSeparateConnection(ctx context.Context) context.Context {
+	return context.WithValue(ctx, separateConnectionKey{}, true)
+}
+
+// Pool is a router.Caller with one connection for each connectionKey. It is safe for concurrent use.
+type Pool struct {
+	config Config
+	// ctx is canceled by Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// connections is replaced under mutex and never modified, so that Call takes no shared lock.
+	connections atomic.Pointer[map[connectionKey]*connection]
+	mutex       sync.Mutex
+}
+
+// NewPool returns a pool that connects on first use.
+func NewPool(config Config) *Pool {
+	pool := &Pool{config: config}
+	pool.ctx, pool.cancel = context.WithCancel(context.Background())
+	pool.connections.Store(&map[connectionKey]*connection{})
+	return pool
+}
+
+// Call implements router.Caller. It overwrites request.Id.
+func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	if p.config.Local != nil && address == p.config.LocalAddress && p.ctx.Err() == nil {
+		return p.callLocal(ctx, request)
+	}
+	size := request.SizeVT()
+	if size > maxSentBytes || len(request.Steps) > maxSentSteps { // The node would end the stream, with the other calls on it.
+		return wire.Refusef(wire.Code_CODE_TOO_LARGE,
+			"the request has %d bytes and %d steps; the limits are %d and %d", size, len(request.Steps), maxSentBytes, maxSentSteps), nil
+	}
+	key := connectionKey{address: address, isLarge: size > maxBatchBytes/2, isSeparate: p.needsSeparateConnection(ctx, request)}
+	target := (*p.connections.Load())[key]
+	if target == nil {
+		if target = p.addConnection(key); target == nil {
+			return nil, fmt.Errorf("%w: %w", router.ErrNotSent, router.ErrClosed)
+		}
+	}
+	response, err := target.call(ctx, request)
+	if err != nil {
+		return convertCallError(err)
+	}
+	return response, nil
+}
+
+// needsSeparateConnection is true under WithSeparateConnection, and for a node's own calls, which must not wait behind the tenants' data
+// that the node forwards. A ping stays on the tenants' connection, because it probes that connection after a failed relay.
+func (p *Pool) needsSeparateConnection(ctx context.Context, request *wire.Request) bool {
+	isNodeCall := p.config.Local != nil && !request.IsRateLimited() && request.Operation != wire.Operation_OPERATION_PING
+	return isNodeCall || ctx.Value(separateConnectionKey{}) != nil
+}
+
+func (p *Pool) callLocal(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	if budget := p.config.LocalBudget; request.MeasurePayload() > maxBatchBytes && budget != nil {
+		grant, err := budget.AdmitRequest(ctx, request.TenantId, int64(request.MeasurePayload()), membudget.LimitWait(request.GetTimeout()))
+		if err != nil {
+			return wire.ErrorResponse(err), nil
+		}
+		defer grant.Release()
+	}
+	responses := make(chan *wire.Response, 1)
+	p.config.Local([]*wire.Request{request.CloneVT()}, func(response *wire.Response) { responses <- response })
+	select {
+	case response := <-responses:
+		return response, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// addConnection returns nil after Close.
+func (p *Pool) addConnection(key connectionKey) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil {
+		return nil
+	}
+	if existing := (*p.connections.Load())[key]; existing != nil {
+		return existing
+	}
+	added := newConnection(key.address, p.config)
+	p.updateConnections(func(connections map[connectionKey]*connection) { connections[key] = added })
+	p.tasks.Go(func() {
+		added.run(p.ctx)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.updateConnections(func(connections map[connectionKey]*connection) { delete(connections, key) })
+	})
+	return added
+}
+
+// updateConnections requires p.mutex.
+func (p *Pool) updateConnections(update func(map[connectionKey]*connection)) {
+	connections := maps.Clone(*p.connections.Load())
+	update(connections)
+	p.connections.Store(&connections)
+}
+
+// Close fails the outstanding calls and returns when all connections have ended.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.cancel()
+	p.mutex.Unlock()
+	p.tasks.Wait()
+}

@@ -1,0 +1,105 @@
+package connlimit
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/testing/knownissue"
+)
+
+// connectClient waits as a new connection of owner does, and returns for how long.
+func connectClient(t *testing.T, limiter *Limiter, host netip.Addr, owner any) time.Duration {
+	startedAt := time.Now()
+	assert.NoError(t, limiter.handshakes.awaitTurn(host, nil))
+	time.Sleep(limiter.attributeHandshake(owner))
+	return time.Since(startedAt)
+}
+
+func TestFleetWithOneTokenIsSlowedAndDelaysNoOtherOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{handshakes: newHandshakeLimiter(1)}
+		for range 1000 {
+			require.Zero(t, connectClient(t, limiter, floodingHost, "fleet"), "a fleet that starts at once")
+		}
+		time.Sleep(time.Minute)
+
+		const clientCount, duration = 50, 20 * time.Second
+		deadline := time.Now().Add(duration)
+		var connectionCount atomic.Int64
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() {
+				for ; time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+					connectClient(t, limiter, floodingHost, "fleet")
+					connectionCount.Add(1)
+				}
+			})
+		}
+		for ; time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			assert.Zero(t, connectClient(t, limiter, floodingHost, "other"))
+		}
+		clients.Wait()
+		require.InDelta(t, (ownerBurst+duration).Seconds()*ownerRateFactor*handshakesPerCore, connectionCount.Load(), 2*clientCount)
+	})
+}
+
+// startLargeFleet has 1,000 hosts of one owner connect with pauses of 1 s until the test ends, and returns the number of their connections.
+func startLargeFleet(t *testing.T, limiter *Limiter) *atomic.Int64 {
+	var connectionCount atomic.Int64
+	var clients sync.WaitGroup
+	for index := range 1000 {
+		host := netip.AddrFrom4([4]byte{198, 18, byte(index >> 8), byte(index)})
+		clients.Go(func() {
+			for time.Sleep(time.Duration(index) * time.Millisecond); t.Context().Err() == nil; time.Sleep(time.Second) {
+				if limiter.handshakes.awaitTurn(host, nil) == nil {
+					connectionCount.Add(1)
+					time.Sleep(limiter.attributeHandshake("fleet"))
+				}
+			}
+		})
+	}
+	t.Cleanup(clients.Wait)
+	return &connectionCount
+}
+
+func TestLargeFleetDelaysNoPeerOrOtherTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{handshakes: newHandshakeLimiter(1)}
+		startLargeFleet(t, limiter)
+		for range 10 {
+			time.Sleep(time.Second)
+			require.Zero(t, connectClient(t, limiter, otherHost, nil), "delay of a peer")
+			require.Zero(t, connectClient(t, limiter, otherHost, "other"), "delay of another tenant")
+		}
+		require.Greater(t, connectClient(t, limiter, otherHost, "fleet"), maxOwnerDelay/2, "delay of the fleet")
+	})
+}
+
+func TestHandshakesOfALargeFleetAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Second
+		connectionCount := startLargeFleet(t, &Limiter{handshakes: newHandshakeLimiter(1)})
+		time.Sleep(duration)
+		maxCount := int64((ownerBurst+duration)/time.Second) * (ownerRateFactor + 1) * handshakesPerCore
+		require.LessOrEqual(knownissue.ExpectFailure(t), connectionCount.Load(), maxCount, "handshakes, against the owner's rate plus the anonymous one")
+	})
+}
+
+func TestFirstRequestWaitsAboveTheRateOfItsOwner(t *testing.T) {
+	f := startFixture(t, 4)
+	f.handshakes.interval = time.Hour // One handshake exceeds both bursts.
+	for _, minDelay := range []time.Duration{0, maxOwnerDelay, maxOwnerDelay} {
+		connection := f.acceptConnection()
+		require.NoError(t, connection.AwaitHandshake())
+		startedAt := time.Now()
+		require.NoError(t, connection.BeginRequest(Client, "token"))
+		require.GreaterOrEqual(t, time.Since(startedAt), minDelay)
+	}
+}

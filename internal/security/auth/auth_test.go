@@ -1,0 +1,223 @@
+package auth
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/rpc/batchconn"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// The endpoints are tested on real processes in test/security.
+
+// memoryCatalog holds the log, and returns it in pages of two entries.
+type memoryCatalog struct {
+	mutex     sync.Mutex
+	items     []*wire.Item
+	scanCount int
+	isDown    bool
+}
+
+func (c *memoryCatalog) send(_ context.Context, request *wire.Request) *wire.Response {
+	time.Sleep(time.Millisecond)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var following []*wire.Item
+	for _, item := range c.items {
+		if bytes.Compare(item.Key, request.Key) >= 0 {
+			following = append(following, item)
+		}
+	}
+	switch {
+	case c.isDown:
+		return wire.Refusef(wire.Code_CODE_UNAVAILABLE, "the catalog has no leader")
+	case request.Operation == wire.Operation_OPERATION_SCAN:
+		c.scanCount++
+		if len(following) > 2 {
+			return &wire.Response{Items: following[:2], ResumeKey: following[2].Key}
+		}
+		return &wire.Response{Items: following}
+	case request.Operation == wire.Operation_OPERATION_GET:
+		return &wire.Response{Value: following[0].Value}
+	case len(following) > 0:
+		return &wire.Response{Code: wire.Code_CODE_CONDITION_FAILED}
+	}
+	c.items = append(c.items, &wire.Item{Key: request.Key, Value: request.Value})
+	return &wire.Response{}
+}
+
+func (c *memoryCatalog) setDown(isDown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isDown = isDown
+}
+
+func startAuthenticator(t *testing.T, catalog *memoryCatalog) *Authenticator {
+	return newMemoryNetwork(catalog, 1).nodes[0].restart(t)
+}
+
+func newCreation() (string, *wire.TokenCreation) {
+	secret, hash := GenerateSecret()
+	return secret, &wire.TokenCreation{Hash: hash, Token: &wire.Token{Role: wire.TokenRole_TOKEN_ROLE_ADMIN}}
+}
+
+func authenticate(t *testing.T, a *Authenticator, secret string) wire.Code {
+	_, err := a.Authenticate(t.Context(), nil, []string{"Bearer " + secret})
+	return wire.CodeOf(err)
+}
+
+func TestUnknownTokensShareCatalogReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		a := startAuthenticator(t, catalog)
+		var callers sync.WaitGroup
+		for range 2000 {
+			callers.Go(func() {
+				secret, _ := GenerateSecret()
+				assert.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, a, secret))
+			})
+			time.Sleep(time.Second / 2000)
+		}
+		callers.Wait()
+		require.LessOrEqual(t, catalog.scanCount, int(time.Second/minRefreshInterval)+2)
+	})
+}
+
+func TestRevocationArrivesOnceCatalogReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		writer, reader := startAuthenticator(t, catalog), startAuthenticator(t, catalog)
+		secret, creation := newCreation()
+		_, err := writer.createToken(t.Context(), creation)
+		require.NoError(t, err)
+		require.Equal(t, wire.Code_CODE_OK, authenticate(t, reader, secret))
+		_, err = writer.revokeToken(t.Context(), 1)
+		require.NoError(t, err)
+		catalog.setDown(true)
+		time.Sleep(time.Hour)
+		require.Equal(t, wire.Code_CODE_OK, authenticate(t, reader, secret))
+		catalog.setDown(false)
+		time.Sleep(refreshInterval)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secret))
+
+		_, err = reader.createToken(t.Context(), creation)
+		require.NoError(t, err)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secret), "a delayed creation does not restore the token")
+	})
+}
+
+func TestConcurrentRepeatedCreationsAppendOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		writers := []*Authenticator{startAuthenticator(t, catalog), startAuthenticator(t, catalog), startAuthenticator(t, catalog)}
+		var callers sync.WaitGroup
+		var secrets []string
+		for range 20 {
+			secret, creation := newCreation()
+			secrets = append(secrets, secret)
+			for _, writer := range writers {
+				callers.Go(func() {
+					_, err := writer.createToken(t.Context(), creation)
+					assert.NoError(t, err)
+				})
+			}
+		}
+		callers.Wait()
+		require.Len(t, catalog.items, len(secrets))
+		restarted := startAuthenticator(t, catalog)
+		for _, secret := range secrets {
+			require.Equal(t, wire.Code_CODE_OK, authenticate(t, restarted, secret))
+		}
+	})
+}
+
+func TestUnknownLogFormatIsRefused(t *testing.T) {
+	value := wire.Marshal(&wire.TokenLogEntry{FormatVersion: logFormatVersion + 1})
+	require.ErrorContains(t, newTable().applyItem(&wire.Item{Key: makeLogKey(1), Value: value}), "format version 2")
+	require.ErrorContains(t, newTable().applyItem(&wire.Item{Key: makeLogKey(2), Value: value}), "lacks entry 1")
+}
+
+func BenchmarkGuardStream(b *testing.B) {
+	const batchLength = 100
+	principal := &Principal{token: &wire.Token{Role: wire.TokenRole_TOKEN_ROLE_READ_WRITE, Tenant: &wire.Tenant{Id: 7}}}
+	response, requests := &wire.Response{}, make([]*wire.Request, batchLength)
+	for index := range requests {
+		requests[index] = &wire.Request{Operation: wire.Operation_OPERATION_PUT, TenantId: 7}
+	}
+	unguarded := func(requests []*wire.Request, respond func(*wire.Response)) {
+		for range requests {
+			respond(response)
+		}
+	}
+	for name, submit := range map[string]batchconn.SubmitFunction{
+		"unguarded": unguarded, "guarded": NewAuthenticator(Config{}).GuardStream(b.Context(), principal, unguarded),
+	} {
+		b.Run(name, func(b *testing.B) {
+			respond := func(response *wire.Response) {
+				if response.Code != wire.Code_CODE_OK {
+					b.Fatal(response)
+				}
+			}
+			for b.Loop() {
+				submit(requests, respond)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/request")
+		})
+	}
+}
+
+func BenchmarkAuthenticate(b *testing.B) {
+	a := NewAuthenticator(Config{})
+	secret, creation := newCreation()
+	entry := wire.Marshal(&wire.TokenLogEntry{FormatVersion: logFormatVersion, Creation: creation})
+	require.NoError(b, a.table.applyItem(&wire.Item{Key: makeLogKey(1), Value: entry}))
+	a.table.isLoaded.Store(true)
+	headers := []string{"Bearer " + secret}
+	for b.Loop() {
+		if _, err := a.Authenticate(b.Context(), nil, headers); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func TestObservedLogLengthReplacesPolling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := &memoryCatalog{}
+		reader := startAuthenticator(t, catalog)
+		writer := NewAuthenticator(reader.config)
+		var secrets []string
+		for range 2 {
+			secret, creation := newCreation()
+			_, err := writer.createToken(t.Context(), creation)
+			require.NoError(t, err)
+			require.Equal(t, wire.Code_CODE_OK, authenticate(t, reader, secret))
+			secrets = append(secrets, secret)
+		}
+		scanCount := catalog.scanCount
+		for range 10 {
+			reader.ObserveLogLength(2)
+			time.Sleep(2500 * time.Millisecond)
+		}
+		require.Equal(t, scanCount, catalog.scanCount)
+		require.Less(t, time.Since(reader.GetRefreshTime()), confirmationLifetime)
+
+		reader.ObserveLogLength(2)
+		_, err := writer.revokeToken(t.Context(), 1)
+		require.NoError(t, err)
+		reader.ObserveLogLength(3)
+		time.Sleep(minRefreshInterval)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secrets[0]))
+
+		_, err = writer.revokeToken(t.Context(), 2)
+		require.NoError(t, err)
+		time.Sleep(confirmationLifetime)
+		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, authenticate(t, reader, secrets[1]), "polling resumes without reports")
+	})
+}

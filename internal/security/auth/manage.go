@@ -1,0 +1,221 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	// maxTokensPerOwner bounds the tokens of one tokenOwner that are not revoked.
+	maxTokensPerOwner = 1000
+	// maxListLength keeps a list of tokens within one message.
+	maxListLength       = 100_000
+	maxDescriptionBytes = 256
+)
+
+// handleRequest executes OPERATION_TOKEN or OPERATION_TOKEN_SYNC. It blocks until the request's timeout at most.
+func (a *Authenticator) handleRequest(ctx context.Context, caller *Principal, request *wire.Request) *wire.Response {
+	ctx, cancel := context.WithTimeout(WithPrincipal(ctx, caller), cmp.Or(request.GetTimeout(), wire.DefaultTimeout))
+	defer cancel()
+	if request.Operation == wire.Operation_OPERATION_TOKEN_SYNC {
+		return a.replicator.handleSync(ctx, request.Value)
+	}
+	decoded := &wire.TokenRequest{}
+	if err := decoded.UnmarshalVT(request.Value); err != nil {
+		return wire.Refusef(wire.Code_CODE_INVALID_ARGUMENT, "decode the token request: %v", err)
+	}
+	return wire.EncodeResult(a.executeRequest(ctx, caller, decoded))
+}
+
+func (a *Authenticator) executeRequest(ctx context.Context, caller *Principal, request *wire.TokenRequest) (*wire.TokenResponse, error) {
+	switch operation := request.Operation.(type) {
+	case *wire.TokenRequest_List:
+		return a.listTokens(ctx, operation.List)
+	case *wire.TokenRequest_Create:
+		created, err := a.createToken(ctx, operation.Create)
+		if err != nil {
+			return nil, err
+		}
+		a.logChange(caller, created)
+		return &wire.TokenResponse{Tokens: []*wire.Token{created.token}}, nil
+	case *wire.TokenRequest_RevokeId:
+		return a.RevokeAndConfirm(ctx, caller, operation.RevokeId)
+	default:
+		return nil, wire.InvalidArgumentf("the token request has no operation that this node knows")
+	}
+}
+
+func (a *Authenticator) listTokens(ctx context.Context, request *wire.ListTokensRequest) (*wire.TokenResponse, error) {
+	if err := a.readLog(ctx); err != nil {
+		return nil, err
+	}
+	limit := int(min(cmp.Or(request.GetLimit(), maxListLength), maxListLength))
+	switch tokens := a.table.listActive(request.GetAfterId(), limit+1); {
+	case len(tokens) <= limit:
+		return &wire.TokenResponse{Tokens: tokens}, nil
+	case request.GetLimit() == 0:
+		return nil, wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED, "more than %d tokens exist; listing them requires a newer client", maxListLength)
+	default:
+		return &wire.TokenResponse{Tokens: tokens[:limit], HasMore: true}, nil
+	}
+}
+
+// RevokeAndConfirm revokes the token with id for an authorized caller, and asks every node to confirm that. ctx must have a deadline.
+func (a *Authenticator) RevokeAndConfirm(ctx context.Context, caller *Principal, id uint64) (*wire.TokenResponse, error) {
+	revoked, err := a.revokeToken(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	a.logChange(caller, revoked)
+	ctx = WithPrincipal(ctx, nil) // The caller may have revoked its own token.
+	nodes, err := a.config.Peers.ListMembers(ctx)
+	if err != nil {
+		return nil, wire.Errorf(wire.Code_CODE_OUTCOME_UNKNOWN, "token %d is revoked, but no node has confirmed it: list the nodes: %v", id, err)
+	}
+	unconfirmed := a.replicator.confirmRevocation(ctx, revoked.revocationSequence.Load(), nodes)
+	return &wire.TokenResponse{Tokens: []*wire.Token{revoked.token}, UnconfirmedNodes: unconfirmed}, nil
+}
+
+func (a *Authenticator) logChange(caller, changed *Principal) {
+	token := changed.token
+	a.config.Logger.Info("changed a token", "token_id", token.Id, "revoked", changed.isRevoked(),
+		"role", FormatRole(token.Role), "tenant_id", token.Tenant.GetId(), "caller_token_id", caller.token.GetId())
+}
+
+func validateCreation(creation *wire.TokenCreation) error {
+	token := creation.GetToken()
+	role := token.GetRole()
+	needsTenant := role == wire.TokenRole_TOKEN_ROLE_READ_WRITE || role == wire.TokenRole_TOKEN_ROLE_READ_ONLY
+	switch {
+	case len(creation.GetHash()) != len(tokenHash{}):
+		return wire.InvalidArgumentf("the hash has %d bytes, expected %d", len(creation.GetHash()), len(tokenHash{}))
+	case roleNames[role] == "":
+		return wire.InvalidArgumentf("role %d is unknown", role)
+	case needsTenant && token.Tenant == nil:
+		return wire.InvalidArgumentf("a token with the role %s requires a tenant", FormatRole(role))
+	case !needsTenant && token.Tenant != nil:
+		return wire.InvalidArgumentf("a token with the role %s cannot be limited to a tenant", FormatRole(role))
+	case len(token.Description) > maxDescriptionBytes:
+		return wire.Errorf(wire.Code_CODE_TOO_LARGE, "the description has %d bytes; the limit is %d", len(token.Description), maxDescriptionBytes)
+	}
+	return nil
+}
+
+func (a *Authenticator) createToken(ctx context.Context, creation *wire.TokenCreation) (*Principal, error) {
+	if err := validateCreation(creation); err != nil {
+		return nil, err
+	}
+	token := &wire.Token{Role: creation.Token.Role, Description: creation.Token.Description}
+	if requested := creation.Token.Tenant; requested != nil {
+		tenant, err := a.config.ResolveTenant(ctx, requested.Name)
+		if err != nil {
+			return nil, err
+		}
+		if requested.Id != 0 && requested.Id != uint64(tenant.ID) {
+			return nil, wire.Errorf(wire.Code_CODE_TENANT_NOT_FOUND, "tenant %q does not have ID %d", requested.Name, requested.Id)
+		}
+		token.Tenant = &wire.Tenant{Id: uint64(tenant.ID), Name: tenant.Name, CreatedAt: uint64(tenant.CreatedAt)}
+	}
+	return a.appendEntry(ctx, &wire.TokenLogEntry{Creation: &wire.TokenCreation{Hash: creation.Hash, Token: token}}, func() (*Principal, error) {
+		if created, err := a.findCreatedToken(ctx, creation.Hash); created != nil || err != nil {
+			return created, err
+		}
+		return nil, a.checkLimit(token)
+	})
+}
+
+// findCreatedToken returns nil and no error only if no entry that was applied before the call has created hash.
+func (a *Authenticator) findCreatedToken(ctx context.Context, hash []byte) (*Principal, error) {
+	for entryCount := a.table.countEntries(); a.table.getFingerprintSequence() < entryCount; {
+		if err := cmp.Or(a.readLogAfter(ctx, a.table.getFingerprintSequence), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	// The fingerprint is read first, so that a creation that is applied in between does not count as removed.
+	wasCreated := a.table.hasFingerprint(hash)
+	created := a.table.findByHash(tokenHash(hash))
+	if wasCreated && created == nil {
+		return nil, wire.InvalidArgumentf("a token with this hash has been revoked")
+	}
+	return created, nil
+}
+
+func (a *Authenticator) checkLimit(token *wire.Token) error {
+	activeCount := a.table.countActive(getOwner(token))
+	if activeCount < maxTokensPerOwner {
+		return nil
+	}
+	owner := "the role " + FormatRole(token.Role)
+	if token.Tenant != nil {
+		owner = fmt.Sprintf("tenant %q", token.Tenant.Name)
+	}
+	return wire.Errorf(wire.Code_CODE_LIMIT_EXCEEDED,
+		"%s has %d tokens, and the limit is %d; revoke one that 'driftproof token list' shows", owner, activeCount, maxTokensPerOwner)
+}
+
+func (a *Authenticator) revokeToken(ctx context.Context, id uint64) (*Principal, error) {
+	return a.appendEntry(ctx, &wire.TokenLogEntry{RevokedId: id}, func() (*Principal, error) {
+		switch principal := a.table.findByID(id); {
+		case principal == nil && a.table.isRevoked(id):
+			return a.readRemovedToken(ctx, id)
+		case principal == nil:
+			return nil, wire.InvalidArgumentf("no token has ID %d", id)
+		case principal.isRevoked():
+			return principal, nil
+		}
+		return nil, nil
+	})
+}
+
+// readRemovedToken reads a revoked token that the table no longer has from the catalog.
+func (a *Authenticator) readRemovedToken(ctx context.Context, id uint64) (*Principal, error) {
+	response := a.config.Send(ctx, &wire.Request{Operation: wire.Operation_OPERATION_GET, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(id)})
+	if err := response.Err(); err != nil {
+		return nil, err
+	}
+	creation := (&logEntry{sequence: id, value: response.Value, timestamp: response.VersionTimestamp}).decodeCreation()
+	if creation == nil {
+		return nil, fmt.Errorf("entry %d of the token log creates no token", id)
+	}
+	return a.table.newPrincipal(creation.Token, a.table.lastRevocation.Load()), nil
+}
+
+// appendEntry appends entry until findResult, which sees the whole log, returns its effect or an error.
+func (a *Authenticator) appendEntry(ctx context.Context, entry *wire.TokenLogEntry, findResult func() (*Principal, error)) (*Principal, error) {
+	if err := a.appendLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.appendLock.Release(1)
+	entry.FormatVersion = logFormatVersion
+	value := wire.Marshal(entry)
+	if err := a.readLog(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		// The count is read first: the put fails if findResult saw any later entry.
+		entryCount := a.table.countEntries()
+		if result, err := findResult(); result != nil || err != nil {
+			return result, err
+		}
+		response := a.config.Send(ctx, &wire.Request{
+			Operation: wire.Operation_OPERATION_PUT, TenantId: uint64(keyspace.CatalogTenant), Key: makeLogKey(entryCount + 1),
+			Value: value, Condition: wire.Condition_CONDITION_ABSENT,
+		})
+		var err error
+		switch response.Code {
+		case wire.Code_CODE_OK:
+			err = a.table.applyItem(&wire.Item{Key: makeLogKey(entryCount + 1), Value: value, Timestamp: response.Timestamp})
+		case wire.Code_CODE_CONDITION_FAILED:
+			err = a.readLog(ctx)
+		default:
+			err = response.Err()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package auth
+
+// A request can wait for a leader, for memory or for its timestamp, and its token can be revoked meanwhile. Each attempt
+// is therefore authorized when it is sent, and a read again when it returns. A write keeps its response, which states its outcome.
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func isRead(request *wire.Request) bool { return operationAccess[request.Operation] == AccessRead }
+
+// reauthorizeRead returns the response to a read, or a refusal if the principal's token is revoked.
+func (p *Principal) reauthorizeRead(response *wire.Response) *wire.Response {
+	if err := p.CheckRevocation(); err != nil {
+		return wire.ErrorResponse(err).WithID(response.Id)
+	}
+	return response
+}
+
+// GuardedCaller refuses the calls whose context has a principal with a revoked token.
+type GuardedCaller struct{ Caller router.Caller }
+
+// Call implements router.Caller.
+func (c GuardedCaller) Call(ctx context.Context, address string, request *wire.Request) (*wire.Response, error) {
+	principal := GetPrincipal(ctx)
+	if principal == nil {
+		return c.Caller.Call(ctx, address, request)
+	}
+	if err := principal.CheckRevocation(); err != nil {
+		return wire.ErrorResponse(err), nil
+	}
+	response, err := c.Caller.Call(ctx, address, request)
+	if err == nil && router.IsReadOnly(request) {
+		response = principal.reauthorizeRead(response)
+	}
+	return response, err
+}

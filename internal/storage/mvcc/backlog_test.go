@@ -1,0 +1,112 @@
+package mvcc
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+func TestWritesAreDelayedOnlyWhileFlushesAreBehind(t *testing.T) {
+	t.Parallel()
+	const memtableBytes, valueBytes = 1 << 20, 16 << 10
+	resumeFlushes := make(chan struct{})
+	var wasUrgent atomic.Bool
+	engine, err := Open(testDirectory, Options{
+		FS: vfs.NewMem(), MemoryBytes: 4 * memtableBytes, Logger: slog.New(slog.DiscardHandler),
+		Pace: func(urgency float64) {
+			<-resumeFlushes
+			if urgency == 1 {
+				wasUrgent.Store(true)
+			}
+		},
+	})
+	require.NoError(t, err)
+	f, keyCount := &fixture{Engine: engine, t: t}, 0
+	writeBytes := func(byteCount int) {
+		for range byteCount / valueBytes {
+			keyCount++
+			f.write(func(batch *Batch) { putVersion(batch, fmt.Sprint(keyCount), 1, make([]byte, valueBytes)) })
+		}
+	}
+	writeBytes(memtableBytes * 3 / 2)
+	require.Zero(t, f.getWriteDelay(valueBytes))
+	writeBytes(memtableBytes * 3 / 4)
+	firstDelay := f.getWriteDelay(valueBytes)
+	require.Positive(t, firstDelay)
+	writeBytes(memtableBytes / 4)
+	require.Greater(t, f.getWriteDelay(valueBytes), firstDelay)
+
+	close(resumeFlushes)
+	require.NoError(t, f.Flush())
+	require.True(t, wasUrgent.Load(), "no flush was paced with urgency 1")
+	require.Zero(t, f.getWriteDelay(valueBytes))
+	require.NoError(t, f.Close())
+}
+
+func TestConcurrentFlushesDoNotBlockCommits(t *testing.T) {
+	t.Parallel()
+	resumeFlushes := make(chan struct{})
+	f := newFixture(t, Options{MemoryBytes: 1 << 20, Pace: func(float64) { <-resumeFlushes }})
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer close(resumeFlushes)
+	var hasCommitted atomic.Bool
+	tasks.Go(func() {
+		for index := range 20 {
+			f.write(func(batch *Batch) { putVersion(batch, fmt.Sprint(index), 1, nil) })
+			tasks.Go(func() { assert.NoError(t, f.Flush()) })
+			time.Sleep(time.Millisecond)
+		}
+		hasCommitted.Store(true)
+	})
+	require.Eventually(t, hasCommitted.Load, 30*time.Second, time.Millisecond, "a commit waits for the blocked flush")
+}
+
+func TestConcurrentFlushesShareTheirWorkAndCoverEachCommit(t *testing.T) {
+	t.Parallel()
+	const callerCount, callsPerCaller = 16, 20
+	f := newFixture(t, Options{Pace: func(float64) { time.Sleep(time.Millisecond) }})
+	var callers sync.WaitGroup
+	for shard := range keyspace.ShardID(callerCount) {
+		callers.Go(func() {
+			for index := uint64(1); index <= callsPerCaller; index++ {
+				f.write(func(batch *Batch) {
+					batch.PutState(&wire.ShardState{Shard: &wire.Descriptor{ShardId: uint64(shard)}, AppliedIndex: index})
+				})
+				assert.NoError(t, f.Flush())
+				durableIndexes, err := f.ReadDurableIndexes()
+				assert.NoError(t, err)
+				assert.Equal(t, index, durableIndexes[shard])
+			}
+		})
+	}
+	callers.Wait()
+	require.Less(t, f.Metrics().Flush.Count, int64(callerCount*callsPerCaller/4))
+}
+
+func TestSweepBecomesUrgentSoonerOnASaturatedNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.write(func(batch *Batch) {
+		for index := range maxUrgentWrites {
+			putVersion(batch, fmt.Sprint(index), 1, nil)
+		}
+	})
+	require.Zero(t, f.getSweepUrgency())
+	f.SetSaturated(true)
+	require.InDelta(t, 1, f.getSweepUrgency(), 0)
+	f.commitSweep(f.planSweep(1))
+	require.Less(t, f.getSweepUrgency(), 1.0)
+	f.EndSweepPass()
+	require.Zero(t, f.getSweepUrgency())
+}

@@ -1,0 +1,90 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+)
+
+// tenantBoundaryShare is how far from the middle, as a share of the span's size, a tenant boundary is preferred.
+const tenantBoundaryShare = 0.15
+
+// FindSplitKey returns a key near the middle of span by size, with stored keys on both sides of it,
+// or nil if span has fewer than two keys. It reads span's keys twice, and none of its large values.
+func (e *Engine) FindSplitKey(span keyspace.Span) (splitKey keyspace.Key, err error) {
+	if span.IsEmpty() {
+		return nil, nil
+	}
+	err = e.withIterator(makeSpanRange(tagVersion, span).makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+		totalBytes := e.visitBoundaries(iterator, func(_, _ []byte, _ int) {})
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+		lowestCost := 1.0
+		var candidate keyspace.Key
+		var previousKey []byte
+		e.visitBoundaries(iterator, func(previous, prefix []byte, precedingBytes int) {
+			share := float64(precedingBytes) / float64(totalBytes)
+			cost := max(share-0.5, 0.5-share)
+			isTenantBoundary := !bytes.Equal(previous[:userKeyOffset], prefix[:userKeyOffset])
+			if !isTenantBoundary {
+				cost += tenantBoundaryShare
+			}
+			if cost >= lowestCost {
+				return
+			}
+			candidate = append(candidate[:0], prefix[1:userKeyOffset]...)
+			if !isTenantBoundary {
+				candidate = keyspace.Key(appendUserKey(candidate, prefix)).AlignToGroup()
+				if previousKey = appendUserKey(previousKey[:0], previous); bytes.HasPrefix(previousKey, candidate.UserKey()) {
+					return // Both keys are in one group (A2).
+				}
+			}
+			lowestCost, splitKey = cost, append(splitKey[:0], candidate...)
+		})
+		return iterator.Error()
+	})
+	return splitKey, err
+}
+
+// MeasureSize sums span's entries, unflushed ones included, and reads no large value. The sum is incomplete if that
+// takes over maxStepCount steps. Deleted entries count as steps, but a run of them is always read to its end.
+func (e *Engine) MeasureSize(span keyspace.Span, maxStepCount int) (sizeBytes uint64, isComplete bool, err error) {
+	if span.IsEmpty() {
+		return 0, true, nil
+	}
+	for _, keys := range makeDataRanges(span) {
+		err = e.withIterator(keys.makeIteratorOptions(), func(iterator *pebble.Iterator) error {
+			countSteps := func() int { return iterator.Stats().ForwardStepCount[pebble.InternalIterCall] }
+			for isValid := iterator.First(); isValid && countSteps() <= maxStepCount; isValid = iterator.Next() {
+				e.options.Pace(0)
+				sizeBytes += uint64(len(iterator.Key()) + getValueLength(iterator))
+			}
+			maxStepCount -= countSteps()
+			return iterator.Error()
+		})
+		if err != nil || maxStepCount < 0 {
+			return sizeBytes, false, err
+		}
+	}
+	return sizeBytes, true, nil
+}
+
+// visitBoundaries calls visit between each two adjacent prefixes, and returns the size of all entries.
+func (e *Engine) visitBoundaries(iterator *pebble.Iterator, visit func(previous, prefix []byte, precedingBytes int)) (totalBytes int) {
+	var previous []byte
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		e.options.Pace(0)
+		key := iterator.Key()
+		if prefix := getPrefix(key); !bytes.Equal(prefix, previous) {
+			if previous != nil {
+				visit(previous, prefix, totalBytes)
+			}
+			previous = append(previous[:0], prefix...)
+		}
+		totalBytes += len(key) + getValueLength(iterator)
+	}
+	return totalBytes
+}

@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/base/durable"
+	"github.com/driftproof/driftproof/internal/storage/valuefile"
+)
+
+// recycledBatchCount is how many free value files share one sync of the directory.
+const recycledBatchCount = 4
+
+// LocateData returns where the log holds entry.Data. The result has no segment unless that entry is durable.
+func (g *Group) LocateData(entry *raftpb.Entry) valuefile.Location {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if entry.GetIndex() <= g.truncatedIndex || entry.GetIndex() > g.getLastIndex() {
+		return valuefile.Location{}
+	}
+	stored := g.getSlot(entry.GetIndex())
+	if stored.term != entry.GetTerm() || stored.getEnd() > position(g.log.syncedPosition.Load()) {
+		return valuefile.Location{}
+	}
+	g.log.mutex.Lock()
+	defer g.log.mutex.Unlock()
+	source := g.log.segments[findSegment(g.log.segments, stored.position)]
+	return valuefile.Location{Segment: source.values, Offset: int64(stored.getEnd()-source.start) - int64(len(entry.Data))}
+}
+
+// offerValues lets the engine link a segment whose size is final.
+func (l *Log) offerValues(offered *segment) {
+	if l.valueFiles != nil {
+		offered.values = l.valueFiles.NewSegment(l.getSegmentPath(offered.number), offered.fileBytes)
+	}
+}
+
+// holdEarlierLinks keeps the cleaner from the value files of the recovered segments, until the log drops those.
+func (l *Log) holdEarlierLinks() (err error) {
+	if l.valueFiles == nil {
+		return nil
+	}
+	firstSectors := make([][]byte, len(l.segments))
+	for index, recovered := range l.segments {
+		if firstSectors[index], err = valuefile.ReadFirstSector(recovered.file); err != nil {
+			return err
+		}
+	}
+	holds, err := l.valueFiles.HoldEarlierLinks(firstSectors)
+	for index, hold := range holds {
+		l.segments[index].earlierLink = hold
+	}
+	return err
+}
+
+// closeValues ends the offer of a dropped segment, and reports whether the engine may have pointers to it (G7).
+func (l *Log) closeValues(dropped *segment, isRecyclable bool) bool {
+	if dropped.values == nil {
+		dropped.earlierLink.Release()
+		return l.valueFiles != nil && l.valueFiles.HasEarlierLinks()
+	}
+	return dropped.values.Close(isRecyclable)
+}
+
+// getWriteCategory keeps the next segments in the page cache while the engine reads values from the latest ones.
+func (l *Log) getWriteCategory() vfs.DiskWriteCategory {
+	if slices.ContainsFunc(l.segments[max(len(l.segments)-2, 0):], func(s *segment) bool { return s.values.IsLinked() }) {
+		return "linked-segment"
+	}
+	return vfs.WriteCategoryUnspecified
+}
+
+// recycleValueFiles makes spares of former segments that the engine no longer needs.
+func (l *Log) recycleValueFiles() error {
+	for l.valueFiles != nil && len(l.spares) < recycledBatchCount {
+		isFound, err := l.valueFiles.Recycle(l.getSegmentPath(l.getNextSegmentNumber()), l.segmentBytes)
+		if err != nil {
+			return err
+		} else if !isFound {
+			break
+		}
+		l.size.Add(l.segmentBytes)
+		if err := l.openSpare(l.segmentBytes, l.segmentBytes); err != nil {
+			return err
+		}
+	}
+	if len(l.spares) == 0 {
+		return nil
+	}
+	return durable.SyncDirectory(l.fs, l.directory)
+}

@@ -1,0 +1,184 @@
+package chaos
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/driftproof/driftproof/client"
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/base/task"
+	"github.com/driftproof/driftproof/internal/kvclient/router"
+	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/tools/localcluster"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+const (
+	probeTenantCount, probeKeyCount = 4, 16
+	probeConcurrency                = 16
+	probeInterval                   = 50 * time.Millisecond
+	// maxReadAhead is how far ahead of real time a probe reads. It is within the skew bound of a clock at real time.
+	maxReadAhead = 700 * time.Millisecond
+)
+
+// probe is a second, small workload whose calls carry no session timestamp.
+//
+// The parcel workload is one session, so each of its writes names a timestamp above all that it has
+// seen. That would hide a leader which starts too low. Here only the shard keeps writes in order, and
+// reads ahead of the clock leave promises that appear in no log.
+type probe struct {
+	operator *localcluster.Operator
+	// router sends the writes. It has seen no read, so its first_attempt cannot lift a write above one.
+	router  *router.Router
+	writer  *history.Writer
+	origin  time.Time
+	tenants []client.TenantInfo
+}
+
+func formatProbeTenant(index int) string { return fmt.Sprint("probe-", index) }
+
+func formatProbeKey(index int) []byte { return fmt.Appendf(nil, "key-%02d", index) }
+
+// openProbe creates the tenants and the history file at path. The caller closes p.writer.
+func openProbe(ctx context.Context, c *cluster, path string) (p *probe, err error) {
+	p = &probe{operator: c.operator, origin: time.Now()}
+	p.router = router.New(router.Config{Caller: c.operator.Pool, Runtime: task.System{}, Seeds: c.Endpoints()})
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for index := range probeTenantCount {
+		tenant, err := c.client.CreateTenant(ctx, formatProbeTenant(index))
+		if err != nil {
+			return nil, fmt.Errorf("create a probe tenant: %w", err)
+		}
+		p.tenants = append(p.tenants, tenant.Info())
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return nil, fmt.Errorf("read the host name: %w", err)
+	}
+	p.writer, err = history.Create(path, history.Header{
+		RunID: "probe", ProcessCount: 1, Host: host, Workload: "probe", Seed: c.config.Seed,
+		Retention: retention, ClockOffset: maxHealthyOffset, Origin: p.readTime(),
+	})
+	return p, err
+}
+
+func (p *probe) readTime() history.Time {
+	return history.Time(p.origin.UnixNano()).Add(time.Since(p.origin))
+}
+
+// run returns after ctx is done.
+func (p *probe) run(ctx context.Context, seed uint64) {
+	var workers sync.WaitGroup
+	for index := range uint64(probeConcurrency) {
+		random := rand.New(rand.NewPCG(seed, index))
+		workers.Go(func() {
+			for sleep(ctx, drawDuration(random, 0, 2*probeInterval)) {
+				p.execute(ctx, random)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (p *probe) execute(ctx context.Context, random *rand.Rand) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	tenant := p.tenants[random.IntN(len(p.tenants))]
+	key := keyspace.MakeKey(tenant.ID, formatProbeKey(random.IntN(probeKeyCount)))
+	switch draw := random.IntN(10); {
+	case draw < 4:
+		p.put(ctx, key, binary.BigEndian.AppendUint64(nil, random.Uint64()))
+	case draw < 7:
+		_ = p.get(ctx, key, &history.Record{}, 0) // The history has the error.
+	case draw < 8:
+		at := hlc.FromTime(time.Now().Add(drawDuration(random, 0, maxReadAhead)))
+		_ = p.get(ctx, key, &history.Record{At: at}, 0)
+	default:
+		at := max(hlc.FromTime(time.Now().Add(-drawDuration(random, 0, 2*retention))), tenant.CreatedAt)
+		_ = p.get(ctx, key, &history.Record{At: at}, p.drawReplica(random, key))
+	}
+}
+
+// drawReplica returns a node with a replica of key's shard, or 0 if no route is cached.
+func (p *probe) drawReplica(random *rand.Rand, key keyspace.Key) keyspace.NodeID {
+	if shard := p.findShard(key); shard != nil {
+		return shard.Replicas[random.IntN(len(shard.Replicas))].Node()
+	}
+	return 0
+}
+
+func (p *probe) findShard(key keyspace.Key) *wire.Descriptor {
+	for _, route := range p.operator.Directory().Routes {
+		if route.Shard.Span().Contains(key.Tenant(), key.UserKey()) {
+			return route.Shard
+		}
+	}
+	return nil
+}
+
+func (p *probe) put(ctx context.Context, key keyspace.Key, value []byte) {
+	request := localcluster.MakeRequest(wire.Operation_OPERATION_PUT, key)
+	request.Value = value
+	r := &history.Record{
+		Kind:       history.KindPut,
+		Tenant:     key.Tenant(),
+		Key:        string(request.Key),
+		Digest:     xxhash.Sum64(value),
+		ValueBytes: int32(len(value)),
+		Invoked:    p.readTime(),
+	}
+	id, receipt := p.writer.Begin(r), &router.Receipt{}
+	response := p.router.Do(router.WithReceipt(ctx, receipt), request)
+	r.Code, r.Shard, r.Returned = response.Code, receipt.Shard(), p.readTime()
+	if r.IsServed() {
+		r.Timestamp = hlc.Timestamp(response.Timestamp)
+	}
+	p.writer.Finish(id, r)
+}
+
+// get completes and records r, which may have At and IsFinal. It reads from the leader if replica is 0.
+func (p *probe) get(ctx context.Context, key keyspace.Key, r *history.Record, replica keyspace.NodeID) error {
+	request := localcluster.MakeRequest(wire.Operation_OPERATION_GET, key)
+	request.At = uint64(r.At)
+	r.Kind, r.Tenant, r.Key, r.Invoked = history.KindGet, key.Tenant(), string(request.Key), p.readTime()
+	var response *wire.Response
+	if replica == 0 {
+		response = p.operator.Do(ctx, request)
+	} else {
+		request.ShardId, request.AllowFollower = p.findShard(key).GetShardId(), true
+		response = p.operator.DoOnNode(ctx, replica, request)
+	}
+	r.Code, r.Returned = response.Code, p.readTime()
+	if r.IsServed() {
+		r.Timestamp = hlc.Timestamp(response.Timestamp)
+	}
+	if r.Code == wire.Code_CODE_OK {
+		r.Version, r.Digest = hlc.Timestamp(response.VersionTimestamp), xxhash.Sum64(response.Value)
+	}
+	p.writer.Finish(0, r)
+	if r.IsServed() {
+		return nil
+	}
+	return response.Err()
+}
+
+// readBack reads every key for the durability check.
+func (p *probe) readBack(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for _, tenant := range p.tenants {
+		for index := 0; index < probeKeyCount && err == nil; index++ {
+			err = p.get(ctx, keyspace.MakeKey(tenant.ID, formatProbeKey(index)), &history.Record{IsFinal: true}, 0)
+		}
+	}
+	return err
+}

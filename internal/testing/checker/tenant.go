@@ -1,0 +1,147 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// tenant checks the records of one tenant ID. Tenants are checked in parallel.
+type tenant struct {
+	options *Options
+	records []*history.Record
+	// creation is a record that shows the name and created_at, or nil.
+	creation *history.Record
+	// firstDeletion is the earliest delete that may have started, and deletion the first one acknowledged.
+	firstDeletion, deletion *history.Record
+	// predecessor had the same name before, and successor afterwards.
+	predecessor, successor *tenant
+
+	// reads holds the served reads that are well formed.
+	reads      []*history.Record
+	keysByName map[string]*key
+	// keys holds the written keys in bytewise order.
+	keys              []*key
+	hasUnknownDeletes bool
+	watermarks        timeline
+	safePoints        []event
+
+	// appliedWrites and completions outlive checkAll, for the checks across tenants.
+	appliedWrites []*write
+	completions   timeline
+	results       results
+}
+
+func (t *tenant) add(r *history.Record) {
+	t.records = append(t.records, r)
+	switch r.Kind {
+	case history.KindCreateTenant, history.KindResolveTenant:
+		t.addCreation(r)
+	case history.KindDeleteTenant:
+		t.addDeletion(r)
+	default:
+	}
+}
+
+// findKey returns a key without versions if nothing was written to name.
+func (t *tenant) findKey(name string) *key {
+	if k := t.keysByName[name]; k != nil {
+		return k
+	}
+	return &key{name: name}
+}
+
+// checkAll runs in passes, because each needs what the earlier ones learned from all records.
+// indexWatermarks must have run.
+func (t *tenant) checkAll(snapshots *snapshotIndex) {
+	if hasUnknownWrites := t.indexKeys(); hasUnknownWrites {
+		t.visitObservations((*key).resolveUnknown)
+	}
+	t.resolveBatches()
+	t.visitObservations(t.checkObservation)
+
+	var completions []event
+	for _, k := range t.keys {
+		t.checkKey(k)
+		completions = append(completions, k.completions...)
+	}
+	t.completions = slices.Clone(newTimeline(completions))
+
+	for _, r := range t.records {
+		if !r.Kind.IsWrite() && !r.Kind.IsRead() && r.Kind != history.KindCreateSnapshot {
+			checkReportedTimestamps(r, t.options, &t.results)
+			continue
+		}
+		switch {
+		case r.Outcome() == wire.Code_CODE_TENANT_NOT_FOUND:
+			t.checkTenantNotFound(r)
+		case r.Outcome() == wire.Code_CODE_BELOW_WATERMARK:
+			t.checkRefusalBelowWatermark(r, snapshots)
+		case r.IsServed() && !r.Kind.IsWrite():
+			t.checkServedRead(r, snapshots)
+		}
+	}
+	if t.options.LinearizabilityTimeout != 0 {
+		t.checkLinearizability()
+	}
+	t.reads, t.keys, t.keysByName = nil, nil, nil
+}
+
+func (t *tenant) indexKeys() (hasUnknownWrites bool) {
+	t.keysByName = map[string]*key{}
+	for _, r := range t.records {
+		switch {
+		case r.Kind.IsWrite():
+			k := t.findKey(r.Key)
+			t.keysByName[r.Key] = k
+			k.writes = append(k.writes, &write{Record: r})
+		case r.Kind.IsRead() && r.IsServed():
+			if message := findMalformation(r); message != "" {
+				t.results.violate(ExactReads, message, r)
+			} else {
+				t.reads = append(t.reads, r)
+			}
+		}
+	}
+	t.keys = listValuesByKey(t.keysByName)
+	for _, k := range t.keys {
+		k.mergeAttempts(&t.results)
+		k.classifyWrites()
+		t.hasUnknownDeletes = t.hasUnknownDeletes || len(k.unknownDeletes) > 0
+		hasUnknownWrites = hasUnknownWrites || len(k.unknownPuts) > 0
+	}
+	return hasUnknownWrites || t.hasUnknownDeletes
+}
+
+func (t *tenant) checkKey(k *key) {
+	t.checkSatisfiedConditions(k)
+	k.buildCompletions()
+	t.matchUnknownDeletes(k)
+	t.checkFailedConditions(k)
+	k.checkRefusedRepeats(&t.results)
+	t.checkReadBack(k)
+
+	first := len(t.appliedWrites)
+	for _, w := range k.versions {
+		if !w.isInferred {
+			t.appliedWrites = append(t.appliedWrites, w)
+			checkIssuedTimestamp(w.Record, w.appliedAt, w.completed, t.options, &t.results)
+			t.checkWithinLifetime(w.Record, w.appliedAt)
+		}
+	}
+	checkWriteOrder(t.appliedWrites[first:], "key", t.options, &t.results)
+}
+
+// checkServedRead checks the timestamp of a read or a snapshot, and the totals of a usage.
+func (t *tenant) checkServedRead(r *history.Record, snapshots *snapshotIndex) {
+	t.checkWithinLifetime(r, r.Timestamp)
+	t.checkAboveWatermark(r, snapshots)
+	if r.Kind == history.KindUsage {
+		t.checkUsage(r)
+	}
+	if r.At == 0 {
+		checkIssuedTimestamp(r, r.Timestamp, r.Returned, t.options, &t.results)
+		t.checkCurrentRead(r)
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/base/hlc"
+	"github.com/driftproof/driftproof/internal/base/keyspace"
+	"github.com/driftproof/driftproof/internal/testing/history"
+	"github.com/driftproof/driftproof/internal/wire"
+)
+
+// rebuildMonitor excuses what a rebuild has announced, as far as the run permits that (S8). The checker judges everything else.
+type rebuildMonitor struct {
+	mayRefuseReads, mayLoseWrites bool
+	spans                         []rebuiltSpan
+}
+
+// rebuiltSpan has every write up to completeUntil, and is readable from floor on.
+type rebuiltSpan struct {
+	keyspace.Span
+	completeUntil, floor hlc.Timestamp
+	replacedAt           history.Time
+}
+
+func (c *Cluster) observeRebuildStep(request *wire.Request) {
+	step := &wire.RebuildStep{}
+	if err := step.UnmarshalVT(request.Value); err != nil {
+		c.Errorf("decode a step of a rebuild: %v", err)
+	}
+	if step.CommitLog {
+		c.counts["log tail committed"]++
+	}
+	for _, shard := range step.Replacement.GetShards() {
+		c.counts["shard rebuilt"]++
+		c.monitor.rebuilds.spans = append(c.monitor.rebuilds.spans,
+			rebuiltSpan{shard.Shard.Span(), hlc.Timestamp(shard.Survivor.GetStamp()), hlc.Timestamp(step.Replacement.Floor), c.Now()})
+	}
+}
+
+// excusePermittedLosses modifies records. A write that may be lost gets an unknown outcome, and a read that could see it is left out.
+func (m *rebuildMonitor) excusePermittedLosses(records []*history.Record) []*history.Record {
+	for _, span := range m.spans {
+		records = slices.DeleteFunc(records, func(r *history.Record) bool {
+			isAtRisk := m.mayLoseWrites && span.completeUntil < r.Timestamp && r.Timestamp < span.floor
+			switch {
+			case !span.overlapsRecord(r):
+			case r.Kind.IsWrite():
+				// The survivor's log may hold a write that a later leader refused.
+				if isAtRisk || (m.mayLoseWrites && r.Timestamp == 0 && r.Invoked < span.replacedAt) {
+					r.Code, r.Timestamp = wire.Code_CODE_OUTCOME_UNKNOWN, 0
+				}
+			case r.Kind == history.KindWatermark:
+				return m.mayRefuseReads && r.Timestamp == span.floor
+			case r.Code == wire.Code_CODE_BELOW_WATERMARK:
+				return m.mayRefuseReads && r.Returned > span.replacedAt && getOldestTimestamp(r) < span.floor
+			default:
+				// A history ends at the floor.
+				if m.mayRefuseReads && r.Kind == history.KindHistory && r.IsServed() && r.Timestamp >= span.floor {
+					r.HasMore = r.HasMore || len(r.Items) > 0
+					return len(r.Items) == 0
+				}
+				return isAtRisk && r.Kind.IsRead()
+			}
+			return false
+		})
+	}
+	return records
+}
+
+func (s rebuiltSpan) overlapsRecord(r *history.Record) bool {
+	if r.Kind.IsWrite() || r.Kind == history.KindGet || r.Kind == history.KindHistory {
+		return s.Contains(r.Tenant, []byte(r.Key))
+	}
+	return s.Overlaps(keyspace.TenantSpan(r.Tenant))
+}
+
+func getOldestTimestamp(r *history.Record) hlc.Timestamp {
+	if r.Kind == history.KindScan && r.Since != 0 {
+		return r.Since
+	}
+	return r.At
+}
